@@ -1,0 +1,88 @@
+//! Deliberate bugs that show that the fault tests can fail.
+//!
+//! Product code asks [`is_enabled`] at the point where each bug would be. Without debug
+//! assertions that function is the constant `false`, so a release build contains none of them.
+
+use std::cell::Cell;
+use std::sync::LazyLock;
+
+/// Environment variable that enables one mutation, by variant name, in a debug build.
+pub const ENVIRONMENT_VARIABLE: &str = "RAFTVEC_MUTATION";
+
+/// A deliberate bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    /// The log reports an append as durable before fsync.
+    AcknowledgeBeforeFsync,
+    /// The log is trimmed before the snapshot that covers it is durable.
+    TrimBeforeSnapshotDurable,
+    /// A snapshot records a position one entry after its state.
+    SnapshotPositionTooHigh,
+    /// A snapshot records a position one entry before its state.
+    SnapshotPositionTooLow,
+    /// An index file claims to cover rows that it has not linked.
+    WrongIndexPosition,
+    /// A generation loads the index file of another generation.
+    LoadOtherGenerationIndex,
+    /// A restarted replica answers reads before it has caught up.
+    ServeBeforeCatchUp,
+    /// A read does not wait for its session token's position.
+    IgnoreSessionToken,
+    /// A duplicate write is applied again.
+    SkipDeduplication,
+    /// A backfill vector is attached although the item's version has changed.
+    AcceptStaleBackfill,
+}
+
+static PROCESS_MUTATION_NAME: LazyLock<Option<String>> =
+    LazyLock::new(|| std::env::var(ENVIRONMENT_VARIABLE).ok());
+
+thread_local! {
+    static THREAD_MUTATION: Cell<Option<Mutation>> = const { Cell::new(None) };
+}
+
+/// Returns whether `mutation` is enabled for this thread or this process.
+#[inline(always)]
+pub fn is_enabled(mutation: Mutation) -> bool {
+    cfg!(debug_assertions)
+        && (THREAD_MUTATION.get() == Some(mutation)
+            || PROCESS_MUTATION_NAME
+                .as_ref()
+                .is_some_and(|name| *name == format!("{mutation:?}")))
+}
+
+/// Enables `mutation` on the calling thread until the returned guard is dropped.
+#[must_use]
+pub fn enable_on_thread(mutation: Mutation) -> MutationGuard {
+    MutationGuard {
+        previous: THREAD_MUTATION.replace(Some(mutation)),
+    }
+}
+
+/// Restores the thread's previous mutation when dropped.
+pub struct MutationGuard {
+    previous: Option<Mutation>,
+}
+
+impl Drop for MutationGuard {
+    fn drop(&mut self) {
+        THREAD_MUTATION.set(self.previous);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mutation_is_enabled_only_under_its_guard_in_debug_builds() {
+        let guard = enable_on_thread(Mutation::SkipDeduplication);
+        assert_eq!(
+            is_enabled(Mutation::SkipDeduplication),
+            cfg!(debug_assertions)
+        );
+        assert!(!is_enabled(Mutation::AcceptStaleBackfill));
+        drop(guard);
+        assert!(!is_enabled(Mutation::SkipDeduplication));
+    }
+}
