@@ -1,8 +1,29 @@
 //! Messages, errors and input validation shared by raftvec's clients and servers.
+//!
+//! The generated protobuf messages are the domain types of every crate. The other modules add
+//! behavior to them.
 
+mod error;
+mod filter_builder;
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {
     tonic::include_proto!("raftvec.v1");
 }
+mod item;
+pub mod limits;
+mod payload;
+mod predicate;
+pub mod sharding;
+mod token;
+mod validation;
 
+pub use error::Result;
 pub use generated::*;
+pub use payload::{PayloadPath, PayloadValue};
+pub use predicate::{FilterSubject, Predicate};
+
+/// Value of [`ShardCommand::format_version`] that this release writes.
+pub const SHARD_COMMAND_FORMAT_VERSION: u32 = 1;
+
+/// gRPC metadata key and HTTP header that carry the API key.
+pub const API_KEY_HEADER: &str = "api-key";

@@ -1,0 +1,146 @@
+//! Constructors for [`Error`] and its conversion to and from a gRPC status.
+
+use std::fmt;
+
+use prost::Message;
+use tonic::{Code, Status};
+
+use crate::{Error, ErrorCode};
+
+/// The result of a raftvec operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A status travels in HTTP/2 headers, whose total size peers limit to a few KiB.
+const MAX_STATUS_MESSAGE_BYTES: usize = 1_500;
+
+macro_rules! define_constructors {
+    ($($function:ident => $code:ident),* $(,)?) => {
+        $(
+            #[doc = concat!("Creates an error with [`ErrorCode::", stringify!($code), "`].")]
+            pub fn $function(message: impl Into<String>) -> Self {
+                Self::new(ErrorCode::$code, message)
+            }
+        )*
+    };
+}
+
+impl Error {
+    /// Creates an error with no further details.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self {
+            code: code.into(),
+            message: message.into(),
+            ..Self::default()
+        }
+    }
+
+    define_constructors! {
+        outcome_unknown => OutcomeUnknown,
+        invalid_argument => InvalidArgument,
+        not_found => NotFound,
+        already_exists => AlreadyExists,
+        failed_precondition => FailedPrecondition,
+        unavailable => Unavailable,
+        overloaded => Overloaded,
+    }
+
+    /// Returns whether the write that got this error will never apply.
+    pub fn is_refusal(&self) -> bool {
+        self.code() != ErrorCode::OutcomeUnknown
+    }
+
+    /// Prefixes the message with the field or item that it is about.
+    #[must_use]
+    pub fn add_context(mut self, context: impl fmt::Display) -> Self {
+        self.message = format!("{context}: {}", self.message);
+        self
+    }
+
+    /// Returns the error that a raftvec node put in `status`, or `None` if the status comes from
+    /// the gRPC layer.
+    pub fn from_status_details(status: &Status) -> Option<Self> {
+        let details = Some(status.details()).filter(|details| !details.is_empty())?;
+        Self::decode(details).ok()
+    }
+}
+
+impl ErrorCode {
+    /// Returns the name that users see, such as `GENERATION_INCOMPLETE`.
+    pub fn as_name(self) -> &'static str {
+        self.as_str_name().trim_start_matches("ERROR_CODE_")
+    }
+
+    fn to_grpc_code(self) -> Code {
+        match self {
+            Self::OutcomeUnknown => Code::DeadlineExceeded,
+            Self::InvalidArgument => Code::InvalidArgument,
+            Self::NotFound => Code::NotFound,
+            Self::AlreadyExists => Code::AlreadyExists,
+            Self::FailedPrecondition | Self::GenerationIncomplete => Code::FailedPrecondition,
+            Self::Unavailable | Self::NotLeader => Code::Unavailable,
+            Self::Overloaded | Self::DiskFull => Code::ResourceExhausted,
+            Self::Unauthenticated => Code::Unauthenticated,
+            Self::StaleTopology | Self::StaleLayout | Self::ClientExpired => Code::Aborted,
+        }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.code().as_name(), self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<Error> for Status {
+    fn from(mut error: Error) -> Self {
+        let length = error.message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES);
+        error.message.truncate(length);
+        let details = error.encode_to_vec().into();
+        Self::with_details(error.code().to_grpc_code(), error.message, details)
+    }
+}
+
+impl From<Status> for Error {
+    /// A status from the gRPC layer does not show whether the node processed the request, so it
+    /// becomes `OUTCOME_UNKNOWN`.
+    fn from(status: Status) -> Self {
+        Self::from_status_details(&status).unwrap_or_else(|| {
+            Self::outcome_unknown(format!(
+                "gRPC status {:?}: {}",
+                status.code(),
+                status.message()
+            ))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_round_trips_through_status() {
+        let error = Error {
+            missing_count: 7,
+            ..Error::new(ErrorCode::GenerationIncomplete, "7 items lack a vector")
+        };
+        assert_eq!(Error::from(Status::from(error.clone())), error);
+        assert_eq!(
+            error.to_string(),
+            "GENERATION_INCOMPLETE: 7 items lack a vector"
+        );
+    }
+
+    #[test]
+    fn transport_status_is_not_a_refusal() {
+        assert!(!Error::from(Status::unavailable("connection reset")).is_refusal());
+    }
+
+    #[test]
+    fn long_message_is_truncated_at_a_character_boundary() {
+        let status = Status::from(Error::invalid_argument(format!("x{}", "é".repeat(5_000))));
+        assert_eq!(status.message().len(), MAX_STATUS_MESSAGE_BYTES - 1);
+    }
+}

@@ -1,0 +1,35 @@
+//! Limits on requests. A request past a limit is refused with `INVALID_ARGUMENT`.
+
+/// Values in a vector.
+pub const MAX_DIMENSION: usize = 4_096;
+/// Magnitude of a vector value. Below it, no distance overflows a float32.
+pub const MAX_VECTOR_VALUE: f32 = 1e16;
+/// Hits that a query may ask for.
+pub const MAX_K: usize = 1_000;
+/// Items in a write, ids in a get, and items in a scroll page.
+pub const MAX_BATCH_ITEM_COUNT: usize = 100_000;
+/// Encoded size of a request.
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// Encoded size of any gRPC message, responses included.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// Size of one item's JSON payload.
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// Size of a string id.
+pub const MAX_ID_BYTES: usize = 1_024;
+/// Size of the name of a collection, tenant or generation.
+pub const MAX_NAME_BYTES: usize = 255;
+/// Shards in a collection.
+pub const MAX_SHARD_COUNT: usize = 1_024;
+/// Replicas of a shard.
+pub const MAX_REPLICATION_FACTOR: usize = 7;
+/// Generations that a collection has at one time.
+pub const MAX_GENERATION_COUNT: usize = 8;
+/// Nesting of `and`, `or` and `not` in a filter. Protobuf decoders stop at 100 nested messages,
+/// and each level takes two.
+pub const MAX_FILTER_DEPTH: usize = 40;
+/// Conditions in a filter.
+pub const MAX_FILTER_CONDITION_COUNT: usize = 4_096;
+/// Size of a payload key in a filter.
+pub const MAX_KEY_BYTES: usize = 1_024;
+/// Size of `WriteId.client_id`.
+pub const CLIENT_ID_BYTES: usize = 16;

@@ -1,0 +1,189 @@
+//! Finds the values at a path in a JSON payload, without building a document.
+
+use std::fmt;
+
+use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+
+use crate::limits::MAX_KEY_BYTES;
+use crate::{Error, Result};
+
+/// A value in a payload, other than null or an array.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PayloadValue<'a> {
+    /// A string.
+    Text(&'a str),
+    /// A number that an `i64` represents exactly, however it is written.
+    Integer(i64),
+    /// Any other number.
+    Float(f64),
+    /// `true` or `false`.
+    Boolean(bool),
+    /// A nested object.
+    Object,
+}
+
+impl PayloadValue<'_> {
+    /// Returns the value if it is a number.
+    pub fn as_number(self) -> Option<f64> {
+        match self {
+            Self::Integer(integer) => Some(integer as f64),
+            Self::Float(float) => Some(float),
+            _ => None,
+        }
+    }
+}
+
+/// A dotted path into a payload. Arrays along the path are flattened.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PayloadPath {
+    fields: Vec<String>,
+}
+
+impl PayloadPath {
+    /// Parses a key such as `author.name` or `tags[].label`.
+    pub fn parse(key: &str) -> Result<Self> {
+        if key.len() > MAX_KEY_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "filter key has {} bytes; the limit is {MAX_KEY_BYTES}",
+                key.len()
+            )));
+        }
+        let fields: Vec<_> = key
+            .split('.')
+            .map(|field| field.trim_end_matches("[]").to_owned())
+            .collect();
+        if fields
+            .iter()
+            .any(|field| field.is_empty() || field.contains(['[', ']', '"']))
+        {
+            return Err(Error::invalid_argument(format!(
+                "filter key {key:?} must be field names joined by dots, without quotes or array indexes"
+            )));
+        }
+        Ok(Self { fields })
+    }
+
+    /// Calls `visit` with each value at this path in `payload`, which is valid JSON or empty.
+    pub fn visit_values(&self, payload: &[u8], mut visit: impl FnMut(PayloadValue<'_>)) {
+        if payload.is_empty() {
+            return;
+        }
+        let visitor = PathVisitor {
+            fields: &self.fields,
+            visit: &mut visit,
+        };
+        // Payloads are validated before they enter the log, so there is no error to report.
+        let _ = visitor.deserialize(&mut serde_json::Deserializer::from_slice(payload));
+    }
+}
+
+/// Descends into a JSON value along the remaining `fields`.
+struct PathVisitor<'a, F> {
+    fields: &'a [String],
+    visit: &'a mut F,
+}
+
+impl<F: FnMut(PayloadValue<'_>)> PathVisitor<'_, F> {
+    fn report_value<E>(self, value: PayloadValue<'_>) -> Result<(), E> {
+        if self.fields.is_empty() {
+            (self.visit)(value);
+        }
+        Ok(())
+    }
+
+    fn skip_fields(&mut self, field_count: usize) -> PathVisitor<'_, F> {
+        PathVisitor {
+            fields: &self.fields[field_count..],
+            visit: self.visit,
+        }
+    }
+}
+
+impl<'de, F: FnMut(PayloadValue<'_>)> DeserializeSeed<'de> for PathVisitor<'_, F> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de, F: FnMut(PayloadValue<'_>)> Visitor<'de> for PathVisitor<'_, F> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    fn visit_unit<E>(self) -> Result<(), E> {
+        Ok(())
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<(), E> {
+        self.report_value(PayloadValue::Boolean(value))
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<(), E> {
+        self.report_value(PayloadValue::Integer(value))
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<(), E> {
+        self.report_value(
+            i64::try_from(value).map_or(PayloadValue::Float(value as f64), PayloadValue::Integer),
+        )
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<(), E> {
+        let is_integer = value.fract() == 0.0 && value.abs() < i64::MAX as f64;
+        self.report_value(if is_integer {
+            PayloadValue::Integer(value as i64)
+        } else {
+            PayloadValue::Float(value)
+        })
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<(), E> {
+        self.report_value(PayloadValue::Text(value))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut elements: A) -> Result<(), A::Error> {
+        while elements.next_element_seed(self.skip_fields(0))?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<(), A::Error> {
+        let expected_key = self.fields.first().map(String::as_str);
+        while let Some(is_expected) = entries.next_key_seed(KeyComparison { expected_key })? {
+            if is_expected {
+                entries.next_value_seed(self.skip_fields(1))?;
+            } else {
+                entries.next_value::<IgnoredAny>()?;
+            }
+        }
+        self.report_value(PayloadValue::Object)
+    }
+}
+
+/// Compares an object key with `expected_key` without allocating it.
+struct KeyComparison<'a> {
+    expected_key: Option<&'a str>,
+}
+
+impl<'de> DeserializeSeed<'de> for KeyComparison<'_> {
+    type Value = bool;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<bool, D::Error> {
+        deserializer.deserialize_str(self)
+    }
+}
+
+impl Visitor<'_> for KeyComparison<'_> {
+    type Value = bool;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object key")
+    }
+
+    fn visit_str<E>(self, key: &str) -> Result<bool, E> {
+        Ok(self.expected_key == Some(key))
+    }
+}

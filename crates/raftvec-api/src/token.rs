@@ -1,0 +1,118 @@
+//! Merging of session tokens, and their text form for HTTP headers.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use prost::Message;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Error, ReadRequest, SessionToken};
+
+const VERSION_PREFIX: &str = "v1.";
+
+/// Without a checksum, a truncated or altered token could name an earlier position.
+fn compute_checksum(message: &[u8]) -> [u8; 4] {
+    (xxh3_64(message) as u32).to_le_bytes()
+}
+
+impl SessionToken {
+    /// Creates a token that covers one shard through `log_index`.
+    pub fn new(collection_uuid: impl Into<String>, shard_index: u32, log_index: u64) -> Self {
+        Self {
+            collection_uuid: collection_uuid.into(),
+            positions: [(shard_index, log_index)].into(),
+        }
+    }
+
+    /// Advances each position to that of `other`. Positions in different collections are
+    /// unrelated, so a token with another `collection_uuid` replaces this one.
+    pub fn merge(&mut self, other: &Self) {
+        if other.positions.is_empty() {
+            return;
+        }
+        if self.collection_uuid != other.collection_uuid {
+            self.clone_from(other);
+        }
+        for (&shard_index, &log_index) in &other.positions {
+            let position = self.positions.entry(shard_index).or_default();
+            *position = log_index.max(*position);
+        }
+    }
+
+    fn parse_text(text: &str) -> Option<Self> {
+        let bytes = URL_SAFE_NO_PAD
+            .decode(text.strip_prefix(VERSION_PREFIX)?)
+            .ok()?;
+        let (message, checksum) = bytes.split_last_chunk()?;
+        if *checksum != compute_checksum(message) {
+            return None;
+        }
+        Self::decode(message).ok()
+    }
+}
+
+impl ReadRequest {
+    /// Returns the highest position that the request's tokens have for a shard, or `None` if the
+    /// read must be linearizable there.
+    pub fn get_token_position(&self, collection_uuid: &str, shard_index: u32) -> Option<u64> {
+        self.tokens
+            .iter()
+            .filter(|token| token.collection_uuid == collection_uuid)
+            .filter_map(|token| token.positions.get(&shard_index).copied())
+            .max()
+    }
+}
+
+impl fmt::Display for SessionToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = self.encode_to_vec();
+        bytes.extend(compute_checksum(&bytes));
+        write!(
+            formatter,
+            "{VERSION_PREFIX}{}",
+            URL_SAFE_NO_PAD.encode(bytes)
+        )
+    }
+}
+
+impl FromStr for SessionToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        Self::parse_text(text)
+            .ok_or_else(|| Error::invalid_argument(format!("session token {text:?} is malformed")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_keeps_the_maximum_of_each_shard() {
+        let mut token = SessionToken::default();
+        for (shard_index, log_index) in [(0, 9), (1, 4), (0, 5)] {
+            token.merge(&SessionToken::new("a", shard_index, log_index));
+        }
+        token.merge(&SessionToken::default());
+        assert_eq!(token.positions, [(0, 9), (1, 4)].into());
+        token.merge(&SessionToken::new("b", 0, 1));
+        assert_eq!(token, SessionToken::new("b", 0, 1));
+    }
+
+    #[test]
+    fn position_ignores_other_collections() {
+        let request = ReadRequest {
+            tokens: vec![
+                SessionToken::new("a", 0, 5),
+                SessionToken::new("a", 0, 7),
+                SessionToken::new("b", 0, 99),
+            ],
+            ..ReadRequest::default()
+        };
+        assert_eq!(request.get_token_position("a", 0), Some(7));
+        assert_eq!(request.get_token_position("a", 1), None);
+    }
+}

@@ -1,0 +1,322 @@
+//! The checks on requests that need no stored state.
+
+use std::ops::RangeInclusive;
+
+use prost::Message;
+
+use crate::limits::*;
+use crate::{
+    BackfillVector, CollectionSpec, DeclareTenant, Error, Filter, GenerationChange, GenerationSpec,
+    Item, ItemId, Metric, Predicate, ReadRequest, Result, Target, Vector, WriteId, WriteRequest,
+    generation_change, item_id, read_request, write_request,
+};
+
+impl WriteRequest {
+    /// Checks everything that does not depend on the collection's state.
+    pub fn validate(&self) -> Result<()> {
+        use write_request::Operation;
+        let target = require_field("target", &self.target)?;
+        target.validate()?;
+        self.write_id.iter().try_for_each(WriteId::validate)?;
+        let operation = require_field("operation", &self.operation)?;
+        check_range(
+            "request size in bytes",
+            operation.encoded_len(),
+            0..=MAX_REQUEST_BYTES,
+        )?;
+        match operation {
+            Operation::Upsert(upsert) => check_batch("items", &upsert.items, Item::validate),
+            Operation::Delete(list) => check_batch("ids", &list.ids, ItemId::validate),
+            Operation::DeleteByFilter(filter) => check_filter(Some(filter)),
+            Operation::Backfill(backfill) => {
+                check_batch("vectors", &backfill.vectors, BackfillVector::validate)
+            }
+            Operation::DeclareTenant(declaration) => declaration.validate(),
+            Operation::DeleteTenant(_) => Ok(()),
+            Operation::ChangeGeneration(change) => change.validate(&target.tenant),
+        }
+    }
+}
+
+impl ReadRequest {
+    /// Checks everything that does not depend on the collection's state.
+    pub fn validate(&self) -> Result<()> {
+        use read_request::Operation;
+        require_field("target", &self.target)?.validate()?;
+        check_range(
+            "request size in bytes",
+            self.encoded_len(),
+            0..=MAX_REQUEST_BYTES,
+        )?;
+        match require_field("operation", &self.operation)? {
+            Operation::Query(query) => {
+                require_field("query vector", &query.vector)?.validate()?;
+                check_range("k", query.k as usize, 1..=MAX_K)?;
+                check_filter(query.filter.as_ref())
+            }
+            Operation::Get(get) => check_batch("ids", &get.ids, ItemId::validate),
+            Operation::Scroll(scroll) => {
+                scroll.start_id.iter().try_for_each(ItemId::validate)?;
+                check_range("limit", scroll.limit as usize, 1..=MAX_BATCH_ITEM_COUNT)?;
+                check_filter(scroll.filter.as_ref())
+            }
+            Operation::Count(count) => check_filter(count.filter.as_ref()),
+            Operation::Describe(_) => Ok(()),
+        }
+    }
+}
+
+impl CollectionSpec {
+    /// Checks everything that does not depend on the cluster's state.
+    pub fn validate(&self) -> Result<()> {
+        check_name("collection", &self.name, 1)?;
+        check_range(
+            "shard_count",
+            self.shard_count as usize,
+            0..=MAX_SHARD_COUNT,
+        )?;
+        check_range(
+            "replication_factor",
+            self.replication_factor as usize,
+            0..=MAX_REPLICATION_FACTOR,
+        )?;
+        check_range(
+            "number of generations",
+            self.generations.len(),
+            1..=MAX_GENERATION_COUNT,
+        )?;
+        self.generations
+            .iter()
+            .try_for_each(GenerationSpec::validate)?;
+        if self.generations.len() > 1 && self.generations.iter().any(|spec| spec.name.is_empty()) {
+            return Err(Error::invalid_argument(
+                "generation \"\" needs a name in a collection with several generations",
+            ));
+        }
+        check_distinct("generation", &self.generations, |spec| &spec.name)
+    }
+}
+
+impl GenerationSpec {
+    fn validate(&self) -> Result<()> {
+        check_name("generation", &self.name, 0)?;
+        check_range("dimension", self.dimension as usize, 1..=MAX_DIMENSION)?;
+        match Metric::try_from(self.metric) {
+            Ok(_) => Ok(()),
+            Err(_) => Err(Error::invalid_argument(format!(
+                "metric {} is not defined",
+                self.metric
+            ))),
+        }
+    }
+}
+
+impl GenerationChange {
+    fn validate(&self, tenant: &str) -> Result<()> {
+        use generation_change::Kind;
+        match require_field("generation change", &self.kind)? {
+            Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) if !tenant.is_empty() => {
+                Err(Error::invalid_argument(format!(
+                    "tenant {tenant:?} is set, but add, rename and drop apply to all tenants"
+                )))
+            }
+            Kind::Add(spec) => {
+                check_name("generation", &spec.name, 1).and_then(|()| spec.validate())
+            }
+            Kind::Rename(name) => check_name("generation", name, 1),
+            Kind::Activate(name) | Kind::Deactivate(name) | Kind::Drop(name) => {
+                check_name("generation", name, 0)
+            }
+        }
+    }
+}
+
+impl DeclareTenant {
+    fn validate(&self) -> Result<()> {
+        check_range(
+            "number of shard_indexes",
+            self.shard_indexes.len(),
+            0..=MAX_SHARD_COUNT,
+        )?;
+        check_distinct("shard index", &self.shard_indexes, |index| index)
+    }
+}
+
+impl Target {
+    fn validate(&self) -> Result<()> {
+        check_name("collection", &self.collection, 1)?;
+        check_name("tenant", &self.tenant, 0)
+    }
+}
+
+impl WriteId {
+    fn validate(&self) -> Result<()> {
+        if self.client_id.len() != CLIENT_ID_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "client_id has {} bytes; expected {CLIENT_ID_BYTES}",
+                self.client_id.len()
+            )));
+        }
+        check_range(
+            "lowest_outstanding_sequence",
+            self.lowest_outstanding_sequence,
+            0..=self.sequence,
+        )
+    }
+}
+
+impl ItemId {
+    fn validate(&self) -> Result<()> {
+        match require_field("id", &self.kind)? {
+            item_id::Kind::Number(_) => Ok(()),
+            item_id::Kind::Text(text) => {
+                check_range("id size in bytes", text.len(), 1..=MAX_ID_BYTES)
+            }
+        }
+    }
+}
+
+impl Item {
+    fn validate(&self) -> Result<()> {
+        check_item(&self.id, || {
+            check_range(
+                "number of vectors",
+                self.vectors.len(),
+                0..=MAX_GENERATION_COUNT,
+            )?;
+            self.vectors.iter().try_for_each(Vector::validate)?;
+            check_distinct("generation", &self.vectors, |vector| &vector.generation)?;
+            check_payload(&self.payload)
+        })
+    }
+}
+
+impl BackfillVector {
+    fn validate(&self) -> Result<()> {
+        check_item(&self.id, || {
+            require_field("vector", &self.vector)?.validate()
+        })
+    }
+}
+
+impl Vector {
+    fn validate(&self) -> Result<()> {
+        check_name("generation", &self.generation, 0)?;
+        if !self.values.len().is_multiple_of(size_of::<f32>()) {
+            return Err(Error::invalid_argument(format!(
+                "vector has {} bytes, which is not a multiple of 4",
+                self.values.len()
+            )));
+        }
+        check_range("vector dimension", self.dimension(), 1..=MAX_DIMENSION)?;
+        let is_valid = |value: f32| value.abs() <= MAX_VECTOR_VALUE;
+        // A fold has no early exit, so it vectorizes.
+        if !self
+            .iter_floats()
+            .fold(true, |all_valid, value| all_valid & is_valid(value))
+            && let Some((index, value)) = self
+                .iter_floats()
+                .enumerate()
+                .find(|&(_, value)| !is_valid(value))
+        {
+            return Err(Error::invalid_argument(format!(
+                "vector value at index {index} is {value:e}; it must be a number with a magnitude of at most {MAX_VECTOR_VALUE:e}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn require_field<'a, T>(field: &str, value: &'a Option<T>) -> Result<&'a T> {
+    value
+        .as_ref()
+        .ok_or_else(|| Error::invalid_argument(format!("{field} is missing")))
+}
+
+fn check_range<T: PartialOrd + std::fmt::Display>(
+    field: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<()> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "{field} is {value}; it must be from {} to {}",
+        range.start(),
+        range.end()
+    )))
+}
+
+fn check_name(field: &str, name: &str, min_bytes: usize) -> Result<()> {
+    check_range("name size in bytes", name.len(), min_bytes..=MAX_NAME_BYTES)
+        .map_err(|error| error.add_context(field))?;
+    if name.contains(char::is_control) {
+        return Err(Error::invalid_argument(format!(
+            "{field} {name:?} contains a control character"
+        )));
+    }
+    Ok(())
+}
+
+/// Callers bound `elements` first, because the comparison is quadratic.
+fn check_distinct<T, K: PartialEq + std::fmt::Debug>(
+    field: &str,
+    elements: &[T],
+    get_key: impl Fn(&T) -> &K,
+) -> Result<()> {
+    for (index, key) in elements.iter().map(&get_key).enumerate() {
+        if elements[..index]
+            .iter()
+            .any(|earlier| get_key(earlier) == key)
+        {
+            return Err(Error::invalid_argument(format!(
+                "{field} {key:?} appears twice"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn check_batch<T>(
+    field: &str,
+    elements: &[T],
+    check_element: impl Fn(&T) -> Result<()>,
+) -> Result<()> {
+    check_range("count", elements.len(), 0..=MAX_BATCH_ITEM_COUNT)
+        .map_err(|error| error.add_context(field))?;
+    elements
+        .iter()
+        .enumerate()
+        .try_for_each(|(index, element)| {
+            check_element(element)
+                .map_err(|error| error.add_context(format_args!("{field}[{index}]")))
+        })
+}
+
+fn check_item(id: &Option<ItemId>, check_contents: impl FnOnce() -> Result<()>) -> Result<()> {
+    let id = require_field("id", id)?;
+    id.validate()?;
+    check_contents().map_err(|error| error.add_context(format_args!("id {id}")))
+}
+
+fn check_filter(filter: Option<&Filter>) -> Result<()> {
+    filter.map(Predicate::compile).transpose().map(drop)
+}
+
+fn check_payload(payload: &[u8]) -> Result<()> {
+    if payload.is_empty() {
+        return Ok(());
+    }
+    check_range(
+        "payload size in bytes",
+        payload.len(),
+        0..=MAX_PAYLOAD_BYTES,
+    )?;
+    match serde_json::from_slice::<serde_json::Map<_, _>>(payload) {
+        Ok(_) => Ok(()),
+        Err(error) => Err(Error::invalid_argument(format!(
+            "payload is not a JSON object: {error}"
+        ))),
+    }
+}
