@@ -1,0 +1,46 @@
+//! The encoding of peer messages: a version byte, then postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::TransportError;
+
+const MESSAGE_FORMAT_VERSION: u8 = 1;
+
+/// Encodes a peer message.
+///
+/// # Panics
+///
+/// If the type's `Serialize` implementation fails or needs a self-describing format.
+pub fn encode_message(message: &impl Serialize) -> Bytes {
+    postcard::to_io(message, vec![MESSAGE_FORMAT_VERSION])
+        .expect("peer message types are serializable with postcard")
+        .into()
+}
+
+/// Decodes the output of [`encode_message`].
+pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, TransportError> {
+    match bytes {
+        [MESSAGE_FORMAT_VERSION, body @ ..] => postcard::from_bytes(body)
+            .map_err(|error| format!("peer message is malformed: {error}")),
+        [version, ..] => Err(format!(
+            "peer message has format version {version}; expected {MESSAGE_FORMAT_VERSION}"
+        )),
+        [] => Err("peer message is empty".to_owned()),
+    }
+    .map_err(TransportError::Rejected)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_round_trips_only_with_its_version() {
+        let mut bytes = encode_message(&(7_u64, "text")).to_vec();
+        assert_eq!(decode_message(&bytes), Ok((7_u64, "text")));
+        bytes[0] = 2;
+        let error = decode_message::<(u64, &str)>(&bytes).unwrap_err();
+        assert!(error.to_string().contains("format version 2"), "{error}");
+    }
+}
