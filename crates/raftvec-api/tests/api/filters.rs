@@ -1,0 +1,179 @@
+use proptest::prelude::*;
+use prost::Message;
+use raftvec_api::limits::MAX_FILTER_DEPTH;
+use raftvec_api::{
+    Filter, FilterSubject, ItemId, Predicate, ShardCommand, WriteRequest, filter, match_value,
+    shard_command, write_request,
+};
+use serde_json::{Value, json};
+
+struct Subject<'a>(&'a str);
+
+impl FilterSubject for Subject<'_> {
+    fn get_id(&self) -> ItemId {
+        7.into()
+    }
+
+    fn get_payload(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+
+    fn has_vector(&self, generation: &str) -> bool {
+        generation == "v1"
+    }
+}
+
+fn evaluate_filter(filter: &Filter, payload: &str) -> bool {
+    Predicate::compile(filter)
+        .unwrap()
+        .matches(&Subject(payload))
+}
+
+#[test]
+fn conditions_follow_their_definitions() {
+    let payload = r#"{"l\u0061ng":"e\u006e","year":2020.0,"tags":[{"n":"a"},{"n":"b"}],"none":null,"open":true}"#;
+    let cases = [
+        (Filter::match_any("lang", ["en", "de"]), true),
+        (Filter::match_any("year", [2020]), true),
+        (Filter::match_any("year", ["2020"]), false),
+        (Filter::match_any("open", [true]), true),
+        (Filter::match_any("tags[].n", ["b"]), true),
+        (Filter::match_except("tags.n", ["a"]), true),
+        (Filter::match_except("tags.n", ["a", "b"]), false),
+        (Filter::match_except("absent", ["a"]), false),
+        (Filter::range("year", 2020.0..), true),
+        (Filter::range("year", ..2020.0), false),
+        (Filter::is_empty("none"), true),
+        (Filter::is_empty("tags"), false),
+        (Filter::has_id([7]), true),
+        (Filter::has_id(["7"]), false),
+        (!Filter::has_vector("v2"), true),
+        (Filter::and([]), true),
+        (Filter::or([]), false),
+    ];
+    for (filter, expected) in cases {
+        assert_eq!(evaluate_filter(&filter, payload), expected, "{filter:?}");
+    }
+    assert!(evaluate_filter(&Filter::is_empty("lang"), ""));
+}
+
+#[test]
+fn deepest_valid_filter_can_be_decoded_from_the_log() {
+    let filter = (1..MAX_FILTER_DEPTH).fold(Filter::has_id([1]), |inner, _| Filter::and([inner]));
+    assert!(Predicate::compile(&filter).is_ok());
+    assert!(Predicate::compile(&!filter.clone()).is_err());
+    let command = ShardCommand {
+        format_version: 1,
+        kind: Some(shard_command::Kind::Write(WriteRequest {
+            operation: Some(write_request::Operation::DeleteByFilter(filter)),
+            ..WriteRequest::default()
+        })),
+    };
+    assert_eq!(ShardCommand::decode(&*command.encode_to_vec()), Ok(command));
+}
+
+fn generate_payload() -> impl Strategy<Value = Value> {
+    let leaf = prop_oneof![
+        Just(Value::Null),
+        (-4..4).prop_map(|half| json!(f64::from(half) / 2.0)),
+        (-2..2).prop_map(|integer| json!(integer)),
+        "[xy\"]".prop_map(Value::from),
+    ];
+    let value = leaf.prop_recursive(3, 12, 3, |inner| {
+        prop_oneof![
+            prop::collection::vec(inner.clone(), 0..3).prop_map(Value::from),
+            prop::collection::btree_map("[ab]", inner, 0..3).prop_map(Value::from_iter),
+        ]
+    });
+    prop::collection::btree_map("[ab]", value, 0..3).prop_map(Value::from_iter)
+}
+
+fn generate_filter() -> impl Strategy<Value = Filter> {
+    let key = r"[ab](\.[ab]){0,2}";
+    let leaf = prop_oneof![
+        (key, "[xy\"]").prop_map(|(key, text)| Filter::match_any(key, [text])),
+        (key, -2..2_i64).prop_map(|(key, integer)| Filter::match_except(key, [integer])),
+        (key, -2..2).prop_map(|(key, start)| Filter::range(key, f64::from(start)..1.0)),
+        key.prop_map(Filter::is_empty),
+    ];
+    leaf.prop_recursive(3, 10, 3, |inner| {
+        prop_oneof![
+            prop::collection::vec(inner.clone(), 0..3).prop_map(Filter::and),
+            prop::collection::vec(inner.clone(), 0..3).prop_map(Filter::or),
+            inner.prop_map(|filter| !filter),
+        ]
+    })
+}
+
+fn collect_values<'a>(value: &'a Value, fields: &[&str]) -> Vec<&'a Value> {
+    match (value, fields) {
+        (Value::Null, _) => vec![],
+        (Value::Array(elements), _) => elements
+            .iter()
+            .flat_map(|element| collect_values(element, fields))
+            .collect(),
+        (_, []) => vec![value],
+        (_, [field, rest @ ..]) => collect_values(&value[field], rest),
+    }
+}
+
+/// Evaluates the filters of [`generate_filter`] on a parsed document.
+fn evaluate_reference(filter: &Filter, payload: &Value) -> bool {
+    use filter::Kind;
+    let list_values =
+        |key: &str| collect_values(payload, &key.split('.').collect::<Vec<_>>()).into_iter();
+    let is_equal = |value: &Value, expected: &Option<match_value::Kind>| match expected {
+        Some(match_value::Kind::Text(text)) => value == text,
+        Some(match_value::Kind::Integer(integer)) => value.as_f64() == Some(*integer as f64),
+        _ => unreachable!(),
+    };
+    match filter.kind.as_ref().unwrap() {
+        Kind::And(list) => list
+            .filters
+            .iter()
+            .all(|inner| evaluate_reference(inner, payload)),
+        Kind::Or(list) => list
+            .filters
+            .iter()
+            .any(|inner| evaluate_reference(inner, payload)),
+        Kind::Not(inner) => !evaluate_reference(inner, payload),
+        Kind::MatchAny(any) => {
+            list_values(&any.key).any(|value| is_equal(value, &any.values[0].kind))
+        }
+        Kind::MatchExcept(except) => {
+            list_values(&except.key).any(|value| !is_equal(value, &except.values[0].kind))
+        }
+        Kind::Range(range) => {
+            list_values(&range.key).any(|value| (range.gte..range.lt).contains(&value.as_f64()))
+        }
+        Kind::IsEmpty(key) => list_values(key).len() == 0,
+        Kind::HasId(_) | Kind::HasVector(_) => unreachable!(),
+    }
+}
+
+proptest! {
+    #![proptest_config(crate::create_seeded_config())]
+
+    #[test]
+    fn predicate_agrees_with_reference(filter in generate_filter(), payload in generate_payload()) {
+        let expected = evaluate_reference(&filter, &payload);
+        prop_assert_eq!(evaluate_filter(&filter, &payload.to_string()), expected);
+    }
+
+    #[test]
+    fn mutated_filter_is_refused_or_consistent(
+        filter in generate_filter(),
+        payload in generate_payload(),
+        offset: prop::sample::Index,
+        byte: u8,
+    ) {
+        let mut bytes = filter.encode_to_vec();
+        *offset.get_mut(&mut bytes) = byte;
+        if let Ok(mutated) = Filter::decode(&*bytes)
+            && Predicate::compile(&mutated).is_ok()
+        {
+            let payload = payload.to_string();
+            prop_assert_ne!(evaluate_filter(&mutated, &payload), evaluate_filter(&!mutated, &payload));
+        }
+    }
+}
