@@ -1,0 +1,189 @@
+//! Evaluates the replies of two consecutive polling rounds.
+//!
+//! One round is not sufficient: an entry can reach a follower that has already replied and be
+//! committed with the forgotten acknowledgement, and the leader can then lose its unsynced copy
+//! before it replies. The second round finds the entry on the follower.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{DiskState, Membership, NodeId, RejoinConfig, ReplicaReport, WaitReason};
+
+/// The replies of one round.
+pub(crate) type Round<L> = BTreeMap<NodeId, ReplicaReport<L>>;
+
+/// An upper bound on the votes and acknowledgements that the replica may have forgotten.
+pub(crate) struct PollResult<L> {
+    pub term: u64,
+    pub floor: Option<L>,
+    pub should_initialize: bool,
+    pub should_abstain: bool,
+}
+
+/// Two consecutive rounds and the local state.
+pub(crate) struct Poll<'a, L> {
+    pub config: &'a RejoinConfig,
+    pub local: &'a ReplicaReport<L>,
+    pub rounds: [&'a Round<L>; 2],
+    pub is_forced: bool,
+}
+
+impl<L: Clone + Ord> Poll<'_, L> {
+    /// Returns the bound that the replies prove, or what is missing to prove one.
+    pub fn evaluate(&self) -> Result<PollResult<L>, WaitReason<L>> {
+        let mut result = PollResult {
+            term: self
+                .iter_reports()
+                .map(|(_, report)| report.term)
+                .fold(0, u64::max),
+            floor: None,
+            should_initialize: false,
+            should_abstain: self.should_abstain(),
+        };
+        if self.is_proven_non_voter() {
+            return Ok(result);
+        }
+        let members = self.get_members();
+        if !self.is_forced {
+            self.check_replies(&members)?;
+            self.check_data_loss()?;
+        }
+        if self
+            .iter_reports()
+            .all(|(_, report)| report.last_log_id.is_none())
+        {
+            if !self.config.may_initialize && !self.is_forced {
+                return Err(WaitReason::NoHistory);
+            }
+            // Not even the override may create a second history beside an unreachable one.
+            self.check_replies(&members)?;
+            result.should_initialize = true;
+        }
+        result.floor = self.compute_floor(&members);
+        Ok(result)
+    }
+
+    fn iter_reports(&self) -> impl Iterator<Item = (NodeId, &ReplicaReport<L>)> {
+        let replies = self.rounds.into_iter().flatten();
+        replies
+            .map(|(&node_id, report)| (node_id, report))
+            .chain([(self.config.node_id, self.local)])
+    }
+
+    /// Iterates over the configurations under which a quorum can still form: the newest
+    /// committed one and every later one.
+    fn iter_live_memberships(&self) -> impl Iterator<Item = &Membership<L>> {
+        let committed_log_id = self
+            .iter_reports()
+            .filter_map(|(_, report)| report.committed_membership.as_ref())
+            .map(|membership| &membership.log_id)
+            .max();
+        self.iter_reports()
+            .flat_map(|(_, report)| report.iter_memberships())
+            .filter(move |membership| Some(&membership.log_id) >= committed_log_id)
+    }
+
+    fn get_voter_sets(&self) -> Vec<&BTreeSet<NodeId>> {
+        let mut voter_sets: Vec<_> = self
+            .iter_live_memberships()
+            .flat_map(|membership| &membership.voter_sets)
+            .collect();
+        if voter_sets.is_empty() {
+            voter_sets.push(&self.config.known_voters);
+        }
+        voter_sets
+    }
+
+    /// Returns every node that may still count a forgotten vote or acknowledgement. That includes
+    /// learners: one may hold the only copy of the entry that promotes it, and be a candidate.
+    fn get_members(&self) -> BTreeSet<NodeId> {
+        let learners = self
+            .iter_live_memberships()
+            .flat_map(|membership| &membership.learners);
+        self.get_voter_sets()
+            .into_iter()
+            .flatten()
+            .chain(learners)
+            .copied()
+            .collect()
+    }
+
+    /// Returns whether a confirmed majority shows that this node's promotion is not committed.
+    ///
+    /// Any quorum that counted this node was then a joint one, which is safe by its old half
+    /// alone. A new replica can therefore join while the voter that it replaces is dead.
+    fn is_proven_non_voter(&self) -> bool {
+        let is_confirmed = |node_id: &NodeId| {
+            self.rounds.iter().all(|round| {
+                round
+                    .get(node_id)
+                    .is_some_and(|report| report.disk_state == DiskState::Confirmed)
+            })
+        };
+        self.iter_live_memberships().next().is_some()
+            && !self
+                .iter_live_memberships()
+                .any(|membership| membership.has_voter(self.config.node_id))
+            && self
+                .get_voter_sets()
+                .iter()
+                .all(|voters| is_majority(voters, is_confirmed))
+    }
+
+    fn check_replies(&self, members: &BTreeSet<NodeId>) -> Result<(), WaitReason<L>> {
+        let missing: BTreeSet<NodeId> = members
+            .iter()
+            .copied()
+            .filter(|&node_id| node_id != self.config.node_id)
+            .filter(|node_id| !self.rounds.iter().all(|round| round.contains_key(node_id)))
+            .collect();
+        if missing.is_empty() {
+            Ok(())
+        } else {
+            Err(WaitReason::Replies(missing))
+        }
+    }
+
+    /// Fails if the replicas that lost data could have committed an entry among themselves.
+    fn check_data_loss(&self) -> Result<(), WaitReason<L>> {
+        let damaged: BTreeSet<NodeId> = self
+            .iter_reports()
+            .filter(|(_, report)| report.disk_state == DiskState::DataLost)
+            .map(|(node_id, _)| node_id)
+            .collect();
+        let is_damaged = |node_id: &NodeId| damaged.contains(node_id);
+        if self
+            .get_voter_sets()
+            .iter()
+            .any(|voters| is_majority(voters, is_damaged))
+        {
+            return Err(WaitReason::MajorityLostData(damaged));
+        }
+        Ok(())
+    }
+
+    /// Returns the greatest log id among the members that can campaign. An entry that only a
+    /// learner holds is not committed, and no leader would ever replicate it.
+    fn compute_floor(&self, members: &BTreeSet<NodeId>) -> Option<L> {
+        self.iter_reports()
+            .filter(|(node_id, report)| {
+                let membership = report.effective_membership.as_ref();
+                members.contains(node_id)
+                    && membership.is_none_or(|membership| membership.has_voter(*node_id))
+            })
+            .filter_map(|(_, report)| report.last_log_id.clone())
+            .max()
+    }
+
+    /// A replica that knows it lost data abstains, unless no quorum exists without its vote.
+    fn should_abstain(&self) -> bool {
+        let is_in_every_quorum =
+            |voters: &&BTreeSet<NodeId>| voters.len() <= 2 && voters.contains(&self.config.node_id);
+        self.local.disk_state == DiskState::DataLost
+            && !self.is_forced
+            && !self.get_voter_sets().iter().any(is_in_every_quorum)
+    }
+}
+
+fn is_majority(voters: &BTreeSet<NodeId>, predicate: impl Fn(&NodeId) -> bool) -> bool {
+    2 * voters.iter().filter(|node_id| predicate(node_id)).count() > voters.len()
+}

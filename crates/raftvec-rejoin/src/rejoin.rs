@@ -1,0 +1,260 @@
+//! The state machine that takes a replica from an unconfirmed disk to a confirmed one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::poll::{Poll, PollResult, Round};
+use crate::{DiskState, Membership, NodeId, ReplicaReport};
+
+/// What the replica knows about its group from outside the group's own log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RejoinConfig {
+    /// The node that hosts this replica.
+    pub node_id: NodeId,
+    /// The voters according to the placement. They are always polled, but their replies are
+    /// required only while no replica reports a configuration.
+    pub known_voters: BTreeSet<NodeId>,
+    /// Whether the group is being created by an explicit command.
+    pub may_initialize: bool,
+}
+
+/// What the caller does after a polling round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Start the next round without delay.
+    PollAgain,
+    /// Start the next round after a delay.
+    Wait,
+    /// Start Raft with elections disabled. This step is returned once.
+    Start {
+        /// If it exceeds the stored term, it must first be durably stored as already voted in.
+        term: u64,
+        /// Whether to write the group's first configuration.
+        should_initialize: bool,
+    },
+}
+
+/// Why a replica is not confirmed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WaitReason<L> {
+    /// These members have not replied in two consecutive rounds.
+    Replies(BTreeSet<NodeId>),
+    /// No member has a log, and the group is not being created.
+    NoHistory,
+    /// These replicas lost data and form a majority, so acknowledged writes may be lost.
+    MajorityLostData(BTreeSet<NodeId>),
+    /// The durable log has not reached this log id.
+    Floor(L),
+}
+
+impl<L: fmt::Debug> fmt::Display for WaitReason<L> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replies(node_ids) => {
+                write!(
+                    formatter,
+                    "waiting for poll replies from nodes {node_ids:?}"
+                )
+            }
+            Self::NoHistory => {
+                write!(
+                    formatter,
+                    "no replica has a log, and the group is not being created"
+                )
+            }
+            Self::MajorityLostData(node_ids) => write!(
+                formatter,
+                "nodes {node_ids:?} lost data and form a majority; acknowledged writes may be \
+                 lost, so only the operator override resumes the group"
+            ),
+            Self::Floor(log_id) => {
+                write!(
+                    formatter,
+                    "waiting for the durable log to reach log id {log_id:?}"
+                )
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase<L> {
+    /// Raft is stopped.
+    Polling {
+        wait_reason: Option<WaitReason<L>>,
+    },
+    /// Raft runs and acknowledges entries, with restricted voting.
+    CatchingUp {
+        floor: Option<L>,
+        should_abstain: bool,
+    },
+    Confirmed,
+}
+
+/// The rejoin state of one replica. It is not persisted: a restart polls again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Rejoin<L> {
+    config: RejoinConfig,
+    phase: Phase<L>,
+    previous_round: Round<L>,
+    is_forced: bool,
+}
+
+impl<L: Clone + Ord> Rejoin<L> {
+    /// Creates the state for a starting replica.
+    ///
+    /// A confirmed disk with an empty log polls too, because the process may have stopped between
+    /// confirming the disk and initializing the group.
+    pub fn new(config: RejoinConfig, local: &ReplicaReport<L>) -> Self {
+        let phase = if local.disk_state == DiskState::Confirmed && local.last_log_id.is_some() {
+            Phase::Confirmed
+        } else {
+            Phase::Polling { wait_reason: None }
+        };
+        Self {
+            config,
+            phase,
+            previous_round: Round::new(),
+            is_forced: false,
+        }
+    }
+
+    /// Replaces the configuration, after the placement has changed.
+    pub fn set_config(&mut self, config: RejoinConfig) {
+        self.config = config;
+    }
+
+    /// Returns the nodes to poll in the next round.
+    pub fn get_poll_targets(&self, local: &ReplicaReport<L>) -> BTreeSet<NodeId> {
+        let reports = self.previous_round.values().chain([local]);
+        reports
+            .flat_map(ReplicaReport::iter_memberships)
+            .flat_map(Membership::iter_members)
+            .chain(self.config.known_voters.iter().copied())
+            .filter(|&node_id| node_id != self.config.node_id)
+            .collect()
+    }
+
+    /// Returns whether `replies` has every required reply, so that the caller need not wait for
+    /// the remaining targets.
+    pub fn is_round_complete(
+        &self,
+        local: &ReplicaReport<L>,
+        replies: &BTreeMap<NodeId, ReplicaReport<L>>,
+    ) -> bool {
+        let poll = Poll {
+            config: &self.config,
+            local,
+            rounds: [replies, replies],
+            is_forced: false,
+        };
+        !matches!(poll.evaluate(), Err(WaitReason::Replies(_)))
+    }
+
+    /// Consumes one round's replies. Their requests must have been sent after the previous call
+    /// returned. A node that does not host the group must not reply.
+    pub fn finish_round(
+        &mut self,
+        local: &ReplicaReport<L>,
+        replies: BTreeMap<NodeId, ReplicaReport<L>>,
+    ) -> Step {
+        let poll = Poll {
+            config: &self.config,
+            local,
+            rounds: [&self.previous_round, &replies],
+            is_forced: self.is_forced,
+        };
+        let outcome = poll.evaluate();
+        let has_new_responder = replies
+            .keys()
+            .any(|node_id| !self.previous_round.contains_key(node_id));
+        self.previous_round = replies;
+        match outcome {
+            Ok(result) => self.apply_poll_result(result),
+            Err(reason) => {
+                if let Phase::Polling { wait_reason } = &mut self.phase {
+                    *wait_reason = Some(reason);
+                }
+                if has_new_responder {
+                    Step::PollAgain
+                } else {
+                    Step::Wait
+                }
+            }
+        }
+    }
+
+    fn apply_poll_result(&mut self, result: PollResult<L>) -> Step {
+        match &mut self.phase {
+            Phase::Polling { .. } => {
+                self.phase = Phase::CatchingUp {
+                    floor: result.floor,
+                    should_abstain: result.should_abstain,
+                };
+                Step::Start {
+                    term: result.term,
+                    should_initialize: result.should_initialize,
+                }
+            }
+            // Every complete poll gives a sufficient floor, so the lowest one applies. The floor
+            // must be able to decrease, because its entry may be uncommitted and disappear.
+            Phase::CatchingUp {
+                floor,
+                should_abstain,
+            } => {
+                *floor = floor.take().min(result.floor);
+                *should_abstain = result.should_abstain;
+                Step::Wait
+            }
+            Phase::Confirmed => Step::Wait,
+        }
+    }
+
+    /// Returns whether the disk may be confirmed, given its last synced log id.
+    pub fn is_floor_reached(&self, durable_log_id: Option<&L>) -> bool {
+        match &self.phase {
+            Phase::Polling { .. } => false,
+            Phase::CatchingUp { floor, .. } => durable_log_id >= floor.as_ref(),
+            Phase::Confirmed => true,
+        }
+    }
+
+    /// Records that the marker is written. Call it only after [`Self::is_floor_reached`].
+    pub fn mark_confirmed(&mut self) {
+        self.phase = Phase::Confirmed;
+        self.previous_round.clear();
+    }
+
+    /// Returns whether the replica may campaign and accept a leadership transfer.
+    pub fn is_confirmed(&self) -> bool {
+        self.phase == Phase::Confirmed
+    }
+
+    /// Returns whether a vote or pre-vote request may be passed on to Raft.
+    pub fn may_vote(&self, candidate_last_log_id: Option<&L>) -> bool {
+        !matches!(
+            self.phase,
+            Phase::CatchingUp {
+                should_abstain: true,
+                ..
+            }
+        ) && self.is_floor_reached(candidate_last_log_id)
+    }
+
+    /// Applies the operator override: later rounds use the replies that arrive and require no
+    /// others. Writes that only unreachable or damaged replicas held are lost.
+    pub fn force(&mut self) {
+        self.is_forced = true;
+    }
+
+    /// Returns what the replica waits for, or `None` before the first round and once confirmed.
+    pub fn get_wait_reason(&self) -> Option<WaitReason<L>> {
+        match &self.phase {
+            Phase::Polling { wait_reason } => wait_reason.clone(),
+            Phase::CatchingUp { floor, .. } => floor.clone().map(WaitReason::Floor),
+            Phase::Confirmed => None,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The state that replicas report to each other in a poll.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies a node in the cluster.
+pub type NodeId = u64;
+
+/// What a replica can prove about its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskState {
+    /// The disk holds every vote and entry that the group relies on.
+    Confirmed,
+    /// The disk may or may not be current, as after a reboot.
+    Unconfirmed,
+    /// The disk is known to lack data that the replica acknowledged.
+    DataLost,
+}
+
+/// A Raft configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership<L> {
+    /// The id of the log entry that holds this configuration.
+    pub log_id: L,
+    /// One set of voters, or two in a joint configuration.
+    pub voter_sets: Vec<BTreeSet<NodeId>>,
+    /// Members that receive the log but do not count toward a quorum.
+    pub learners: BTreeSet<NodeId>,
+}
+
+impl<L> Membership<L> {
+    pub(crate) fn has_voter(&self, node_id: NodeId) -> bool {
+        self.voter_sets
+            .iter()
+            .any(|voters| voters.contains(&node_id))
+    }
+
+    pub(crate) fn iter_members(&self) -> impl Iterator<Item = NodeId> {
+        self.voter_sets
+            .iter()
+            .flatten()
+            .chain(&self.learners)
+            .copied()
+    }
+}
+
+/// One replica's reply to a poll.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaReport<L> {
+    /// What the replica can prove about its disk.
+    pub disk_state: DiskState,
+    /// The term of the replica's vote.
+    pub term: u64,
+    /// The last accepted entry, whether synced or not, or the snapshot's position if that is
+    /// greater. A leader can commit an entry that it has not synced, so the synced position is
+    /// not sufficient.
+    pub last_log_id: Option<L>,
+    /// The newest configuration that the replica knows to be committed. It may lag.
+    pub committed_membership: Option<Membership<L>>,
+    /// The newest configuration at or before `last_log_id`.
+    pub effective_membership: Option<Membership<L>>,
+}
+
+impl<L> ReplicaReport<L> {
+    pub(crate) fn iter_memberships(&self) -> impl Iterator<Item = &Membership<L>> {
+        self.committed_membership
+            .iter()
+            .chain(&self.effective_membership)
+    }
+}
