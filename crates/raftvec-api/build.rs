@@ -1,9 +1,27 @@
 //! Generates the protobuf messages and gRPC services.
 
+/// Messages that the HTTP API and `raftvec cluster status --json` expose as they are.
+const JSON_MESSAGES: [&str; 9] = [
+    "ClusterStatus",
+    "Collection",
+    "CollectionSpec",
+    "GenerationSpec",
+    "Node",
+    "NodeStatus",
+    "ReplicaMove",
+    "ReplicaStatus",
+    "ShardPlacement",
+];
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
     let files = ["raftvec/v1/service.proto", "raftvec/v1/log.proto"];
-    tonic_prost_build::configure()
+    let serde_attributes = "#[derive(serde::Serialize, serde::Deserialize)] #[serde(default)]";
+    JSON_MESSAGES
+        .iter()
+        .fold(tonic_prost_build::configure(), |builder, name| {
+            builder.type_attribute(format!(".raftvec.v1.{name}"), serde_attributes)
+        })
         .bytes(".")
         .btree_map(".")
         .boxed(".raftvec.v1.Error.layout")
