@@ -1,0 +1,157 @@
+//! The format of data files.
+//!
+//! Layout: content, one little-endian u64 checksum per block, trailer. The content starts at
+//! offset 0, so a mapping of the file is aligned. A checksum covers the block's bytes, its index
+//! and the file's identity. A block can therefore be verified without any other part of the file,
+//! and a block of another file or offset is rejected.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Unit of verification and transfer. A file's last block may be shorter.
+pub const BLOCK_BYTES: usize = 1 << 20;
+
+/// Largest content length, which keeps offset arithmetic from overflowing.
+pub(crate) const MAX_CONTENT_BYTES: u64 = 1 << 40;
+pub(crate) const CHECKSUM_BYTES: usize = size_of::<u64>();
+/// Magic and format version (little-endian u32).
+pub(crate) const TRAILER: &[u8] = b"RVBLOCKS\x01\x00\x00\x00";
+
+/// Identity of a data file, determined by its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileRef {
+    /// First 128 bits of the content's BLAKE3 hash. Clients choose the content, so the hash must
+    /// resist constructed collisions.
+    pub hash: u128,
+    /// Content length in bytes.
+    pub length: u64,
+}
+
+impl FileRef {
+    /// Computes the identity of the concatenation of `parts`.
+    pub fn compute(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for part in parts {
+            hasher.update(part);
+        }
+        Self::from_hasher(&hasher)
+    }
+
+    pub(crate) fn from_hasher(hasher: &blake3::Hasher) -> Self {
+        let mut hash = [0; 16];
+        hasher.finalize_xof().fill(&mut hash);
+        Self {
+            hash: u128::from_be_bytes(hash),
+            length: hasher.count(),
+        }
+    }
+
+    /// Returns the length of a block, or 0 if `block_index` is past the end.
+    pub fn get_block_length(&self, block_index: u64) -> usize {
+        self.get_block_range(block_index).len()
+    }
+
+    pub(crate) fn get_block_count(&self) -> u64 {
+        self.length.div_ceil(BLOCK_BYTES as u64)
+    }
+
+    pub(crate) fn get_block_offset(&self, block_index: u64) -> u64 {
+        block_index
+            .saturating_mul(BLOCK_BYTES as u64)
+            .min(self.length)
+    }
+
+    fn get_block_range(&self, block_index: u64) -> Range<usize> {
+        let end = self.get_block_offset(block_index.saturating_add(1));
+        self.get_block_offset(block_index) as usize..end as usize
+    }
+
+    pub(crate) fn get_checksum_offset(&self, block_index: u64) -> u64 {
+        self.length + block_index * CHECKSUM_BYTES as u64
+    }
+
+    pub(crate) fn get_trailer_offset(&self) -> u64 {
+        self.get_checksum_offset(self.get_block_count())
+    }
+
+    /// Computes a block's checksum from the [`hash_block`] of its bytes. The two steps are apart
+    /// because a streaming writer learns the file's identity only at the end.
+    pub(crate) fn compute_checksum(
+        &self,
+        block_index: u64,
+        block_hash: u64,
+    ) -> [u8; CHECKSUM_BYTES] {
+        let mut identity = [0; 32];
+        identity[..16].copy_from_slice(&self.hash.to_le_bytes());
+        identity[16..24].copy_from_slice(&self.length.to_le_bytes());
+        identity[24..].copy_from_slice(&block_index.to_le_bytes());
+        xxh3_64_with_seed(&identity, block_hash).to_le_bytes()
+    }
+
+    /// Verifies the bytes of a whole stored file in parallel, and names the first defect.
+    pub(crate) fn verify_stored_bytes(&self, stored: &[u8]) -> Result<(), Defect> {
+        verify_trailer(
+            stored
+                .get(self.get_trailer_offset() as usize..)
+                .unwrap_or_default(),
+        )?;
+        (0..self.get_block_count())
+            .into_par_iter()
+            .find_first(|&index| {
+                let block_hash = hash_block(&stored[self.get_block_range(index)]);
+                let checksum = self.compute_checksum(index, block_hash);
+                !stored[self.get_checksum_offset(index) as usize..].starts_with(&checksum)
+            })
+            .map_or(Ok(()), |index| Err(Defect::Block(index)))
+    }
+}
+
+impl fmt::Display for FileRef {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}-{}", self.hash, self.length)
+    }
+}
+
+/// One block of a data file, with its stored checksum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub(crate) data: Bytes,
+    pub(crate) checksum: [u8; CHECKSUM_BYTES],
+}
+
+impl Block {
+    /// Returns whether this is block `block_index` of `file`.
+    pub(crate) fn is_valid(&self, file: &FileRef, block_index: u64) -> bool {
+        block_index < file.get_block_count()
+            && self.data.len() == file.get_block_length(block_index)
+            && self.checksum == file.compute_checksum(block_index, hash_block(&self.data))
+    }
+}
+
+/// Why a data file failed verification.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Defect {
+    #[error("the trailer is missing or invalid")]
+    Trailer,
+    #[error("checksum mismatch at block_index={0}")]
+    Block(u64),
+    #[error("length={0} exceeds the maximum of {MAX_CONTENT_BYTES} bytes")]
+    Length(u64),
+}
+
+pub(crate) fn hash_block(data: &[u8]) -> u64 {
+    xxh3_64(data)
+}
+
+/// Verifies the bytes at a file's trailer offset. Bytes after the trailer are never used.
+pub(crate) fn verify_trailer(bytes: &[u8]) -> Result<(), Defect> {
+    bytes
+        .starts_with(TRAILER)
+        .then_some(())
+        .ok_or(Defect::Trailer)
+}

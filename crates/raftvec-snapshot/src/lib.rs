@@ -1,0 +1,24 @@
+//! Crash-safe storage for snapshots.
+//!
+//! A snapshot is a small [`Manifest`] over immutable, block-checksummed files that are named by
+//! their content, so successive snapshots and different replicas share unchanged files. A
+//! [`Repository`] holds the snapshots of one Raft group. All I/O is synchronous and goes through
+//! [`FileSystem`]. `docs/snapshots.md` describes the formats.
+
+mod data_file;
+mod error;
+mod file_system;
+mod manifest;
+mod record;
+mod repository;
+
+pub use data_file::{BLOCK_BYTES, Block, FileRef};
+pub use error::{Error, Result};
+pub use file_system::{
+    CrashMode, FileSystem, MAPPING_ALIGNMENT, OsFileSystem, SimulatedFileSystem, WritableFile,
+};
+pub use manifest::{Manifest, SnapshotContents, SnapshotFile};
+pub use record::{read_record, write_record};
+pub use repository::{
+    FileHandle, FileWriter, LoadedFile, PartialFile, Repository, ScrubReport, Snapshot,
+};

@@ -1,0 +1,155 @@
+//! Storage of snapshots and files that arrive from peers.
+//!
+//! A partial file has the layout of a complete one, and each block is written with its checksum.
+//! The blocks that verify are the record of progress, so there is no separate state to keep
+//! consistent across crashes.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use parking_lot::Mutex;
+
+use super::file_name::FileName;
+use super::syncing_file::SyncingFile;
+use super::{FileHandle, Repository, Snapshot};
+use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
+use crate::file_system::remove_or_warn;
+use crate::{Block, Error, FileRef, Manifest, Result};
+
+impl Repository {
+    /// Records `manifest` as the snapshot being downloaded, replacing the previous one.
+    ///
+    /// Its complete and partial files are kept, across restarts too, until a snapshot with the
+    /// same or a greater index is published or [`Repository::abandon_download`] is called.
+    pub fn begin_download(&self, manifest: Manifest) -> Result<Snapshot> {
+        let snapshot = self.pin_manifest(manifest)?;
+        let _directory = self.lock_directory();
+        self.write_manifest(FileName::Download, snapshot.manifest())?;
+        self.lock_state().download = Some(snapshot.clone());
+        Ok(snapshot)
+    }
+
+    /// Returns the snapshot that [`Repository::begin_download`] recorded, while it is kept.
+    pub fn get_download(&self) -> Option<Snapshot> {
+        self.lock_state().download.clone()
+    }
+
+    /// Removes the download and the files that only it pins.
+    pub fn abandon_download(&self) -> Result<()> {
+        let directory = self.lock_directory();
+        self.remove_download()?;
+        drop(directory);
+        self.collect_garbage()
+    }
+
+    /// Requires the directory lock.
+    pub(super) fn remove_download(&self) -> Result<()> {
+        self.remove_file(FileName::Download)?;
+        self.lock_state().download = None;
+        Ok(())
+    }
+
+    /// Opens `file` to receive blocks, keeping the valid blocks of an interrupted download or a
+    /// quarantined copy.
+    pub fn open_partial_file(&self, file: &FileRef) -> Result<PartialFile> {
+        let path = self.get_path(FileName::Partial(*file));
+        if file.length > MAX_CONTENT_BYTES {
+            return Err(Error::damaged(&path, Defect::Length(file.length)));
+        }
+        let handle = self.pin_file(*file);
+        let directory = self.lock_directory();
+        let output = SyncingFile::open(self.file_system(), path)?;
+        drop(directory);
+        let missing_blocks = self.find_invalid_blocks(output.path(), file);
+        Ok(PartialFile {
+            repository: self.clone(),
+            handle,
+            state: Mutex::new(PartialState {
+                output,
+                missing_blocks,
+            }),
+        })
+    }
+
+    /// An unreadable block counts as invalid, because overwriting it can repair the sector.
+    fn find_invalid_blocks(&self, path: &Path, file: &FileRef) -> BTreeSet<u64> {
+        (0..file.get_block_count())
+            .filter(|&index| !matches!(self.read_valid_block(path, file, index), Ok(Some(_))))
+            .collect()
+    }
+}
+
+/// A data file that receives its blocks in any order. Dropping it keeps the blocks on disk.
+pub struct PartialFile {
+    repository: Repository,
+    handle: FileHandle,
+    state: Mutex<PartialState>,
+}
+
+struct PartialState {
+    output: SyncingFile,
+    missing_blocks: BTreeSet<u64>,
+}
+
+impl PartialFile {
+    /// Lists the indexes of the blocks that have not been written, in ascending order.
+    pub fn list_missing_blocks(&self) -> Vec<u64> {
+        self.state.lock().missing_blocks.iter().copied().collect()
+    }
+
+    /// Verifies and writes a block.
+    ///
+    /// # Errors
+    ///
+    /// After [`Error::Damaged`] the file is unchanged, and another copy of the block may be
+    /// written. Any other error removes the file.
+    pub fn write_block(&self, block_index: u64, block: &Block) -> Result<()> {
+        let file = self.handle.file_ref();
+        if !block.is_valid(&file, block_index) {
+            let path = self.repository.get_file_path(&file);
+            return Err(Error::damaged(&path, Defect::Block(block_index)));
+        }
+        let mut state = self.state.lock();
+        self.write_or_remove(&mut state.output, |output| {
+            output.write_at(file.get_block_offset(block_index), &block.data)?;
+            output.write_at(file.get_checksum_offset(block_index), &block.checksum)
+        })?;
+        state.missing_blocks.remove(&block_index);
+        Ok(())
+    }
+
+    /// Syncs the file and adds it to the repository. Fails if a block is missing.
+    pub fn finish(&self) -> Result<FileHandle> {
+        let file = self.handle.file_ref();
+        let mut state = self.state.lock();
+        if !state.missing_blocks.is_empty() {
+            return Err(Error::MissingFile { file });
+        }
+        self.write_or_remove(&mut state.output, |output| {
+            output.write_at(file.get_trailer_offset(), TRAILER)?;
+            output.sync()
+        })?;
+        let _directory = self.repository.lock_directory();
+        // A local writer or a concurrent download may have completed the same file.
+        if !self.repository.has_file(&file) {
+            self.repository
+                .commit_file(state.output.path(), &self.handle)?;
+        }
+        Ok(self.handle.clone())
+    }
+
+    /// Removes the file at its first failure. After a failed sync its blocks would still verify
+    /// from the page cache, and a resumed download would accept them although they are not durable.
+    fn write_or_remove(
+        &self,
+        output: &mut SyncingFile,
+        write: impl FnOnce(&mut SyncingFile) -> Result<()>,
+    ) -> Result<()> {
+        let is_removed = output.has_failed();
+        let result = write(output);
+        if result.is_err() && !is_removed {
+            remove_or_warn(self.repository.file_system(), output.path());
+        }
+        result
+    }
+}

@@ -1,0 +1,183 @@
+//! Verified reads of data files, quarantine and scrubbing.
+
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+
+use super::file_name::FileName;
+use super::{FileHandle, Repository};
+use crate::data_file::{CHECKSUM_BYTES, Defect, TRAILER, verify_trailer};
+use crate::{Block, Error, FileRef, Result};
+
+/// The verified content of a data file.
+#[derive(Clone, Debug)]
+pub struct LoadedFile {
+    /// A mapping of the content, aligned to [`crate::MAPPING_ALIGNMENT`].
+    pub bytes: Bytes,
+    /// Keeps the file in the repository.
+    pub handle: FileHandle,
+}
+
+/// The outcome of [`Repository::scrub`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScrubReport {
+    /// Summed content length of the intact files.
+    pub verified_bytes: u64,
+    /// Files that this pass found damaged or deleted.
+    pub damaged_files: Vec<FileRef>,
+    /// Number of damaged or deleted manifests that were restored from memory.
+    pub rewritten_manifest_count: usize,
+}
+
+/// Why reading a data file failed.
+#[derive(Debug, thiserror::Error)]
+enum ReadFailure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Defect(#[from] Defect),
+}
+
+impl Repository {
+    /// Maps `file` and verifies its blocks in parallel. A damaged file is quarantined.
+    pub fn load_file(&self, file: &FileRef) -> Result<LoadedFile> {
+        let (bytes, handle) = self.read_or_quarantine(file, |path| {
+            let mut bytes = self.file_system().map_file(path)?;
+            file.verify_stored_bytes(&bytes)?;
+            bytes.truncate(file.length as usize);
+            Ok(bytes)
+        })?;
+        Ok(LoadedFile { bytes, handle })
+    }
+
+    /// Loads `files` in parallel, and returns the results in the same order.
+    pub fn load_files(&self, files: &[FileRef]) -> Vec<Result<LoadedFile>> {
+        files.par_iter().map(|file| self.load_file(file)).collect()
+    }
+
+    /// Reads and verifies one block, or returns `None` if `block_index` is past the end. A damaged
+    /// file is quarantined.
+    pub fn read_block(&self, file: &FileRef, block_index: u64) -> Result<Option<Block>> {
+        if block_index >= file.get_block_count() {
+            return Ok(None);
+        }
+        let (block, _) = self.read_or_quarantine(file, |path| {
+            let block = self.read_valid_block(path, file, block_index)?;
+            Ok(block.ok_or(Defect::Block(block_index))?)
+        })?;
+        Ok(Some(block))
+    }
+
+    /// Verifies and pins `file`, on the calling thread. A damaged file is quarantined.
+    pub fn verify_file(&self, file: &FileRef) -> Result<FileHandle> {
+        let ((), handle) = self.read_or_quarantine(file, |path| {
+            for index in 0..file.get_block_count() {
+                self.read_valid_block(path, file, index)?
+                    .ok_or(Defect::Block(index))?;
+            }
+            let offset = file.get_trailer_offset();
+            let trailer = self.file_system().read_at(path, offset, TRAILER.len())?;
+            Ok(verify_trailer(&trailer)?)
+        })?;
+        Ok(handle)
+    }
+
+    /// Verifies every data file and manifest. Damaged files are quarantined.
+    pub fn scrub(&self) -> Result<ScrubReport> {
+        let mut report = ScrubReport {
+            rewritten_manifest_count: self.scrub_manifests(),
+            ..ScrubReport::default()
+        };
+        let files = self.lock_state().files.clone();
+        for file in files {
+            match self.verify_file(&file) {
+                Ok(_) => report.verified_bytes += file.length,
+                Err(Error::Damaged { .. }) => report.damaged_files.push(file),
+                // The file was collected or quarantined since it was listed.
+                Err(Error::MissingFile { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(report)
+    }
+
+    /// Returns the number of rewritten manifests. A failure, such as a full disk, is only logged
+    /// so that the data files are still verified.
+    fn scrub_manifests(&self) -> usize {
+        let _directory = self.lock_directory();
+        let snapshots = self.lock_state().snapshots.clone();
+        let mut rewritten_count = 0;
+        for (id, snapshot) in snapshots {
+            let name = FileName::Manifest(id);
+            if matches!(self.read_manifest(name), Ok(Some(stored)) if stored == *snapshot.manifest())
+            {
+                continue;
+            }
+            tracing::warn!(path = ?self.get_path(name), "rewriting a damaged snapshot manifest");
+            match self.write_manifest(name, snapshot.manifest()) {
+                Ok(()) => rewritten_count += 1,
+                Err(error) => tracing::warn!(%error, "failed to rewrite a snapshot manifest"),
+            }
+        }
+        rewritten_count
+    }
+
+    /// Reads a block of the copy of `file` at `path`, or returns `None` if the block is invalid.
+    pub(super) fn read_valid_block(
+        &self,
+        path: &Path,
+        file: &FileRef,
+        index: u64,
+    ) -> io::Result<Option<Block>> {
+        let read_at = |offset, length| self.file_system().read_at(path, offset, length);
+        let checksum = read_at(file.get_checksum_offset(index), CHECKSUM_BYTES)?;
+        let Ok(checksum) = checksum.try_into() else {
+            return Ok(None);
+        };
+        let data = read_at(file.get_block_offset(index), file.get_block_length(index))?.into();
+        Ok(Some(Block { data, checksum }).filter(|block| block.is_valid(file, index)))
+    }
+
+    /// Runs `read` on the path of `file` while the file is pinned.
+    fn read_or_quarantine<T>(
+        &self,
+        file: &FileRef,
+        read: impl FnOnce(&Path) -> std::result::Result<T, ReadFailure>,
+    ) -> Result<(T, FileHandle)> {
+        let handle = self.pin_file(*file);
+        if !self.has_file(file) {
+            return Err(Error::MissingFile { file: *file });
+        }
+        let path = self.get_file_path(file);
+        let error = match read(&path) {
+            Ok(value) => return Ok((value, handle)),
+            Err(ReadFailure::Io(error)) if error.kind() != io::ErrorKind::NotFound => {
+                Error::from_read_failure(&path, error)
+            }
+            Err(failure) => Error::damaged(&path, failure),
+        };
+        if matches!(error, Error::Damaged { .. }) {
+            self.quarantine_file(file, &error);
+        }
+        Err(error)
+    }
+
+    /// Turns `file` into a partial file, so that a repair transfers only its damaged blocks.
+    ///
+    /// The rename need not succeed or be durable: every read verifies, so a restarted process
+    /// finds the damage again.
+    fn quarantine_file(&self, file: &FileRef, cause: &Error) {
+        let _directory = self.lock_directory();
+        if !self.lock_state().files.remove(file) {
+            return;
+        }
+        self.lock_state().quarantine_count += 1;
+        let partial_path = self.get_path(FileName::Partial(*file));
+        let rename_result = self
+            .file_system()
+            .rename(&self.get_file_path(file), &partial_path);
+        tracing::warn!(%cause, ?rename_result, "quarantined a snapshot file");
+    }
+}
