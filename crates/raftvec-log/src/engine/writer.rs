@@ -1,0 +1,87 @@
+//! The writer thread: one write and one fsync for the pending changes of all groups.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::Receiver;
+use std::thread;
+
+use raft_engine::env::FileSystem;
+use raft_engine::{Command, LogBatch};
+
+use super::entry::{Envelope, wrap_entry};
+use super::failure::FailureHandler;
+use super::{Engine, RECORD_FORMAT_VERSION, RECORD_KEY};
+use crate::backend::{FLUSH_INTERVAL, FULL_DISK_RETRY_INTERVAL, GroupWrite};
+use crate::commit::SharedLog;
+
+pub(super) fn run_writer<F: FileSystem>(
+    engine: &Engine<F>,
+    shared: &SharedLog,
+    wakeups: &Receiver<()>,
+    failure: &FailureHandler,
+) {
+    while !shared.is_drained() && !failure.has_failed() {
+        _ = wakeups.recv_timeout(FLUSH_INTERVAL);
+        let Some(batch) = shared.take_batch() else {
+            continue;
+        };
+        match write_with_retries(engine, shared, &batch.writes) {
+            Ok(()) if failure.has_failed() => return,
+            Ok(()) => shared.complete_batch(batch),
+            Err(error) if is_disk_full(&error) => return,
+            Err(error) => failure.stop_process(&format!("cannot write a log batch: {error}")),
+        }
+    }
+}
+
+/// Retries for as long as the disk is full and the store is open. This is safe because raft-engine
+/// removes a partial write, and because the error never comes from fsync.
+fn write_with_retries<F: FileSystem>(
+    engine: &Engine<F>,
+    shared: &SharedLog,
+    writes: &[GroupWrite],
+) -> raft_engine::Result<()> {
+    loop {
+        let result = engine.write(&mut encode_batch(writes)?, true);
+        let is_full = result.as_ref().is_err_and(is_disk_full);
+        if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
+            tracing::warn!(
+                directory = engine.path(),
+                is_full,
+                "the log's disk space state changed"
+            );
+        }
+        if !is_full || shared.is_closed() {
+            return result.map(drop);
+        }
+        thread::sleep(FULL_DISK_RETRY_INTERVAL);
+    }
+}
+
+fn is_disk_full(error: &raft_engine::Error) -> bool {
+    matches!(error, raft_engine::Error::Io(error)
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
+fn encode_batch(writes: &[GroupWrite]) -> raft_engine::Result<LogBatch> {
+    let mut batch = LogBatch::default();
+    for write in writes {
+        if write.should_clear {
+            batch.add_command(write.group_id, Command::Clean);
+        }
+        if let Some(index) = write.purge_before_index {
+            batch.add_command(write.group_id, Command::Compact { index });
+        }
+        let entries: Vec<_> = (write.first_index..)
+            .zip(&write.entries)
+            .map(|(index, payload)| wrap_entry(index, payload))
+            .collect();
+        batch.add_entries::<Envelope>(write.group_id, &entries)?;
+        if let Some(record) = &write.record {
+            let value = postcard::to_extend(record, vec![RECORD_FORMAT_VERSION])
+                .map_err(io::Error::other)?;
+            batch.put(write.group_id, RECORD_KEY.to_vec(), value)?;
+        }
+    }
+    Ok(batch)
+}

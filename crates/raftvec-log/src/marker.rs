@@ -1,0 +1,38 @@
+//! The marker: a record of a group's last acknowledged batch that survives a process restart but
+//! neither a reboot nor a restore of the data directory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Confirmation, GroupIdentity, GroupRecord};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marker {
+    pub identity: GroupIdentity,
+    pub confirmation: Confirmation,
+    pub batch_count: u64,
+}
+
+impl From<&GroupRecord> for Marker {
+    fn from(record: &GroupRecord) -> Self {
+        Self {
+            identity: record.identity,
+            confirmation: record.confirmation,
+            batch_count: record.batch_count,
+        }
+    }
+}
+
+/// Returns the confirmation that a stored record and its marker prove together.
+pub(crate) fn verify_confirmation(record: &GroupRecord, marker: Option<Marker>) -> Confirmation {
+    match marker {
+        // The disk is one batch ahead if the process stopped between fsync and the marker update.
+        Some(marker)
+            if marker.confirmation == record.confirmation
+                && record.batch_count >= marker.batch_count =>
+        {
+            record.confirmation
+        }
+        None if record.confirmation != Confirmation::Revoked => Confirmation::Absent,
+        _ => Confirmation::Revoked,
+    }
+}
