@@ -1,0 +1,162 @@
+//! Calls of the Admin service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_api::admin_client::AdminClient;
+use raftvec_api::{
+    ClusterStatus, Collection, CollectionSpec, DeleteCollectionRequest, DrainNodeRequest,
+    DrainNodeResponse, ForceRejoinRequest, ForceRejoinResponse, GetClusterStatusRequest,
+    GetNodeStatusRequest, InitClusterRequest, InitClusterResponse, Node, NodeStatus,
+    RemoveNodeRequest, RemoveNodeResponse, Result, SaveSnapshotsRequest, Topology,
+};
+use tonic::{Response, Status};
+
+use crate::grpc::convert_response;
+use crate::topology::{build_seed, call_with_timeout, convert_to_read_error};
+use crate::{Client, GrpcChannel};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+const CHANGE_TIMEOUT: Duration = Duration::from_mins(2);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_hours(1);
+
+type Admin = AdminClient<GrpcChannel>;
+
+impl Client {
+    /// Forms a cluster from the started nodes. Repeating it is harmless.
+    pub async fn init_cluster(&self) -> Result<InitClusterResponse> {
+        self.change_cluster(InitClusterRequest {}, |mut admin, request| async move {
+            admin.init_cluster(request).await
+        })
+        .await
+    }
+
+    /// Returns the cached topology, and fetches it if there is none.
+    pub async fn get_topology(&self) -> Result<Arc<Topology>> {
+        match self.topology.get_cached() {
+            Some(topology) => Ok(topology),
+            None => self.topology.fetch(false).await,
+        }
+    }
+
+    /// Fetches the catalog's topology, or a node's copy if the catalog is unavailable.
+    pub async fn refresh_topology(&self) -> Result<Arc<Topology>> {
+        match self.topology.fetch(true).await {
+            Ok(topology) => Ok(topology),
+            Err(_) => self.topology.fetch(false).await,
+        }
+    }
+
+    /// Returns the status of every node and replica.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        let call = |mut admin: Admin| async move {
+            admin.get_cluster_status(GetClusterStatusRequest {}).await
+        };
+        self.topology
+            .call_any_node(|node| async move {
+                self.call_admin(node, STATUS_TIMEOUT, call)
+                    .await
+                    .map_err(convert_to_read_error)
+            })
+            .await
+    }
+
+    /// Returns the current status of the node at the gRPC `address`.
+    pub async fn get_node_status(&self, address: &str) -> Result<NodeStatus> {
+        let call =
+            |mut admin: Admin| async move { admin.get_node_status(GetNodeStatusRequest {}).await };
+        self.call_admin(build_seed(address.to_owned()), STATUS_TIMEOUT, call)
+            .await
+            .map_err(convert_to_read_error)
+    }
+
+    /// Makes the node at the gRPC `address` save a snapshot of each replica and trim its log.
+    pub async fn save_snapshots(&self, address: &str) -> Result<NodeStatus> {
+        let call =
+            |mut admin: Admin| async move { admin.save_snapshots(SaveSnapshotsRequest {}).await };
+        self.call_admin(build_seed(address.to_owned()), SNAPSHOT_TIMEOUT, call)
+            .await
+    }
+
+    /// Creates a collection and returns its placement. It also succeeds if the collection exists
+    /// with the same `spec`.
+    pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
+        spec.validate()?;
+        self.change_cluster(spec, |mut admin, request| async move {
+            admin.create_collection(request).await
+        })
+        .await
+    }
+
+    /// Deletes a collection with all its items, and returns whether it existed.
+    pub async fn delete_collection(&self, name: &str) -> Result<bool> {
+        let request = DeleteCollectionRequest {
+            name: name.to_owned(),
+        };
+        let response = self.change_cluster(request, |mut admin, request| async move {
+            admin.delete_collection(request).await
+        });
+        Ok(response.await?.existed)
+    }
+
+    /// Starts or cancels moving every replica off a node.
+    pub async fn drain_node(&self, request: DrainNodeRequest) -> Result<DrainNodeResponse> {
+        self.change_cluster(request, |mut admin, request| async move {
+            admin.drain_node(request).await
+        })
+        .await
+    }
+
+    /// Removes a node that holds no replica.
+    pub async fn remove_node(&self, request: RemoveNodeRequest) -> Result<RemoveNodeResponse> {
+        self.change_cluster(request, |mut admin, request| async move {
+            admin.remove_node(request).await
+        })
+        .await
+    }
+
+    /// Lets replicas rejoin without the voters that they wait for. It may lose acknowledged writes.
+    pub async fn force_rejoin(&self, request: ForceRejoinRequest) -> Result<ForceRejoinResponse> {
+        self.change_cluster(request, |mut admin, request| async move {
+            admin.force_rejoin(request).await
+        })
+        .await
+    }
+
+    /// Sends a change to any node. The catalog does not deduplicate changes, so one whose outcome
+    /// is unknown is not sent again.
+    async fn change_cluster<R: Clone, T, F>(
+        &self,
+        request: R,
+        call: impl Fn(Admin, R) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let response = self
+            .topology
+            .call_any_node(|node| {
+                self.call_admin(node, CHANGE_TIMEOUT, |admin| call(admin, request.clone()))
+            })
+            .await?;
+        // The change has succeeded even if this fails, and later requests correct the cache.
+        let _ = self.topology.fetch(true).await;
+        Ok(response)
+    }
+
+    async fn call_admin<T, F>(
+        &self,
+        node: Node,
+        timeout: Duration,
+        call: impl FnOnce(Admin) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let response = call(self.topology.connector.get_admin_client(&node)?);
+        call_with_timeout(&node, timeout, async {
+            convert_response(&node, response.await)
+        })
+        .await
+    }
+}

@@ -1,0 +1,185 @@
+//! The stateless entry points for reads and writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_api::{
+    Error, ErrorCode, ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse,
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::read::Reader;
+use crate::retry::Destination;
+use crate::routing::Route;
+use crate::topology::{TopologyCache, build_seed};
+use crate::write::Writer;
+use crate::{GrpcConfig, GrpcConnector, NodeConnector, Session};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Keeps the deadline from overflowing.
+const MAX_TIMEOUT: Duration = Duration::from_hours(24);
+
+/// Options of [`Client::read`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    /// Bounds the read with all its retries. The default is 10 s.
+    pub timeout: Duration,
+    /// Makes a single attempt on this node's replicas, which answer or refuse.
+    pub node_id: Option<u64>,
+}
+
+impl Default for ReadOptions {
+    fn default() -> Self {
+        Self {
+            timeout: DEFAULT_TIMEOUT,
+            node_id: None,
+        }
+    }
+}
+
+/// Options of [`Client::write`].
+#[derive(Clone, Copy, Debug)]
+pub struct WriteOptions {
+    /// Bounds the write with all its retries. The default is 10 s.
+    pub timeout: Duration,
+}
+
+impl Default for WriteOptions {
+    fn default() -> Self {
+        Self {
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+}
+
+/// A handle to a cluster. Clones share connections and routing state.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) topology: Arc<TopologyCache>,
+}
+
+impl Client {
+    /// Creates a client that discovers the cluster through any of `grpc_addresses` (host:port). It
+    /// connects on first use.
+    pub fn new(
+        grpc_addresses: impl IntoIterator<Item = impl Into<String>>,
+        config: GrpcConfig,
+    ) -> Result<Self> {
+        Ok(Self::with_connector(
+            grpc_addresses,
+            Arc::new(GrpcConnector::new(config)?),
+        ))
+    }
+
+    /// Creates a client that reaches nodes through `connector`.
+    pub fn with_connector(
+        seed_addresses: impl IntoIterator<Item = impl Into<String>>,
+        connector: Arc<dyn NodeConnector>,
+    ) -> Self {
+        let seeds = seed_addresses
+            .into_iter()
+            .map(|address| build_seed(address.into()))
+            .collect();
+        Self {
+            topology: Arc::new(TopologyCache::new(seeds, connector)),
+        }
+    }
+
+    /// Starts a session on `collection`.
+    pub fn open_session(&self, collection: impl Into<String>) -> Session {
+        Session::new(self.clone(), collection.into())
+    }
+
+    /// Sends a write to the leaders of its shards, and retries without applying it twice.
+    ///
+    /// `OUTCOME_UNKNOWN` means that the write may apply, or applied on only some shards. After any
+    /// other error, nothing that this call sent will apply. That says nothing about an earlier
+    /// call with the same `request.write_id`: if its outcome was unknown, it stays unknown.
+    pub async fn write(
+        &self,
+        request: WriteRequest,
+        options: WriteOptions,
+    ) -> Result<WriteResponse> {
+        request.validate()?;
+        let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
+            unreachable!("validate requires target and operation");
+        };
+        let caller_write_id = request.write_id.as_ref();
+        self.route_request(target, options.timeout, |route| async move {
+            Writer {
+                route: &route,
+                caller_write_id,
+            }
+            .write(operation)
+            .await
+        })
+        .await
+    }
+
+    /// Sends a read to one replica of each of its shards and merges the results. It fails unless
+    /// every shard answers.
+    pub async fn read(&self, request: ReadRequest, options: ReadOptions) -> Result<ReadResponse> {
+        request.validate()?;
+        let request = &request;
+        let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
+            unreachable!("validate requires target and operation");
+        };
+        let destination = options
+            .node_id
+            .map_or(Destination::AnyReplica, Destination::Node);
+        self.route_request(target, options.timeout, |route| async move {
+            Reader {
+                route: &route,
+                request,
+                destination,
+            }
+            .read(operation)
+            .await
+        })
+        .await
+    }
+
+    /// Calls `execute`, and again whenever it reveals a tenant's layout or a deleted collection.
+    async fn route_request<'a, T, F>(
+        &'a self,
+        target: &'a Target,
+        timeout: Duration,
+        execute: impl Fn(Route<'a>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        loop {
+            let collection = timeout_at(
+                deadline,
+                self.topology.resolve_collection(&target.collection),
+            )
+            .await
+            .map_err(|_| {
+                Error::unavailable(format!("the topology was not available within {timeout:?}"))
+            })??;
+            match execute(Route::new(
+                &self.topology,
+                collection.clone(),
+                &target.tenant,
+                deadline,
+            ))
+            .await
+            {
+                Err(error) if error.code() == ErrorCode::StaleTopology => {}
+                Err(error) if error.code() == ErrorCode::StaleLayout => {
+                    let layout = error
+                        .layout
+                        .filter(|layout| !layout.shard_indexes.is_empty());
+                    let layout = layout.ok_or_else(|| Error::unavailable(error.message))?;
+                    collection
+                        .layouts
+                        .write()
+                        .insert(target.tenant.clone(), *layout);
+                }
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The boundary between routing and the network.
+
+use async_trait::async_trait;
+use raftvec_api::admin_client::AdminClient;
+use raftvec_api::{
+    GetNodeStatusRequest, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, Topology,
+    WriteRequest, WriteResponse,
+};
+
+use crate::grpc::{GrpcChannel, convert_response};
+
+/// Sends one request to one node, without retries.
+///
+/// If the node may have received a write but did not answer, the error must be `OUTCOME_UNKNOWN`.
+/// The caller enforces timeouts by dropping the future.
+#[async_trait]
+pub trait NodeConnector: Send + Sync + 'static {
+    /// Sends a routed write.
+    async fn write(&self, node: &Node, request: WriteRequest) -> Result<WriteResponse>;
+
+    /// Sends a routed read.
+    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse>;
+
+    /// Fetches the topology.
+    async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology>;
+
+    /// Returns a client for the node's Admin service.
+    fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>>;
+
+    /// Checks that the node responds, with no side effect.
+    async fn ping(&self, node: &Node) -> Result<()> {
+        let mut admin = self.get_admin_client(node)?;
+        convert_response(
+            node,
+            admin.get_node_status(GetNodeStatusRequest::default()).await,
+        )
+        .map(drop)
+    }
+
+    /// Returns whether the client runs inside `node`. A seed has only its addresses set.
+    fn is_local(&self, _node: &Node) -> bool {
+        false
+    }
+}

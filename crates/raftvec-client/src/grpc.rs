@@ -1,0 +1,184 @@
+//! The gRPC implementation of [`NodeConnector`].
+
+use std::collections::HashMap;
+use std::error::Error as _;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::RwLock;
+use raftvec_api::admin_client::AdminClient;
+use raftvec_api::data_client::DataClient;
+use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_api::{
+    API_KEY_HEADER, Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result,
+    Topology, WriteRequest, WriteResponse,
+};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::{Code, ConnectError, Request, Response, Status};
+
+use crate::NodeConnector;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+const MAX_FRAME_BYTES: u32 = 1 << 20;
+
+/// A channel that adds the API key to each request.
+pub type GrpcChannel = InterceptedService<Channel, ApiKeyInterceptor>;
+
+/// How to connect to nodes.
+#[derive(Clone, Default)]
+pub struct GrpcConfig {
+    /// Connections are plaintext without it.
+    pub tls: Option<ClientTlsConfig>,
+    /// Sent in the `api-key` metadata.
+    pub api_key: Option<String>,
+    /// Connects to `Node.peer_address` instead of `Node.grpc_address`, as a forwarding node does.
+    pub use_peer_address: bool,
+    /// Source address of outgoing connections.
+    pub local_ip: Option<IpAddr>,
+}
+
+/// Builds a channel to `address` (host:port) that connects on first use, reconnects after a
+/// failure, and drops a connection whose peer has gone silent.
+pub fn build_channel(
+    address: &str,
+    tls: Option<&ClientTlsConfig>,
+    local_ip: Option<IpAddr>,
+) -> Result<Channel> {
+    let convert_error = |error| Error::invalid_argument(format!("address {address:?}: {error:?}"));
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
+        .map_err(convert_error)?
+        .local_address(local_ip)
+        .tcp_nodelay(true)
+        .connect_timeout(CONNECT_TIMEOUT)
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES);
+    if let Some(tls) = tls {
+        endpoint = endpoint
+            .tls_config(tls.clone().timeout(KEEPALIVE_TIMEOUT))
+            .map_err(convert_error)?;
+    }
+    Ok(endpoint.connect_lazy())
+}
+
+/// Adds the `api-key` metadata.
+#[derive(Clone)]
+pub struct ApiKeyInterceptor(Option<AsciiMetadataValue>);
+
+impl Interceptor for ApiKeyInterceptor {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(api_key) = &self.0 {
+            request
+                .metadata_mut()
+                .insert(API_KEY_HEADER, api_key.clone());
+        }
+        Ok(request)
+    }
+}
+
+fn parse_api_key(api_key: &str) -> Result<AsciiMetadataValue> {
+    let mut value = AsciiMetadataValue::try_from(api_key)
+        .map_err(|_| Error::invalid_argument("api_key contains a control character"))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+/// Keeps one HTTP/2 connection to each node that it has been asked to reach.
+pub struct GrpcConnector {
+    config: GrpcConfig,
+    interceptor: ApiKeyInterceptor,
+    channels: RwLock<HashMap<String, GrpcChannel>>,
+}
+
+impl GrpcConnector {
+    /// Creates a connector without connecting.
+    pub fn new(config: GrpcConfig) -> Result<Self> {
+        let api_key = config.api_key.as_deref().map(parse_api_key).transpose()?;
+        Ok(Self {
+            config,
+            interceptor: ApiKeyInterceptor(api_key),
+            channels: RwLock::default(),
+        })
+    }
+
+    fn get_channel(&self, node: &Node) -> Result<GrpcChannel> {
+        let address = if self.config.use_peer_address {
+            &node.peer_address
+        } else {
+            &node.grpc_address
+        };
+        if let Some(channel) = self.channels.read().get(address) {
+            return Ok(channel.clone());
+        }
+        let channel = build_channel(address, self.config.tls.as_ref(), self.config.local_ip)?;
+        let channel = InterceptedService::new(channel, self.interceptor.clone());
+        Ok(self
+            .channels
+            .write()
+            .entry(address.clone())
+            .or_insert(channel)
+            .clone())
+    }
+
+    fn get_data_client(&self, node: &Node) -> Result<DataClient<GrpcChannel>> {
+        Ok(DataClient::new(self.get_channel(node)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+}
+
+#[async_trait]
+impl NodeConnector for GrpcConnector {
+    async fn write(&self, node: &Node, request: WriteRequest) -> Result<WriteResponse> {
+        convert_response(node, self.get_data_client(node)?.write(request).await)
+    }
+
+    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
+        convert_response(node, self.get_data_client(node)?.read(request).await)
+    }
+
+    async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology> {
+        convert_response(
+            node,
+            self.get_admin_client(node)?.get_topology(request).await,
+        )
+    }
+
+    fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
+        Ok(AdminClient::new(self.get_channel(node)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+}
+
+pub(crate) fn convert_response<T>(node: &Node, response: Result<Response<T>, Status>) -> Result<T> {
+    response.map(Response::into_inner).map_err(|status| {
+        Error::from_status_details(&status).unwrap_or_else(|| {
+            convert_transport_status(status).add_context(format_args!("node {:?}", node.name))
+        })
+    })
+}
+
+/// Converts a status that the gRPC layer produced. It is a refusal only if it proves that no
+/// handler received the request.
+fn convert_transport_status(status: Status) -> Error {
+    let connect_error_cause = std::iter::successors(status.source(), |&error| error.source())
+        .skip_while(|error| !error.is::<ConnectError>())
+        .last();
+    if let Some(cause) = connect_error_cause {
+        return Error::unavailable(format!("cannot connect: {cause}"));
+    }
+    match status.code() {
+        Code::Unauthenticated => Error::new(ErrorCode::Unauthenticated, status.message()),
+        // A message exceeds the size limit, which the response to a write never does.
+        Code::OutOfRange => Error::invalid_argument(status.message()),
+        _ => status.into(),
+    }
+}

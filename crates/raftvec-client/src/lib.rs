@@ -1,0 +1,37 @@
+//! The raftvec client: it routes requests straight to replicas, retries them safely and tracks
+//! session tokens. Servers forward requests with the same code.
+//!
+//! ```no_run
+//! use raftvec_api::{Item, Query, Vector};
+//! use raftvec_client::{Client, GrpcConfig};
+//!
+//! # async fn run() -> raftvec_api::Result<()> {
+//! let client = Client::new(["127.0.0.1:6334"], GrpcConfig::default())?;
+//! let session = client.open_session("passages").with_tenant("acme");
+//! let vector = Vector::new("v1", &[0.6, 0.8]);
+//! let item = Item { id: Some(7.into()), vectors: vec![vector.clone()], ..Item::default() };
+//! session.upsert(vec![item]).await?;
+//! let result = session.query(Query { vector: Some(vector), k: 10, ..Query::default() }).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod admin;
+mod client;
+mod connector;
+mod grpc;
+mod merge;
+mod preconditions;
+mod read;
+mod replica;
+mod retry;
+mod routing;
+mod session;
+mod topology;
+mod write;
+mod write_id;
+
+pub use client::{Client, ReadOptions, WriteOptions};
+pub use connector::NodeConnector;
+pub use grpc::{ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_channel};
+pub use session::Session;

@@ -1,0 +1,250 @@
+//! Combines the results of the shards that one request spans.
+
+use std::collections::{BTreeMap, HashMap};
+
+use prost::Message;
+use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_api::read_request::Operation;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::{
+    Description, Error, ErrorCode, GenerationStatus, Hit, ItemId, ItemPage, QueryResult,
+    ReadResponse, Result, SessionToken, TenantStatus, WriteResponse,
+};
+
+const MAX_PAGE_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+
+macro_rules! define_extractors {
+    ($($function:ident: $variant:ident => $output:ty),* $(,)?) => {
+        $(pub(crate) fn $function(response: ReadResponse) -> Result<$output> {
+            match response.result {
+                Some(ReadResult::$variant(result)) => Ok(result),
+                _ => Err(Error::unavailable(concat!("the response has no ", stringify!($variant), " result"))),
+            }
+        })*
+    };
+}
+
+define_extractors! {
+    extract_query_result: Query => QueryResult,
+    extract_page: Page => ItemPage,
+    extract_count: Count => u64,
+    extract_description: Description => Description,
+}
+
+/// A write is acknowledged if all shards applied it, refused if all refused it, and otherwise
+/// unknown.
+pub(crate) fn merge_write_results(
+    results: Vec<(u32, Result<WriteResponse>)>,
+) -> Result<WriteResponse> {
+    let shard_count = results.len();
+    let mut merged = WriteResponse::default();
+    let (mut unfinished_shard_indexes, mut errors) = (Vec::new(), Vec::new());
+    for (shard_index, result) in results {
+        match result {
+            Ok(response) => {
+                merged
+                    .token
+                    .get_or_insert_default()
+                    .merge(&response.token.unwrap_or_default());
+                merged.affected_count += response.affected_count;
+            }
+            Err(error) => {
+                unfinished_shard_indexes.push(shard_index);
+                errors.push(error);
+            }
+        }
+    }
+    let applied_count = shard_count - errors.len();
+    let Some(mut error) = merge_errors(errors) else {
+        return Ok(merged);
+    };
+    if applied_count > 0 {
+        error = Error::outcome_unknown(format!(
+            "the write applied on {applied_count} of {shard_count} shards: {error}"
+        ));
+    }
+    Err(Error {
+        unfinished_shard_indexes,
+        ..error
+    })
+}
+
+/// Picks the error that matters most to the caller: an unknown outcome, then one that a retry
+/// cannot resolve.
+fn merge_errors(errors: Vec<Error>) -> Option<Error> {
+    let missing_count = errors.iter().map(|error| error.missing_count).sum();
+    let mut error = errors.into_iter().min_by_key(|error| match error.code() {
+        ErrorCode::OutcomeUnknown => 0,
+        ErrorCode::Unavailable | ErrorCode::Overloaded => 2,
+        _ => 1,
+    })?;
+    if error.code() == ErrorCode::GenerationIncomplete && error.missing_count != missing_count {
+        error.message = format!(
+            "{missing_count} vectors are missing in total; on one shard: {}",
+            error.message
+        );
+        error.missing_count = missing_count;
+    }
+    Some(error)
+}
+
+pub(crate) fn merge_read_results(
+    operation: &Operation,
+    results: Vec<Result<ReadResponse>>,
+) -> Result<ReadResponse> {
+    let errors = results
+        .iter()
+        .filter_map(|result| result.as_ref().err().cloned());
+    if let Some(error) = merge_errors(errors.collect()) {
+        return Err(error);
+    }
+    let mut token = SessionToken::default();
+    let responses = results.into_iter().flatten().inspect(|response| {
+        response
+            .token
+            .iter()
+            .for_each(|shard_token| token.merge(shard_token));
+    });
+    let result = match operation {
+        Operation::Query(query) => {
+            let parts = responses.map(extract_query_result).collect::<Result<_>>()?;
+            ReadResult::Query(merge_hits(parts, query.k as usize))
+        }
+        Operation::Get(get) => {
+            let pages = responses.map(extract_page).collect::<Result<_>>()?;
+            ReadResult::Page(order_by_ids(pages, &get.ids))
+        }
+        Operation::Scroll(scroll) => {
+            let pages = responses.map(extract_page).collect::<Result<_>>()?;
+            ReadResult::Page(merge_scroll_pages(pages, scroll.limit as usize))
+        }
+        Operation::Count(_) => ReadResult::Count(responses.map(extract_count).sum::<Result<_>>()?),
+        Operation::Describe(_) => {
+            let parts = responses
+                .map(extract_description)
+                .collect::<Result<Vec<_>>>()?;
+            ReadResult::Description(merge_descriptions(&parts))
+        }
+    };
+    Ok(ReadResponse {
+        token: Some(token),
+        result: Some(result),
+    })
+}
+
+fn merge_hits(mut parts: Vec<QueryResult>, k: usize) -> QueryResult {
+    fn get_id(hit: &Hit) -> Option<&ItemId> {
+        hit.item.as_ref()?.id.as_ref()
+    }
+    let mut merged = parts.pop().unwrap_or_default();
+    merged
+        .hits
+        .extend(parts.into_iter().flat_map(|part| part.hits));
+    let metric = merged.metric();
+    merged.hits.sort_by(|left, right| {
+        metric
+            .compare_scores(left.score, right.score)
+            .then_with(|| get_id(left).cmp(&get_id(right)))
+    });
+    merged.hits.truncate(k);
+    merged
+}
+
+fn order_by_ids(pages: Vec<ItemPage>, ids: &[ItemId]) -> ItemPage {
+    let items_by_id: HashMap<_, _> = pages
+        .iter()
+        .flat_map(|page| &page.items)
+        .map(|item| (item.id.as_ref(), item))
+        .collect();
+    let items = ids
+        .iter()
+        .filter_map(|id| items_by_id.get(&Some(id)).copied().cloned())
+        .collect();
+    ItemPage {
+        items,
+        next_id: None,
+    }
+}
+
+fn merge_scroll_pages(pages: Vec<ItemPage>, limit: usize) -> ItemPage {
+    // From this id on, some shard has items that it did not return.
+    let first_unread_id = pages.iter().filter_map(|page| page.next_id.clone()).min();
+    let mut items: Vec<_> = pages.into_iter().flat_map(|page| page.items).collect();
+    items.retain(|item| first_unread_id.is_none() || item.id < first_unread_id);
+    items.sort_by(|left, right| left.id.cmp(&right.id));
+    let mut page_bytes = 0;
+    let item_count = items
+        .iter()
+        .take(limit)
+        .take_while(|item| {
+            page_bytes += item.encoded_len();
+            page_bytes <= MAX_PAGE_BYTES
+        })
+        .count();
+    let next_id = items
+        .drain(item_count..)
+        .next()
+        .map_or(first_unread_id, |item| item.id);
+    ItemPage { items, next_id }
+}
+
+pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
+    let mut declared_item_counts = BTreeMap::<u32, u64>::new();
+    for (&shard_index, &item_count) in parts.iter().flat_map(|part| &part.declared_item_counts) {
+        let total = declared_item_counts.entry(shard_index).or_default();
+        *total = total.saturating_add(item_count);
+    }
+    let mut parts_by_tenant = BTreeMap::<&str, Vec<_>>::new();
+    for tenant in parts.iter().flat_map(|part| &part.tenants) {
+        parts_by_tenant
+            .entry(&tenant.name)
+            .or_default()
+            .push((tenant.item_count, &tenant.generations[..]));
+    }
+    let tenants = parts_by_tenant.into_iter().map(|(name, tenant_parts)| {
+        let (item_count, generations) = merge_coverage(&tenant_parts);
+        TenantStatus {
+            name: name.to_owned(),
+            item_count,
+            generations,
+        }
+    });
+    let coverage: Vec<_> = parts
+        .iter()
+        .map(|part| (part.item_count, &part.generations[..]))
+        .collect();
+    let (item_count, generations) = merge_coverage(&coverage);
+    Description {
+        item_count,
+        generations,
+        tenants: tenants.collect(),
+        declared_item_counts,
+    }
+}
+
+/// Merges each shard's item count and generations. On a shard that an unfinished change left
+/// without a generation, that generation is inactive and every item lacks it.
+fn merge_coverage(parts: &[(u64, &[GenerationStatus])]) -> (u64, Vec<GenerationStatus>) {
+    let mut generations = Vec::<GenerationStatus>::new();
+    for GenerationStatus { spec, .. } in parts.iter().flat_map(|(_, statuses)| *statuses) {
+        if generations.iter().any(|merged| merged.spec == *spec) {
+            continue;
+        }
+        let mut merged = GenerationStatus {
+            spec: spec.clone(),
+            active: true,
+            ..GenerationStatus::default()
+        };
+        for (item_count, statuses) in parts {
+            let status = statuses.iter().find(|status| status.spec == *spec);
+            merged.active &= status.is_some_and(|status| status.active);
+            merged.missing_count += status.map_or(*item_count, |status| status.missing_count);
+            merged.unlinked_count += status.map_or(0, |status| status.unlinked_count);
+        }
+        generations.push(merged);
+    }
+    (
+        parts.iter().map(|(item_count, _)| item_count).sum(),
+        generations,
+    )
+}

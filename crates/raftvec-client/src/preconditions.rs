@@ -1,0 +1,157 @@
+//! Checks that keep a write that some shards would refuse from applying on the others.
+//!
+//! Each shard repeats these checks when it applies its part. Only a concurrent change can still
+//! make shards disagree, and the write is then reported as partly applied.
+
+use raftvec_api::generation_change::Kind;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{
+    Describe, Description, Error, ErrorCode, GenerationSpec, GenerationStatus, ItemId, Result,
+    Vector,
+};
+
+use crate::merge::merge_descriptions;
+use crate::read::describe_shards;
+use crate::routing::Route;
+
+/// Checks an operation that spans several shards.
+pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation) -> Result<()> {
+    match operation {
+        Operation::Upsert(upsert) => {
+            let items = Vec::from_iter(
+                upsert
+                    .items
+                    .iter()
+                    .map(|item| (&item.id, &item.vectors[..])),
+            );
+            check_batch(route, &items, true).await
+        }
+        Operation::Backfill(backfill) => {
+            let items = Vec::from_iter(
+                backfill
+                    .vectors
+                    .iter()
+                    .map(|entry| (&entry.id, entry.vector.as_slice())),
+            );
+            check_batch(route, &items, false).await
+        }
+        Operation::ChangeGeneration(change) => match &change.kind {
+            Some(Kind::Activate(name)) => check_complete(&describe(route).await?, name),
+            Some(Kind::Drop(name)) => {
+                let parts = describe_shards(route, Describe { list_tenants: true }).await?;
+                parts.iter().try_for_each(|part| check_inactive(part, name))
+            }
+            _ => Ok(()),
+        },
+        _ => Ok(()),
+    }
+}
+
+async fn describe(route: &Route<'_>) -> Result<Description> {
+    Ok(merge_descriptions(
+        &describe_shards(route, Describe::default()).await?,
+    ))
+}
+
+/// If all items have the same generations and dimensions, all shards reach the same verdict, so
+/// the usual batch needs no extra round trip.
+async fn check_batch(
+    route: &Route<'_>,
+    items: &[(&Option<ItemId>, &[Vector])],
+    requires_active_generations: bool,
+) -> Result<()> {
+    fn get_shape(vector: &Vector) -> (&str, usize) {
+        (&vector.generation, vector.dimension())
+    }
+    if items
+        .array_windows()
+        .all(|[(_, left), (_, right)]| left.iter().map(get_shape).eq(right.iter().map(get_shape)))
+    {
+        return Ok(());
+    }
+    let generations = describe(route).await?.generations;
+    items.iter().try_for_each(|&(id, vectors)| {
+        check_vectors(&generations, vectors, requires_active_generations).map_err(|error| {
+            error.add_context(format_args!("id {}", id.clone().unwrap_or_default()))
+        })
+    })
+}
+
+fn check_vectors(
+    generations: &[GenerationStatus],
+    vectors: &[Vector],
+    requires_active_generations: bool,
+) -> Result<()> {
+    for vector in vectors {
+        let (spec, _) = find_generation(generations, &vector.generation)?;
+        if vector.dimension() != spec.dimension as usize {
+            return Err(Error::invalid_argument(format!(
+                "vector dimension is {}; generation {:?} has dimension {}",
+                vector.dimension(),
+                spec.name,
+                spec.dimension
+            )));
+        }
+    }
+    let is_omitted =
+        |spec: &GenerationSpec| vectors.iter().all(|vector| vector.generation != spec.name);
+    match iter_generations(generations).find(|(spec, status)| status.active && is_omitted(spec)) {
+        Some((spec, _)) if requires_active_generations => Err(Error::invalid_argument(format!(
+            "the vector of active generation {:?} is missing",
+            spec.name
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn check_complete(description: &Description, name: &str) -> Result<()> {
+    let (_, &GenerationStatus { missing_count, .. }) =
+        find_generation(&description.generations, name)?;
+    if missing_count == 0 {
+        return Ok(());
+    }
+    let message = format!(
+        "generation {name:?} lacks vectors for {missing_count} of {} items",
+        description.item_count
+    );
+    Err(Error {
+        missing_count,
+        ..Error::new(ErrorCode::GenerationIncomplete, message)
+    })
+}
+
+fn check_inactive(description: &Description, name: &str) -> Result<()> {
+    let is_active =
+        |generations| find_generation(generations, name).is_ok_and(|(_, status)| status.active);
+    let scope = if is_active(&description.generations) {
+        String::new()
+    } else if let Some(tenant) = description
+        .tenants
+        .iter()
+        .find(|tenant| is_active(&tenant.generations))
+    {
+        format!(" for tenant {:?}", tenant.name)
+    } else {
+        return Ok(());
+    };
+    Err(Error::failed_precondition(format!(
+        "generation {name:?} is active{scope}; deactivate it before dropping it"
+    )))
+}
+
+fn iter_generations(
+    generations: &[GenerationStatus],
+) -> impl Iterator<Item = (&GenerationSpec, &GenerationStatus)> {
+    generations
+        .iter()
+        .filter_map(|status| Some((status.spec.as_ref()?, status)))
+}
+
+fn find_generation<'a>(
+    generations: &'a [GenerationStatus],
+    name: &str,
+) -> Result<(&'a GenerationSpec, &'a GenerationStatus)> {
+    iter_generations(generations)
+        .find(|(spec, _)| spec.name == name)
+        .ok_or_else(|| Error::not_found(format!("generation {name:?} does not exist")))
+}

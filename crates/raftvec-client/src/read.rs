@@ -1,0 +1,122 @@
+//! Fans a read out to its shards.
+
+use futures::future::{join_all, try_join_all};
+use raftvec_api::read_request::Operation;
+use raftvec_api::{
+    Describe, Description, Get, ReadRequest, ReadResponse, Result, Scroll, SessionToken,
+};
+
+use crate::merge::{extract_description, merge_read_results};
+use crate::retry::{Destination, call_shard};
+use crate::routing::Route;
+
+/// Ids are spread by hash, so twice a shard's mean share of a page plus this margin almost always
+/// covers its real share. Otherwise the page is short, but still correct.
+const SCROLL_LIMIT_MARGIN: u32 = 32;
+
+pub(crate) struct Reader<'a> {
+    pub route: &'a Route<'a>,
+    /// Supplies the tokens and the staleness bound.
+    pub request: &'a ReadRequest,
+    pub destination: Destination,
+}
+
+impl Reader<'_> {
+    pub async fn read(&self, operation: &Operation) -> Result<ReadResponse> {
+        self.route
+            .check_tenant(matches!(operation, Operation::Describe(_)))?;
+        if let [shard_index] = self.route.shard_indexes[..] {
+            return self.read_shard(shard_index, operation).await;
+        }
+        let parts = self.split_operation(operation);
+        let reads = parts
+            .iter()
+            .map(|(shard_index, part)| self.read_shard(*shard_index, part));
+        merge_read_results(operation, join_all(reads).await)
+    }
+
+    fn split_operation(&self, operation: &Operation) -> Vec<(u32, Operation)> {
+        match operation {
+            Operation::Get(get) => self.route.split_by_id(
+                &get.ids,
+                |id| Some(id),
+                |ids| {
+                    Operation::Get(Get {
+                        ids,
+                        projection: get.projection,
+                    })
+                },
+            ),
+            Operation::Scroll(scroll) => {
+                let mean_share = scroll.limit / self.route.shard_indexes.len() as u32;
+                let limit = scroll.limit.min(2 * mean_share + SCROLL_LIMIT_MARGIN);
+                self.route.broadcast(&Operation::Scroll(Scroll {
+                    limit,
+                    ..scroll.clone()
+                }))
+            }
+            _ => self.route.broadcast(operation),
+        }
+    }
+
+    async fn read_shard(&self, shard_index: u32, operation: &Operation) -> Result<ReadResponse> {
+        let shard = self.route.get_shard(shard_index)?;
+        let hedge_delay = match operation {
+            Operation::Query(query) if !query.exact => &shard.lookup_hedge_delay,
+            Operation::Get(_) => &shard.lookup_hedge_delay,
+            _ => &shard.scan_hedge_delay,
+        };
+        let response = call_shard(
+            self.route,
+            shard,
+            self.destination,
+            hedge_delay,
+            |host| async move {
+                let request = self.build_request(shard_index, operation);
+                self.route
+                    .topology
+                    .connector
+                    .read(&host.node, request)
+                    .await
+            },
+        )
+        .await?;
+        shard.observe_token(response.token.as_ref());
+        Ok(response)
+    }
+
+    fn build_request(&self, shard_index: u32, operation: &Operation) -> ReadRequest {
+        let uuid = &self.route.collection.uuid;
+        let position = self.request.get_token_position(uuid, shard_index);
+        ReadRequest {
+            target: Some(self.route.build_target(shard_index)),
+            tokens: Vec::from_iter(
+                position.map(|position| SessionToken::new(uuid, shard_index, position)),
+            ),
+            max_staleness_ms: self.request.max_staleness_ms,
+            operation: Some(operation.clone()),
+        }
+    }
+}
+
+/// Returns a linearizable description from each of `route.shard_indexes`, in that order.
+pub(crate) async fn describe_shards(
+    route: &Route<'_>,
+    describe: Describe,
+) -> Result<Vec<Description>> {
+    let reader = Reader {
+        route,
+        request: &ReadRequest::default(),
+        destination: Destination::AnyReplica,
+    };
+    let operation = Operation::Describe(describe);
+    let reads = route
+        .shard_indexes
+        .iter()
+        .map(|&shard_index| reader.read_shard(shard_index, &operation));
+    try_join_all(reads)
+        .await?
+        .into_iter()
+        .map(extract_description)
+        .collect()
+}

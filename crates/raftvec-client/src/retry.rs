@@ -1,0 +1,329 @@
+//! Sends one request to one shard: replica choice, hedging, retries and the exact outcome.
+//!
+//! A call proceeds in rounds that try each replica at most once. The next attempt starts when one
+//! fails or outlasts the hedge delay. Slow attempts keep running, and the first answer wins. Writes
+//! are hedged too, since the shard deduplicates them: that finds the successor of a silent leader
+//! without abandoning a leader that is only slow.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use raftvec_api::{Error, ErrorCode, Result};
+use tokio::time::{Instant, sleep_until};
+
+use crate::replica::{HedgeDelay, NodeState, Replica};
+use crate::routing::{Route, ShardState};
+use crate::topology::convert_to_read_error;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(5);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// The backoff is the time spent so far over this, so it adds little to a short failover.
+const BACKOFF_DIVISOR: u32 = 5;
+/// No retry starts this close to the deadline, where it would turn a refusal into an unknown outcome.
+const MAX_DEADLINE_MARGIN: Duration = Duration::from_secs(1);
+/// A forwarding node holds the request in memory while it retries, so it passes overload on early.
+const FORWARDED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+const TOPOLOGY_AGE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+/// Which replicas may take a request.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Destination {
+    /// For a write.
+    Leader,
+    /// For a read.
+    AnyReplica,
+    /// For a read with a single attempt, on the node with this id.
+    Node(u64),
+}
+
+/// Calls `send` on replicas of `shard` until one gives a final answer or the deadline passes.
+pub(crate) async fn call_shard<T, F>(
+    route: &Route<'_>,
+    shard: &ShardState,
+    destination: Destination,
+    hedge_delay: &HedgeDelay,
+    send: impl Fn(Arc<NodeState>) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    // Attempts that were sent and not refused. While there is one, a write may still apply.
+    let unresolved_count = AtomicU32::new(0);
+    let run_attempt = |host: Arc<NodeState>| async {
+        // A write sent to a paused or cut-off node has an unknown outcome. One that is held back
+        // by a failed ping is refused.
+        if destination == Destination::Leader && !host.has_responded_recently() {
+            route
+                .topology
+                .connector
+                .ping(&host.node)
+                .await
+                .map_err(convert_to_read_error)?;
+        }
+        unresolved_count.fetch_add(1, Relaxed);
+        let result = send(host).await;
+        if result.as_ref().is_err_and(Error::is_refusal) {
+            unresolved_count.fetch_sub(1, Relaxed);
+        }
+        result
+    };
+    let result = ShardCall::new(route, shard, destination, hedge_delay)
+        .run(run_attempt)
+        .await;
+    result.map_err(|error| {
+        let may_apply = destination == Destination::Leader && unresolved_count.load(Relaxed) > 0;
+        // STALE_LAYOUT settles earlier attempts too: the shard found no duplicate, and a layout is
+        // permanent, so it refuses any of them that arrives later.
+        if may_apply && error.code() != ErrorCode::StaleLayout {
+            Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
+        } else {
+            convert_to_read_error(error)
+        }
+    })
+}
+
+struct ShardCall<'a> {
+    route: &'a Route<'a>,
+    shard: &'a ShardState,
+    destination: Destination,
+    hedge_delay: &'a HedgeDelay,
+    start_time: Instant,
+    next_attempt_time: Instant,
+    /// Replicas with a running attempt, oldest first.
+    pending_replicas: Vec<Arc<Replica>>,
+    /// Nodes that have failed in this round.
+    failed_node_ids: Vec<u64>,
+    last_error: Option<Error>,
+}
+
+impl<'a> ShardCall<'a> {
+    fn new(
+        route: &'a Route<'a>,
+        shard: &'a ShardState,
+        destination: Destination,
+        hedge_delay: &'a HedgeDelay,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            route,
+            shard,
+            destination,
+            hedge_delay,
+            start_time: now,
+            next_attempt_time: now,
+            pending_replicas: Vec::new(),
+            failed_node_ids: Vec::new(),
+            last_error: None,
+        }
+    }
+
+    async fn run<T, F>(mut self, run_attempt: impl Fn(Arc<NodeState>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let deadline = self.route.deadline;
+        let retry_deadline = deadline - MAX_DEADLINE_MARGIN.min((deadline - self.start_time) / 4);
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let now = Instant::now();
+            if self.route.collection.is_deleted.load(Relaxed) && attempts.is_empty() {
+                return Err(Error::new(
+                    ErrorCode::StaleTopology,
+                    "the collection was deleted",
+                ));
+            }
+            if now >= deadline || (now >= retry_deadline && attempts.is_empty()) {
+                return Err(self.build_timeout_error());
+            }
+            if now >= retry_deadline {
+                self.next_attempt_time = deadline;
+            } else if now >= self.next_attempt_time
+                && let Some(replica) = self.start_attempt()?
+            {
+                let in_flight_guard = replica.host.track_request();
+                let attempt = run_attempt(replica.host.clone());
+                attempts.push(async move {
+                    let _guard = in_flight_guard;
+                    (attempt.await, replica, now.elapsed())
+                });
+            }
+            tokio::select! {
+                biased;
+                Some((result, replica, latency)) = attempts.next() => match result {
+                    Ok(response) => {
+                        self.handle_success(&replica, latency);
+                        return Ok(response);
+                    }
+                    Err(error) => self.handle_error(&replica, error)?,
+                },
+                () = sleep_until(self.next_attempt_time.min(deadline)) => {}
+            }
+        }
+    }
+
+    /// Returns the replica to try now, or ends the round if none is left.
+    fn start_attempt(&mut self) -> Result<Option<Arc<Replica>>> {
+        let Some(replica) = self.choose_replica() else {
+            self.end_round()?;
+            return Ok(None);
+        };
+        self.pending_replicas.push(replica.clone());
+        self.next_attempt_time = Instant::now() + self.hedge_delay.get();
+        Ok(Some(replica))
+    }
+
+    fn choose_replica(&self) -> Option<Arc<Replica>> {
+        let replicas = self.shard.replicas.load();
+        let mut candidates = replicas.iter().filter(|replica| {
+            let node_id = replica.get_node_id();
+            !self.is_pending(node_id) && !self.failed_node_ids.contains(&node_id)
+        });
+        match self.destination {
+            Destination::Leader => {
+                let leader_node_id = *self.shard.leader_node_id.lock();
+                candidates.min_by_key(|replica| {
+                    (
+                        Some(replica.get_node_id()) != leader_node_id,
+                        replica.is_avoided(),
+                    )
+                })
+            }
+            Destination::AnyReplica => candidates.min_by_key(|replica| {
+                (
+                    replica.is_avoided(),
+                    replica.host.get_load(),
+                    rand::random::<u32>(),
+                )
+            }),
+            Destination::Node(node_id) => {
+                candidates.find(|replica| replica.get_node_id() == node_id)
+            }
+        }
+        .cloned()
+    }
+
+    fn is_pending(&self, node_id: u64) -> bool {
+        self.pending_replicas
+            .iter()
+            .any(|replica| replica.get_node_id() == node_id)
+    }
+
+    /// Schedules the next round, or fails if there is to be none.
+    fn end_round(&mut self) -> Result<()> {
+        let elapsed = self.start_time.elapsed();
+        if !self.is_overloaded() {
+            self.route
+                .topology
+                .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
+        } else if self.route.topology.is_forwarding
+            && elapsed >= FORWARDED_OVERLOAD_TIMEOUT
+            && self.pending_replicas.is_empty()
+        {
+            return Err(self.build_timeout_error());
+        }
+        let mut backoff = (elapsed / BACKOFF_DIVISOR)
+            .clamp(MIN_BACKOFF, MAX_BACKOFF)
+            .mul_f32(rand::random_range(0.5..1.0));
+        if !self.pending_replicas.is_empty() {
+            backoff = backoff.max(self.hedge_delay.get());
+        } else if let Destination::Node(node_id) = self.destination {
+            return Err(Error::unavailable(format!(
+                "node {node_id} has no replica of shard {}",
+                self.shard.index
+            )));
+        }
+        self.failed_node_ids.clear();
+        self.next_attempt_time = Instant::now() + backoff;
+        Ok(())
+    }
+
+    fn handle_success(&self, replica: &Arc<Replica>, latency: Duration) {
+        replica.record_success();
+        replica.host.set_responsive(true);
+        self.hedge_delay.record_latency(latency);
+        if self.destination == Destination::Leader {
+            *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
+        }
+        self.pending_replicas
+            .iter()
+            .take_while(|earlier| !Arc::ptr_eq(earlier, replica))
+            .for_each(|slower| slower.record_failure());
+    }
+
+    /// Schedules the next attempt, or returns `error` if it is final.
+    fn handle_error(&mut self, replica: &Arc<Replica>, error: Error) -> Result<()> {
+        use ErrorCode::{NotLeader, OutcomeUnknown, Overloaded, StaleTopology, Unavailable};
+        let (code, leader_hint) = (error.code(), error.leader_node_id);
+        replica
+            .host
+            .set_responsive(!matches!(code, OutcomeUnknown | Unavailable));
+        let is_retryable = match self.destination {
+            Destination::Node(_) => code == StaleTopology,
+            _ => matches!(
+                code,
+                NotLeader | OutcomeUnknown | Overloaded | StaleTopology | Unavailable
+            ),
+        };
+        if !is_retryable {
+            return Err(error);
+        }
+        self.pending_replicas
+            .retain(|pending| !Arc::ptr_eq(pending, replica));
+        self.failed_node_ids.push(replica.get_node_id());
+        self.last_error = Some(error);
+        self.next_attempt_time = Instant::now();
+        if code == NotLeader {
+            *self.shard.leader_node_id.lock() = leader_hint;
+        } else {
+            replica.record_failure();
+        }
+        if code == StaleTopology {
+            self.route
+                .topology
+                .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
+        }
+        let has_reached_leader = self.destination == Destination::Leader
+            && (code == Overloaded || leader_hint.is_some_and(|node_id| self.is_pending(node_id)));
+        if has_reached_leader {
+            self.end_round()
+        } else {
+            Ok(())
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.last_error
+            .as_ref()
+            .is_some_and(|error| error.code() == ErrorCode::Overloaded)
+    }
+
+    fn build_timeout_error(&self) -> Error {
+        let (code, problem) = match self.destination {
+            _ if self.is_overloaded() => (ErrorCode::Overloaded, "is overloaded"),
+            Destination::Leader => (
+                ErrorCode::Unavailable,
+                "has no reachable leader with a majority",
+            ),
+            _ => (
+                ErrorCode::Unavailable,
+                "has no reachable replica that is up to date",
+            ),
+        };
+        let cause = self
+            .last_error
+            .as_ref()
+            .map_or("no answer", |error| &error.message);
+        Error::new(
+            code,
+            format!(
+                "shard {} {problem} after {} ms: {cause}",
+                self.shard.index,
+                self.start_time.elapsed().as_millis()
+            ),
+        )
+    }
+}

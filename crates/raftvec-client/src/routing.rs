@@ -1,0 +1,180 @@
+//! The routing state of a collection, and the route of one request through it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::{Mutex, RwLock};
+use raftvec_api::sharding::{get_item_shard, get_tenant_shards};
+use raftvec_api::{
+    CollectionSpec, Error, ItemId, Result, SessionToken, ShardRoute, Target, TenantLayout,
+};
+use tokio::time::Instant;
+
+use crate::replica::{HedgeDelay, Replica};
+use crate::topology::TopologyCache;
+use crate::write_id::WriteIdAllocator;
+
+/// Lives as long as the collection's UUID, across topology versions.
+pub(crate) struct CollectionState {
+    pub uuid: String,
+    pub spec: CollectionSpec,
+    pub shards: Vec<ShardState>,
+    pub layouts: RwLock<HashMap<String, TenantLayout>>,
+    pub is_deleted: AtomicBool,
+    /// Concurrent declarations would see the same loads and choose the same shards.
+    pub declaration_lock: tokio::sync::Mutex<()>,
+}
+
+impl CollectionState {
+    pub fn new(uuid: String, spec: CollectionSpec) -> Self {
+        Self {
+            uuid,
+            shards: (0..spec.shard_count).map(ShardState::new).collect(),
+            spec,
+            layouts: RwLock::default(),
+            is_deleted: AtomicBool::new(false),
+            declaration_lock: tokio::sync::Mutex::new(()),
+        }
+    }
+}
+
+pub(crate) struct ShardState {
+    pub index: u32,
+    /// The preferred leader is first.
+    pub replicas: ArcSwap<Vec<Arc<Replica>>>,
+    pub leader_node_id: Mutex<Option<u64>>,
+    /// The highest log index in any response.
+    pub observed_index: AtomicU64,
+    pub write_ids: WriteIdAllocator,
+    /// For reads that use an index.
+    pub lookup_hedge_delay: HedgeDelay,
+    /// For reads that may visit every item.
+    pub scan_hedge_delay: HedgeDelay,
+    pub write_hedge_delay: HedgeDelay,
+}
+
+impl ShardState {
+    fn new(index: u32) -> Self {
+        Self {
+            index,
+            replicas: ArcSwap::default(),
+            leader_node_id: Mutex::new(None),
+            observed_index: AtomicU64::new(0),
+            write_ids: WriteIdAllocator::new(),
+            lookup_hedge_delay: HedgeDelay::new(Duration::from_millis(15)),
+            scan_hedge_delay: HedgeDelay::new(Duration::from_millis(250)),
+            write_hedge_delay: HedgeDelay::new(Duration::from_millis(250)),
+        }
+    }
+
+    pub fn observe_token(&self, token: Option<&SessionToken>) {
+        if let Some(&position) = token.and_then(|token| token.positions.get(&self.index)) {
+            self.observed_index.fetch_max(position, Relaxed);
+        }
+    }
+}
+
+/// Where one request goes, according to what the client knew when it was routed.
+pub(crate) struct Route<'a> {
+    pub topology: &'a Arc<TopologyCache>,
+    pub collection: Arc<CollectionState>,
+    pub tenant: &'a str,
+    pub layout_version: u64,
+    /// The shards that hold the tenant's items.
+    pub shard_indexes: Vec<u32>,
+    pub deadline: Instant,
+}
+
+impl<'a> Route<'a> {
+    pub fn new(
+        topology: &'a Arc<TopologyCache>,
+        collection: Arc<CollectionState>,
+        tenant: &'a str,
+        deadline: Instant,
+    ) -> Self {
+        let layouts = collection.layouts.read();
+        let layout = layouts.get(tenant);
+        let layout_version = layout.map_or(0, |layout| layout.version);
+        let shard_indexes = get_tenant_shards(&collection.spec, tenant, layout);
+        drop(layouts);
+        Self {
+            topology,
+            collection,
+            tenant,
+            layout_version,
+            shard_indexes,
+            deadline,
+        }
+    }
+
+    /// Checks that a tenant is named exactly when the collection has tenants.
+    pub fn check_tenant(&self, allows_all_tenants: bool) -> Result<()> {
+        let name = &self.collection.spec.name;
+        match (self.collection.spec.multi_tenant, self.tenant) {
+            (true, "") if !allows_all_tenants => Err(Error::invalid_argument(format!(
+                "tenant (shard key) is missing; collection {name:?} requires one"
+            ))),
+            (true, _) | (false, "") => Ok(()),
+            (false, tenant) => Err(Error::invalid_argument(format!(
+                "tenant (shard key) is {tenant:?}, but collection {name:?} has no tenants"
+            ))),
+        }
+    }
+
+    pub fn get_shard(&self, shard_index: u32) -> Result<&ShardState> {
+        let shards = &self.collection.shards;
+        shards.get(shard_index as usize).ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "shard index {shard_index} is not less than shard_count {}",
+                shards.len()
+            ))
+        })
+    }
+
+    pub fn build_target(&self, shard_index: u32) -> Target {
+        Target {
+            collection: self.collection.spec.name.clone(),
+            tenant: self.tenant.to_owned(),
+            route: Some(ShardRoute {
+                collection_uuid: self.collection.uuid.clone(),
+                shard_index,
+                layout_version: self.layout_version,
+            }),
+        }
+    }
+
+    /// Gives each of the tenant's shards a copy of `operation`.
+    pub fn broadcast<O: Clone>(&self, operation: &O) -> Vec<(u32, O)> {
+        self.shard_indexes
+            .iter()
+            .map(|&shard_index| (shard_index, operation.clone()))
+            .collect()
+    }
+
+    /// Builds an operation for each shard that holds any of `elements`, preserving their order.
+    pub fn split_by_id<T: Clone, O>(
+        &self,
+        elements: &[T],
+        get_id: impl Fn(&T) -> Option<&ItemId>,
+        build_operation: impl Fn(Vec<T>) -> O,
+    ) -> Vec<(u32, O)> {
+        let first_shard = self.shard_indexes[0];
+        if self.shard_indexes.len() == 1 || elements.is_empty() {
+            return vec![(first_shard, build_operation(elements.to_vec()))];
+        }
+        let mut parts = BTreeMap::<u32, Vec<T>>::new();
+        for element in elements {
+            let shard_index =
+                get_id(element).map_or(first_shard, |id| get_item_shard(id, &self.shard_indexes));
+            parts.entry(shard_index).or_default().push(element.clone());
+        }
+        parts
+            .into_iter()
+            .map(|(shard_index, part)| (shard_index, build_operation(part)))
+            .collect()
+    }
+}

@@ -1,0 +1,245 @@
+//! Typed operations on one collection, with read-your-writes and monotonic reads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftvec_api::read_request::Operation as ReadOperation;
+use raftvec_api::write_request::Operation as WriteOperation;
+use raftvec_api::{
+    Backfill, BackfillVector, Count, DeclareTenant, DeleteTenant, Describe, Description, Error,
+    Filter, GenerationChange, Get, IdList, Item, ItemId, ItemPage, Projection, Query, QueryResult,
+    ReadRequest, ReadResponse, Result, Scroll, SessionToken, Target, TenantLayout, Upsert, WriteId,
+    WriteRequest, WriteResponse, generation_change,
+};
+
+use crate::merge::{extract_count, extract_description, extract_page, extract_query_result};
+use crate::{Client, ReadOptions, WriteOptions};
+
+/// Sends its token with every read, and advances it with every response. A read therefore sees
+/// all that the session has written or read before.
+///
+/// Clones, and the copies that the `with_` methods return, share the token. Writes have the
+/// outcomes of [`Client::write`].
+#[derive(Clone)]
+pub struct Session {
+    client: Client,
+    target: Target,
+    options: ReadOptions,
+    max_staleness_ms: Option<u64>,
+    /// One for each collection UUID, the last merged at the end. A token from a deleted or
+    /// unrelated collection must not displace the positions in the current one.
+    tokens: Arc<Mutex<Vec<SessionToken>>>,
+}
+
+impl Session {
+    pub(crate) fn new(client: Client, collection: String) -> Self {
+        Self {
+            client,
+            target: Target {
+                collection,
+                ..Target::default()
+            },
+            options: ReadOptions::default(),
+            max_staleness_ms: None,
+            tokens: Arc::default(),
+        }
+    }
+
+    /// Returns a copy that operates on `tenant`.
+    #[must_use]
+    pub fn with_tenant(&self, tenant: impl Into<String>) -> Self {
+        let mut session = self.clone();
+        session.target.tenant = tenant.into();
+        session
+    }
+
+    /// Returns a copy whose operations, retries included, end after `timeout`.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        let mut session = self.clone();
+        session.options.timeout = timeout;
+        session
+    }
+
+    /// Returns a copy whose reads may miss other sessions' writes of the last `max_staleness`.
+    #[must_use]
+    pub fn with_max_staleness(&self, max_staleness: Duration) -> Self {
+        let mut session = self.clone();
+        session.max_staleness_ms = Some(max_staleness.as_millis().try_into().unwrap_or(u64::MAX));
+        session
+    }
+
+    /// Returns a copy whose reads are answered or refused by the replicas on `node_id`.
+    #[must_use]
+    pub fn with_read_node(&self, node_id: u64) -> Self {
+        let mut session = self.clone();
+        session.options.node_id = Some(node_id);
+        session
+    }
+
+    /// Returns the token, which lets another process continue the session.
+    pub fn get_token(&self) -> Option<SessionToken> {
+        self.tokens.lock().last().cloned()
+    }
+
+    /// Makes later reads see everything that `token` covers.
+    pub fn merge_token(&self, token: &SessionToken) {
+        let mut tokens = self.tokens.lock();
+        let index = tokens
+            .iter()
+            .position(|known| known.collection_uuid == token.collection_uuid);
+        let mut merged = index.map_or_else(|| token.clone(), |index| tokens.remove(index));
+        merged.merge(token);
+        tokens.push(merged);
+    }
+
+    /// Inserts or replaces whole items.
+    pub async fn upsert(&self, items: Vec<Item>) -> Result<WriteResponse> {
+        self.write(WriteOperation::Upsert(Upsert { items }), None)
+            .await
+    }
+
+    /// Deletes items in all generations.
+    pub async fn delete(&self, ids: Vec<ItemId>) -> Result<WriteResponse> {
+        self.write(WriteOperation::Delete(IdList { ids }), None)
+            .await
+    }
+
+    /// Deletes the items that match `filter`.
+    pub async fn delete_by_filter(&self, filter: Filter) -> Result<WriteResponse> {
+        self.write(WriteOperation::DeleteByFilter(filter), None)
+            .await
+    }
+
+    /// Attaches each vector if its item is still live at the given version.
+    pub async fn backfill(&self, vectors: Vec<BackfillVector>) -> Result<WriteResponse> {
+        self.write(WriteOperation::Backfill(Backfill { vectors }), None)
+            .await
+    }
+
+    /// Spreads the tenant over the least-loaded shards. It must precede the tenant's first write.
+    pub async fn declare_tenant(&self, expected_item_count: u64) -> Result<TenantLayout> {
+        let declaration = DeclareTenant {
+            expected_item_count,
+            shard_indexes: Vec::new(),
+        };
+        let response = self
+            .write(WriteOperation::DeclareTenant(declaration), None)
+            .await?;
+        response
+            .layout
+            .ok_or_else(|| Error::outcome_unknown("the response has no layout"))
+    }
+
+    /// Deletes all items of the tenant.
+    pub async fn delete_tenant(&self) -> Result<WriteResponse> {
+        self.write(WriteOperation::DeleteTenant(DeleteTenant {}), None)
+            .await
+    }
+
+    /// Takes a step of a generation's life cycle. After `OUTCOME_UNKNOWN`, repeat the call to
+    /// finish it on `unfinished_shard_indexes`.
+    pub async fn change_generation(
+        &self,
+        change: generation_change::Kind,
+    ) -> Result<WriteResponse> {
+        self.write(
+            WriteOperation::ChangeGeneration(GenerationChange { kind: Some(change) }),
+            None,
+        )
+        .await
+    }
+
+    /// Sends any write. Calls with the same `write_id` apply at most once, also from different
+    /// processes.
+    pub async fn write(
+        &self,
+        operation: WriteOperation,
+        write_id: Option<WriteId>,
+    ) -> Result<WriteResponse> {
+        let request = WriteRequest {
+            target: Some(self.target.clone()),
+            write_id,
+            operation: Some(operation),
+        };
+        let response = self
+            .client
+            .write(
+                request,
+                WriteOptions {
+                    timeout: self.options.timeout,
+                },
+            )
+            .await?;
+        response
+            .token
+            .iter()
+            .for_each(|token| self.merge_token(token));
+        Ok(response)
+    }
+
+    /// Finds the nearest items in the generation of the query's vector.
+    pub async fn query(&self, query: Query) -> Result<QueryResult> {
+        extract_query_result(self.read(ReadOperation::Query(query)).await?)
+    }
+
+    /// Returns the live items among `ids`, in that order.
+    pub async fn get(&self, ids: Vec<ItemId>, projection: Projection) -> Result<Vec<Item>> {
+        let get = Get {
+            ids,
+            projection: Some(projection),
+        };
+        Ok(extract_page(self.read(ReadOperation::Get(get)).await?)?.items)
+    }
+
+    /// Lists items in ascending id order.
+    pub async fn scroll(&self, scroll: Scroll) -> Result<ItemPage> {
+        extract_page(self.read(ReadOperation::Scroll(scroll)).await?)
+    }
+
+    /// Counts the items that match `filter`.
+    pub async fn count(&self, filter: Option<Filter>) -> Result<u64> {
+        extract_count(self.read(ReadOperation::Count(Count { filter })).await?)
+    }
+
+    /// Reports generations and their coverage for the tenant, or for all tenants if none is set.
+    pub async fn describe(&self, describe: Describe) -> Result<Description> {
+        extract_description(self.read(ReadOperation::Describe(describe)).await?)
+    }
+
+    /// Lists the items that lack a vector of `generation`, with the payloads to embed and the
+    /// versions to pass to [`Self::backfill`].
+    pub async fn list_missing(
+        &self,
+        generation: &str,
+        start_id: Option<ItemId>,
+        limit: u32,
+    ) -> Result<ItemPage> {
+        self.scroll(Scroll {
+            start_id,
+            limit,
+            filter: Some(!Filter::has_vector(generation)),
+            projection: Some(Projection {
+                payload: true,
+                vectors: false,
+            }),
+        })
+        .await
+    }
+
+    async fn read(&self, operation: ReadOperation) -> Result<ReadResponse> {
+        let request = ReadRequest {
+            target: Some(self.target.clone()),
+            tokens: self.tokens.lock().clone(),
+            max_staleness_ms: self.max_staleness_ms,
+            operation: Some(operation),
+        };
+        let response = self.client.read(request, self.options).await?;
+        response
+            .token
+            .iter()
+            .for_each(|token| self.merge_token(token));
+        Ok(response)
+    }
+}

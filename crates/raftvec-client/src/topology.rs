@@ -1,0 +1,261 @@
+//! The cached topology and its refresh.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use raftvec_api::{Collection, Error, ErrorCode, GetTopologyRequest, Node, Result, Topology};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::time::{Instant, timeout};
+
+use crate::NodeConnector;
+use crate::replica::{NodeState, Replica};
+use crate::routing::CollectionState;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Without a failure, a client learns of a new replica after this long.
+const MAX_TOPOLOGY_AGE: Duration = Duration::from_secs(5);
+/// Nodes besides the seeds to try for a request that any node can answer.
+const FALLBACK_NODE_COUNT: usize = 3;
+
+#[derive(Default)]
+struct RoutingTable {
+    topology: Arc<Topology>,
+    nodes: HashMap<u64, Arc<NodeState>>,
+    collections: HashMap<String, Arc<CollectionState>>,
+}
+
+pub(crate) struct TopologyCache {
+    pub connector: Arc<dyn NodeConnector>,
+    /// Whether the client runs inside a node, which is then its only seed.
+    pub is_forwarding: bool,
+    seeds: Vec<Node>,
+    table: ArcSwap<RoutingTable>,
+    install_lock: Mutex<()>,
+    /// Locked for as long as a background refresh runs.
+    last_refresh_time: Arc<tokio::sync::Mutex<Instant>>,
+}
+
+/// Describes a node of which only an address is known.
+pub(crate) fn build_seed(address: String) -> Node {
+    Node {
+        name: address.clone(),
+        grpc_address: address.clone(),
+        peer_address: address,
+        ..Node::default()
+    }
+}
+
+impl TopologyCache {
+    pub fn new(seeds: Vec<Node>, connector: Arc<dyn NodeConnector>) -> Self {
+        Self {
+            is_forwarding: seeds.iter().any(|seed| connector.is_local(seed)),
+            connector,
+            seeds,
+            table: ArcSwap::default(),
+            install_lock: Mutex::new(()),
+            last_refresh_time: Arc::new(Instant::now().into()),
+        }
+    }
+
+    pub fn get_cached(self: &Arc<Self>) -> Option<Arc<Topology>> {
+        self.refresh_in_background(MAX_TOPOLOGY_AGE);
+        Some(self.table.load().topology.clone()).filter(|topology| !topology.cluster_id.is_empty())
+    }
+
+    /// Finds a collection. A node's copy of the topology suffices to find it, so that requests do
+    /// not depend on the catalog, but only the catalog can confirm that it does not exist.
+    pub async fn resolve_collection(self: &Arc<Self>, name: &str) -> Result<Arc<CollectionState>> {
+        let find_cached = || self.table.load().collections.get(name).cloned();
+        for linearizable in [false, true] {
+            if let Some(collection) = find_cached() {
+                self.refresh_in_background(MAX_TOPOLOGY_AGE);
+                return Ok(collection);
+            }
+            Box::pin(self.fetch(linearizable)).await?;
+        }
+        find_cached().ok_or_else(|| Error::not_found(format!("collection {name:?} does not exist")))
+    }
+
+    /// Fetches the topology from the first node that answers.
+    pub async fn fetch(&self, linearizable: bool) -> Result<Arc<Topology>> {
+        self.call_any_node(|node| async move { self.fetch_from(&node, linearizable).await })
+            .await?;
+        Ok(self.table.load().topology.clone())
+    }
+
+    /// Calls the seeds and then a few other nodes, until a result is not `UNAVAILABLE`.
+    pub async fn call_any_node<T, F>(&self, call: impl Fn(Node) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut nodes = self.seeds.clone();
+        nodes.extend(self.sample_fallback_nodes());
+        let mut first_error = None;
+        for node in nodes {
+            match call(node).await {
+                Err(error) if error.code() == ErrorCode::Unavailable => {
+                    first_error.get_or_insert(error)
+                }
+                result => return result,
+            };
+        }
+        Err(first_error
+            .unwrap_or_else(|| Error::invalid_argument("the list of node addresses is empty")))
+    }
+
+    /// Starts a refresh unless one is running or ended within `max_age`. It asks a random node,
+    /// because any one node may be cut off from the catalog.
+    pub fn refresh_in_background(self: &Arc<Self>, max_age: Duration) {
+        let Ok(mut last_refresh_time) = self.last_refresh_time.clone().try_lock_owned() else {
+            return;
+        };
+        if last_refresh_time.elapsed() < max_age {
+            return;
+        }
+        let candidates = self
+            .seeds
+            .iter()
+            .cloned()
+            .chain(self.sample_fallback_nodes());
+        let Some(node) = candidates.choose(&mut rand::rng()) else {
+            return;
+        };
+        let cache = self.clone();
+        tokio::spawn(async move {
+            // After a failure the cached topology stays in use until the next refresh.
+            let _ = cache.fetch_from(&node, false).await;
+            *last_refresh_time = Instant::now();
+        });
+    }
+
+    fn sample_fallback_nodes(&self) -> Vec<Node> {
+        let node_count = if self.is_forwarding {
+            0
+        } else {
+            FALLBACK_NODE_COUNT
+        };
+        self.table
+            .load()
+            .topology
+            .nodes
+            .sample(&mut rand::rng(), node_count)
+            .cloned()
+            .collect()
+    }
+
+    async fn fetch_from(&self, node: &Node, linearizable: bool) -> Result<()> {
+        let call = self
+            .connector
+            .get_topology(node, GetTopologyRequest { linearizable });
+        let topology = call_with_timeout(node, FETCH_TIMEOUT, call)
+            .await
+            .map_err(convert_to_read_error)?;
+        // Only a seed may move the client to another cluster: any other address may have been reused.
+        let is_trusted = self.seeds.contains(node)
+            || topology.cluster_id == self.table.load().topology.cluster_id;
+        if topology.cluster_id.is_empty() || !is_trusted {
+            return Err(Error::unavailable(format!(
+                "node {:?} has not joined the cluster",
+                node.name
+            )));
+        }
+        self.install(topology);
+        Ok(())
+    }
+
+    /// Replaces an older table, and keeps what was learned about the nodes and shards that remain.
+    fn install(&self, topology: Topology) {
+        let _guard = self.install_lock.lock();
+        let previous = self.table.load_full();
+        if topology.cluster_id == previous.topology.cluster_id
+            && topology.version <= previous.topology.version
+        {
+            return;
+        }
+        let mut nodes = HashMap::new();
+        for node in &topology.nodes {
+            let state = match previous.nodes.get(&node.id) {
+                Some(state) if state.node == *node => state.clone(),
+                _ => Arc::new(NodeState::new(node.clone(), self.connector.is_local(node))),
+            };
+            nodes.insert(node.id, state);
+        }
+        let mut collections = HashMap::new();
+        for collection in &topology.collections {
+            let Some(spec) = &collection.spec else {
+                continue;
+            };
+            let state = match previous.collections.get(&spec.name) {
+                Some(state) if state.uuid == collection.uuid => state.clone(),
+                _ => Arc::new(CollectionState::new(collection.uuid.clone(), spec.clone())),
+            };
+            update_placement(&state, collection, &nodes);
+            collections.insert(spec.name.clone(), state);
+        }
+        let table = Arc::new(RoutingTable {
+            topology: Arc::new(topology),
+            nodes,
+            collections,
+        });
+        self.table.store(table.clone());
+        // After the store, so that a request that sees the flag resolves the name in the new table.
+        for (name, state) in &previous.collections {
+            if table
+                .collections
+                .get(name)
+                .is_none_or(|current| current.uuid != state.uuid)
+            {
+                state.is_deleted.store(true, Relaxed);
+            }
+        }
+    }
+}
+
+fn update_placement(
+    state: &CollectionState,
+    collection: &Collection,
+    nodes: &HashMap<u64, Arc<NodeState>>,
+) {
+    for (shard, placement) in state.shards.iter().zip(&collection.shards) {
+        let previous = shard.replicas.load();
+        let hosts = placement
+            .node_ids
+            .iter()
+            .filter_map(|node_id| nodes.get(node_id));
+        let replicas = hosts.map(|host| {
+            let existing = previous
+                .iter()
+                .find(|replica| Arc::ptr_eq(&replica.host, host));
+            existing
+                .cloned()
+                .unwrap_or_else(|| Arc::new(Replica::new(host.clone())))
+        });
+        shard.replicas.store(Arc::new(replicas.collect()));
+    }
+}
+
+pub(crate) async fn call_with_timeout<T>(
+    node: &Node,
+    duration: Duration,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    timeout(duration, call).await.unwrap_or_else(|_| {
+        Err(Error::outcome_unknown(format!(
+            "node {:?} did not answer within {duration:?}",
+            node.name
+        )))
+    })
+}
+
+/// A call without side effects has no unknown outcome.
+pub(crate) fn convert_to_read_error(error: Error) -> Error {
+    if error.is_refusal() {
+        error
+    } else {
+        Error::unavailable(error.message)
+    }
+}

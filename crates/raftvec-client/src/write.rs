@@ -1,0 +1,209 @@
+//! Splits a write across its shards.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use raftvec_api::generation_change::Kind;
+use raftvec_api::sharding::get_home_shard;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{
+    Backfill, DeclareTenant, Describe, Error, ErrorCode, GenerationChange, IdList, Result, Upsert,
+    WriteId, WriteRequest, WriteResponse,
+};
+use tokio::time::timeout_at;
+
+use crate::merge::{merge_descriptions, merge_write_results};
+use crate::preconditions::check_preconditions;
+use crate::read::describe_shards;
+use crate::retry::{Destination, call_shard};
+use crate::routing::{Route, ShardState};
+use crate::write_id::scope_to_layout;
+
+const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
+
+pub(crate) struct Writer<'a> {
+    pub route: &'a Route<'a>,
+    pub caller_write_id: Option<&'a WriteId>,
+}
+
+impl Writer<'_> {
+    pub async fn write(&self, operation: &Operation) -> Result<WriteResponse> {
+        self.route
+            .check_tenant(matches!(operation, Operation::ChangeGeneration(_)))?;
+        if let Operation::DeclareTenant(declaration) = operation {
+            return Box::pin(self.declare_tenant(declaration.clone())).await;
+        }
+        let parts = self.split_operation(operation);
+        if parts.len() > 1 {
+            check_preconditions(self.route, operation).await?;
+        }
+        match operation {
+            Operation::ChangeGeneration(GenerationChange {
+                kind: Some(Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_)),
+            }) => self.write_through_first_shard(&parts).await,
+            _ => merge_write_results(self.write_parts(&parts).await),
+        }
+    }
+
+    fn split_operation(&self, operation: &Operation) -> Vec<(u32, Operation)> {
+        let route = self.route;
+        match operation {
+            Operation::Upsert(upsert) => route.split_by_id(
+                &upsert.items,
+                |item| item.id.as_ref(),
+                |items| Operation::Upsert(Upsert { items }),
+            ),
+            Operation::Delete(list) => route.split_by_id(
+                &list.ids,
+                |id| Some(id),
+                |ids| Operation::Delete(IdList { ids }),
+            ),
+            Operation::Backfill(backfill) => route.split_by_id(
+                &backfill.vectors,
+                |entry| entry.id.as_ref(),
+                |vectors| Operation::Backfill(Backfill { vectors }),
+            ),
+            _ => route.broadcast(operation),
+        }
+    }
+
+    /// Lets the first shard's log decide between conflicting changes to a generation's name, so
+    /// that the name cannot get different meanings on different shards.
+    async fn write_through_first_shard(&self, parts: &[(u32, Operation)]) -> Result<WriteResponse> {
+        let (first_part, other_parts) = parts.split_at(1);
+        let mut results = self.write_parts(first_part).await;
+        if let [(_, Err(error))] = &results[..] {
+            return Err(Error {
+                unfinished_shard_indexes: self.route.shard_indexes.clone(),
+                ..error.clone()
+            });
+        }
+        results.extend(self.write_parts(other_parts).await);
+        merge_write_results(results)
+    }
+
+    async fn write_parts(&self, parts: &[(u32, Operation)]) -> Vec<(u32, Result<WriteResponse>)> {
+        let results = join_all(
+            parts
+                .iter()
+                .map(|(shard_index, part)| self.write_shard(*shard_index, part)),
+        )
+        .await;
+        parts
+            .iter()
+            .map(|(shard_index, _)| *shard_index)
+            .zip(results)
+            .collect()
+    }
+
+    async fn write_shard(&self, shard_index: u32, operation: &Operation) -> Result<WriteResponse> {
+        let shard = self.route.get_shard(shard_index)?;
+        let outstanding_write;
+        let mut write_id = match self.caller_write_id {
+            Some(write_id) => scope_to_layout(write_id, self.route.layout_version),
+            None => {
+                outstanding_write = shard.write_ids.allocate();
+                outstanding_write.id.clone()
+            }
+        };
+        loop {
+            write_id.observed_index = shard.observed_index.load(Relaxed);
+            match self.send_to_leader(shard, &write_id, operation).await {
+                // Every attempt so far was refused, or the error would be OUTCOME_UNKNOWN. So the
+                // expired records were not of this write, and it can start again as a new one.
+                Err(error)
+                    if error.code() == ErrorCode::ClientExpired
+                        && error.applied_index > write_id.observed_index =>
+                {
+                    shard.observed_index.fetch_max(error.applied_index, Relaxed);
+                }
+                result => {
+                    return result.inspect(|response| shard.observe_token(response.token.as_ref()));
+                }
+            }
+        }
+    }
+
+    async fn send_to_leader(
+        &self,
+        shard: &ShardState,
+        write_id: &WriteId,
+        operation: &Operation,
+    ) -> Result<WriteResponse> {
+        call_shard(
+            self.route,
+            shard,
+            Destination::Leader,
+            &shard.write_hedge_delay,
+            |host| async move {
+                let request = WriteRequest {
+                    target: Some(self.route.build_target(shard.index)),
+                    write_id: Some(write_id.clone()),
+                    operation: Some(operation.clone()),
+                };
+                self.route
+                    .topology
+                    .connector
+                    .write(&host.node, request)
+                    .await
+            },
+        )
+        .await
+    }
+
+    async fn declare_tenant(&self, mut declaration: DeclareTenant) -> Result<WriteResponse> {
+        let Route {
+            collection,
+            tenant,
+            deadline,
+            ..
+        } = self.route;
+        let _guard = timeout_at(*deadline, collection.declaration_lock.lock())
+            .await
+            .map_err(|_| {
+                Error::overloaded("earlier tenant declarations did not finish within the timeout")
+            })?;
+        let home_shard = get_home_shard(tenant, collection.spec.shard_count);
+        if declaration.shard_indexes.is_empty() {
+            declaration.shard_indexes = self
+                .choose_shards(home_shard, declaration.expected_item_count)
+                .await?;
+        }
+        let response = self
+            .write_shard(home_shard, &Operation::DeclareTenant(declaration))
+            .await?;
+        if let Some(layout) = &response.layout {
+            collection
+                .layouts
+                .write()
+                .insert((*tenant).to_owned(), layout.clone());
+        }
+        Ok(response)
+    }
+
+    /// Chooses the least-loaded shards. A shard's load counts declared items that have yet to arrive.
+    async fn choose_shards(&self, home_shard: u32, expected_item_count: u64) -> Result<Vec<u32>> {
+        let all_tenants = Route::new(
+            self.route.topology,
+            self.route.collection.clone(),
+            "",
+            self.route.deadline,
+        );
+        let descriptions = describe_shards(&all_tenants, Describe::default()).await?;
+        let declared_item_counts = merge_descriptions(&descriptions).declared_item_counts;
+        let mut shard_indexes = all_tenants.shard_indexes;
+        // Ties go to the shards from the home shard on, which spreads concurrent routers' choices.
+        shard_indexes.rotate_left(home_shard as usize);
+        shard_indexes.sort_by_key(|shard_index| {
+            let declared_count = declared_item_counts.get(shard_index).copied().unwrap_or(0);
+            declared_count.max(descriptions[*shard_index as usize].item_count)
+        });
+        shard_indexes.truncate(
+            expected_item_count
+                .div_ceil(DECLARED_ITEMS_PER_SHARD)
+                .max(1) as usize,
+        );
+        shard_indexes.sort_unstable();
+        Ok(shard_indexes)
+    }
+}

@@ -1,0 +1,79 @@
+//! Allocation of the ids by which a shard recognizes a retried write.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftvec_api::WriteId;
+use raftvec_api::limits::CLIENT_ID_BYTES;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+/// Numbers the writes to one shard. With one sequence for all shards, a write that waits for an
+/// unavailable shard would make every other shard retain the results of all later writes.
+pub(crate) struct WriteIdAllocator {
+    client_id: Bytes,
+    sequences: Mutex<Sequences>,
+}
+
+#[derive(Default)]
+struct Sequences {
+    last: u64,
+    outstanding: BTreeSet<u64>,
+}
+
+impl WriteIdAllocator {
+    pub fn new() -> Self {
+        Self {
+            client_id: Bytes::copy_from_slice(&rand::random::<[u8; CLIENT_ID_BYTES]>()),
+            sequences: Mutex::default(),
+        }
+    }
+
+    pub fn allocate(&self) -> OutstandingWrite<'_> {
+        let mut sequences = self.sequences.lock();
+        sequences.last += 1;
+        let sequence = sequences.last;
+        let lowest_outstanding_sequence =
+            sequences.outstanding.first().copied().unwrap_or(sequence);
+        sequences.outstanding.insert(sequence);
+        OutstandingWrite {
+            allocator: self,
+            id: WriteId {
+                client_id: self.client_id.clone(),
+                sequence,
+                lowest_outstanding_sequence,
+                observed_index: 0,
+            },
+        }
+    }
+}
+
+/// Keeps a sequence number outstanding until it is dropped, also by cancellation.
+pub(crate) struct OutstandingWrite<'a> {
+    allocator: &'a WriteIdAllocator,
+    pub id: WriteId,
+}
+
+impl Drop for OutstandingWrite<'_> {
+    fn drop(&mut self) {
+        self.allocator
+            .sequences
+            .lock()
+            .outstanding
+            .remove(&self.id.sequence);
+    }
+}
+
+/// Returns the id under which a caller's write is sent with `layout_version`.
+///
+/// A router that lacks a tenant's layout sends the whole batch to the home shard. If that had the
+/// id of the home shard's part of an earlier, partly applied attempt, the shard would acknowledge
+/// the whole batch as a duplicate.
+pub(crate) fn scope_to_layout(write_id: &WriteId, layout_version: u64) -> WriteId {
+    let mut scoped_id = write_id.clone();
+    if layout_version != 0 {
+        let hash = xxh3_128_with_seed(&write_id.client_id, layout_version);
+        scoped_id.client_id = Bytes::copy_from_slice(&hash.to_le_bytes());
+    }
+    scoped_id
+}
