@@ -122,8 +122,7 @@ impl Repository {
         self.list_missing_files(snapshot.manifest()).is_empty()
     }
 
-    /// Fails if `manifest` belongs to another cluster or Raft group.
-    pub fn check_group(&self, manifest: &Manifest) -> Result<()> {
+    fn check_group(&self, manifest: &Manifest) -> Result<()> {
         if (manifest.cluster_id, manifest.group_id) == (self.cluster_id(), self.group_id()) {
             return Ok(());
         }

@@ -1,0 +1,126 @@
+//! The sending side of transfers.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftvec_snapshot::{Error, FileRef, Repository, Snapshot};
+use raftvec_transport::{Handler, TransportError, decode_message, encode_message};
+use tokio::sync::Semaphore;
+
+use crate::BlockingExecutor;
+use crate::lease::LeaseTable;
+use crate::protocol::{Offer, OfferRequest, Operation, Request, SnapshotId};
+
+/// Bounds the blocking threads that all receivers together can occupy.
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// Serves the snapshots of a node's repositories. It is the node's handler for
+/// [`raftvec_transport::Service::Transfer`].
+pub struct Donor {
+    executor: BlockingExecutor,
+    groups: Mutex<BTreeMap<u64, Group>>,
+    read_permits: Semaphore,
+}
+
+impl Donor {
+    /// Creates a donor without repositories.
+    pub fn new(executor: BlockingExecutor) -> Self {
+        Self {
+            executor,
+            groups: Mutex::default(),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+        }
+    }
+
+    /// Serves `repository`, replacing any other repository of its Raft group.
+    pub fn add_repository(&self, repository: Repository) {
+        let leases = LeaseTable::default();
+        self.groups
+            .lock()
+            .insert(repository.group_id(), Group { repository, leases });
+    }
+
+    /// Stops serving a Raft group and releases its leases.
+    pub fn remove_repository(&self, group_id: u64) {
+        self.groups.lock().remove(&group_id);
+    }
+
+    fn get_group(&self, cluster_id: u128, group_id: u64) -> Result<Group, TransportError> {
+        match self.groups.lock().get(&group_id) {
+            Some(group) if group.repository.cluster_id() == cluster_id => Ok(group.clone()),
+            _ => Err(TransportError::Rejected(format!(
+                "no snapshot repository for cluster_id={cluster_id:032x} and group_id={group_id}"
+            ))),
+        }
+    }
+}
+
+#[async_trait]
+impl Handler for Donor {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let request: Request = decode_message(&request)?;
+        let group = self.get_group(request.cluster_id, request.group_id)?;
+        if let Some(id) = request.leased_snapshot {
+            group.leases.renew_lease(id);
+        }
+        match request.operation {
+            Operation::Ping => Ok(encode_message(&())),
+            Operation::GetOffer(request) => {
+                let encode_offer = move || encode_message(&group.offer_snapshot(request));
+                Ok(self.executor.run(encode_offer).await)
+            }
+            Operation::ReadBlock { file, block_index } => {
+                let _permit = self.read_permits.acquire().await;
+                self.executor
+                    .run(move || group.encode_block(&file, block_index))
+                    .await
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Group {
+    repository: Repository,
+    leases: LeaseTable,
+}
+
+impl Group {
+    fn offer_snapshot(&self, request: OfferRequest) -> Option<Offer> {
+        let resumed = request
+            .resumed_snapshot
+            .and_then(|id| self.find_complete_snapshot(id));
+        let snapshot = resumed.or_else(|| self.repository.get_newest_snapshot())?;
+        let manifest = snapshot.manifest().clone();
+        let snapshot_id = SnapshotId::compute(&manifest);
+        self.leases.grant_lease(snapshot_id, snapshot);
+        Some(Offer {
+            snapshot_id,
+            manifest,
+        })
+    }
+
+    fn find_complete_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
+        let leased = self.leases.get_snapshot(id);
+        leased
+            .into_iter()
+            .chain(self.repository.list_snapshots())
+            .find(|snapshot| SnapshotId::compute(snapshot.manifest()) == id)
+            .filter(|snapshot| {
+                self.repository
+                    .list_missing_files(snapshot.manifest())
+                    .is_empty()
+            })
+    }
+
+    fn encode_block(&self, file: &FileRef, block_index: u64) -> Result<Bytes, TransportError> {
+        let block = match self.repository.read_block(file, block_index) {
+            Ok(block) => block,
+            Err(Error::MissingFile { .. } | Error::Damaged { .. }) => None,
+            Err(error) => return Err(TransportError::Rejected(error.to_string())),
+        };
+        Ok(encode_message(&block))
+    }
+}

@@ -1,0 +1,170 @@
+//! Choice of the donor for each block request, and detection of failed donors.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftvec_snapshot::{Block, FileRef};
+use raftvec_transport::TransportError;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::protocol::DonorClient;
+
+/// Largest number of outstanding block requests per donor.
+const MAX_WINDOW: usize = 16;
+/// A slower response halves the window, so that requests on a slow link do not time out.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
+/// Failures without a block in between after which a donor is not used again.
+const MAX_FAILURE_COUNT: u32 = 4;
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The donors of one download, identified by their index.
+pub(crate) struct DonorPool {
+    clients: Vec<DonorClient>,
+    states: Mutex<Vec<DonorState>>,
+    state_changed: Notify,
+}
+
+#[derive(Clone, Copy)]
+struct DonorState {
+    /// False at first and after a failure, until a ping succeeds. An unresponsive donor gets no
+    /// block requests, so it cannot delay blocks that another donor has.
+    is_responsive: bool,
+    failure_count: u32,
+    window: usize,
+    outstanding_count: usize,
+}
+
+impl DonorState {
+    const INITIAL: Self = Self {
+        is_responsive: false,
+        failure_count: 0,
+        window: 1,
+        outstanding_count: 0,
+    };
+
+    fn is_dead(&self) -> bool {
+        self.failure_count >= MAX_FAILURE_COUNT
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.is_responsive && self.outstanding_count < self.window
+    }
+
+    fn record_ping(&mut self, is_answered: bool) {
+        self.is_responsive = is_answered;
+        self.failure_count += u32::from(!is_answered);
+    }
+
+    fn record_block(&mut self, latency: Duration) {
+        self.failure_count = 0;
+        self.window = if latency > TARGET_LATENCY {
+            self.window.div_ceil(2)
+        } else {
+            MAX_WINDOW.min(self.window + 1)
+        };
+    }
+
+    /// Requests that fail together count as one failure.
+    fn record_failure(&mut self) {
+        self.failure_count += u32::from(self.is_responsive);
+        self.is_responsive = false;
+        self.window = 1;
+    }
+}
+
+impl DonorPool {
+    pub fn new(clients: Vec<DonorClient>) -> Arc<Self> {
+        Arc::new(Self {
+            states: Mutex::new(vec![DonorState::INITIAL; clients.len()]),
+            clients,
+            state_changed: Notify::new(),
+        })
+    }
+
+    /// Pings unresponsive donors until the returned tasks are dropped.
+    pub fn spawn_probes(self: &Arc<Self>) -> JoinSet<()> {
+        (0..self.clients.len())
+            .map(|index| self.clone().probe_donor(index))
+            .collect()
+    }
+
+    async fn probe_donor(self: Arc<Self>, donor_index: usize) {
+        loop {
+            let state = self.states.lock()[donor_index];
+            if !state.is_responsive && !state.is_dead() {
+                let is_answered = self.clients[donor_index].send_ping().await.is_ok();
+                self.update_state(donor_index, |state| state.record_ping(is_answered));
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Waits for the least loaded of `donor_indexes` to accept a request, or returns `None` if all
+    /// of them are dead. Every block request is admitted here, so this is the point for pacing.
+    pub async fn acquire_permit(&self, donor_indexes: &[usize]) -> Option<RequestPermit<'_>> {
+        loop {
+            let state_changed = self.state_changed.notified();
+            {
+                let mut states = self.states.lock();
+                if donor_indexes.iter().all(|&index| states[index].is_dead()) {
+                    return None;
+                }
+                let available = donor_indexes
+                    .iter()
+                    .copied()
+                    .filter(|&index| states[index].has_capacity());
+                if let Some(donor_index) =
+                    available.min_by_key(|&index| states[index].outstanding_count)
+                {
+                    states[donor_index].outstanding_count += 1;
+                    return Some(RequestPermit {
+                        pool: self,
+                        donor_index,
+                    });
+                }
+            }
+            state_changed.await;
+        }
+    }
+
+    fn update_state(&self, donor_index: usize, update: impl FnOnce(&mut DonorState)) {
+        update(&mut self.states.lock()[donor_index]);
+        self.state_changed.notify_waiters();
+    }
+}
+
+/// Permission to send one block request to one donor.
+pub(crate) struct RequestPermit<'a> {
+    pool: &'a DonorPool,
+    pub donor_index: usize,
+}
+
+impl RequestPermit<'_> {
+    pub async fn read_block(
+        self,
+        file: FileRef,
+        block_index: u64,
+    ) -> Result<Option<Block>, TransportError> {
+        let start = Instant::now();
+        let result = self.pool.clients[self.donor_index]
+            .read_block(file, block_index)
+            .await;
+        self.pool
+            .update_state(self.donor_index, |state| match &result {
+                Ok(Some(_)) => state.record_block(start.elapsed()),
+                Ok(None) => {}
+                Err(_) => state.record_failure(),
+            });
+        result
+    }
+}
+
+impl Drop for RequestPermit<'_> {
+    fn drop(&mut self) {
+        self.pool
+            .update_state(self.donor_index, |state| state.outstanding_count -= 1);
+    }
+}

@@ -1,0 +1,183 @@
+//! Concurrent download of a set of files.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, future, stream};
+use parking_lot::Mutex;
+use raftvec_snapshot::{Error, FileRef, PartialFile, Repository, Result};
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::donor_pool::DonorPool;
+use crate::executor::join_task;
+use crate::plan::{FileQueues, FileRequest};
+use crate::protocol::DonorClient;
+use crate::{BlockingExecutor, Progress};
+
+/// Bounds the open files of one queue.
+const MAX_CONCURRENT_FILES: usize = 16;
+/// Bounds the blocks of one queue that are requested and not yet written, and so its memory.
+const MAX_CONCURRENT_BLOCKS: usize = 32;
+
+/// The result of a download in which the local repository did not fail.
+#[derive(Default)]
+pub(crate) struct DownloadOutcome {
+    /// Whether a block is missing that a dead donor may have.
+    pub has_lost_donor: bool,
+}
+
+/// Downloads every block of `queues` that `repository` lacks and a donor supplies.
+///
+/// A local error stops new requests, and is returned once the outstanding ones have ended. No task
+/// then holds a pin, so the caller can remove the files.
+pub(crate) async fn download_files(
+    repository: &Repository,
+    clients: Vec<DonorClient>,
+    queues: FileQueues,
+    executor: BlockingExecutor,
+    progress: &Progress,
+) -> Result<DownloadOutcome> {
+    let lengths = queues.iter().flatten().map(|request| request.file.length);
+    progress.begin_download(lengths.fold(0, u64::saturating_add));
+    let download = Arc::new(Download {
+        repository: repository.clone(),
+        pool: DonorPool::new(clients),
+        executor,
+        progress: progress.clone(),
+        outcome: Mutex::default(),
+        first_error: Mutex::default(),
+    });
+    let _probes = download.pool.spawn_probes();
+    future::join_all(queues.into_iter().map(|queue| download.fetch_queue(queue))).await;
+    match download.first_error.lock().take() {
+        Some(error) => Err(error),
+        None => Ok(std::mem::take(&mut download.outcome.lock())),
+    }
+}
+
+struct Download {
+    repository: Repository,
+    pool: Arc<DonorPool>,
+    executor: BlockingExecutor,
+    progress: Progress,
+    outcome: Mutex<DownloadOutcome>,
+    first_error: Mutex<Option<Error>>,
+}
+
+/// A file whose blocks are being fetched.
+struct OpenFile {
+    request: FileRequest,
+    partial: PartialFile,
+}
+
+impl Download {
+    async fn fetch_queue(self: &Arc<Self>, queue: Vec<FileRequest>) {
+        let block_permits = &Semaphore::new(MAX_CONCURRENT_BLOCKS);
+        let fetch_file = |request| self.run_unless_failed(self.fetch_file(request, block_permits));
+        stream::iter(queue)
+            .for_each_concurrent(MAX_CONCURRENT_FILES, fetch_file)
+            .await;
+    }
+
+    async fn run_unless_failed(&self, work: impl Future<Output = Result<()>>) {
+        if self.first_error.lock().is_some() {
+            return;
+        }
+        if let Err(error) = work.await {
+            self.first_error.lock().get_or_insert(error);
+        }
+    }
+
+    /// Leaves the file partial if a block is unavailable.
+    async fn fetch_file(
+        self: &Arc<Self>,
+        request: FileRequest,
+        block_permits: &Semaphore,
+    ) -> Result<()> {
+        let (repository, file) = (self.repository.clone(), request.file);
+        if self.verify_local_copy(file).await {
+            self.progress.add_local_bytes(file.length);
+            return Ok(());
+        }
+        let partial = self
+            .executor
+            .run(move || repository.open_partial_file(&file))
+            .await?;
+        let open_file = Arc::new(OpenFile { request, partial });
+        self.fetch_missing_blocks(&open_file, block_permits).await;
+        if !open_file.partial.list_missing_blocks().is_empty() {
+            return Ok(());
+        }
+        self.executor
+            .run(move || open_file.partial.finish().map(drop))
+            .await
+    }
+
+    /// A damaged copy becomes a partial file, of which only the damaged blocks are fetched.
+    async fn verify_local_copy(&self, file: FileRef) -> bool {
+        let repository = self.repository.clone();
+        self.executor
+            .run(move || repository.verify_file(&file).is_ok())
+            .await
+    }
+
+    async fn fetch_missing_blocks(
+        self: &Arc<Self>,
+        open_file: &Arc<OpenFile>,
+        block_permits: &Semaphore,
+    ) {
+        let file = open_file.request.file;
+        let block_indexes = open_file.partial.list_missing_blocks();
+        let missing_bytes: usize = block_indexes
+            .iter()
+            .map(|&index| file.get_block_length(index))
+            .sum();
+        self.progress
+            .add_local_bytes(file.length - missing_bytes as u64);
+
+        let fetch_block = |block_index| async move {
+            let _permit = block_permits.acquire().await;
+            let (download, open_file) = (self.clone(), open_file.clone());
+            // One task per block spreads the copying of responses over the runtime's threads.
+            let task = tokio::spawn(async move {
+                download
+                    .run_unless_failed(download.fetch_block(&open_file, block_index))
+                    .await;
+            });
+            join_task(AbortOnDropHandle::new(task)).await;
+        };
+        stream::iter(block_indexes)
+            .for_each_concurrent(MAX_CONCURRENT_BLOCKS, fetch_block)
+            .await;
+    }
+
+    /// Tries donors until the block is stored or none is left.
+    async fn fetch_block(&self, open_file: &Arc<OpenFile>, block_index: u64) -> Result<()> {
+        let file = open_file.request.file;
+        let mut donor_indexes = open_file.request.donor_indexes.clone();
+        while let Some(permit) = self.pool.acquire_permit(&donor_indexes).await {
+            let donor_index = permit.donor_index;
+            let Ok(response) = permit.read_block(file, block_index).await else {
+                continue;
+            };
+            if let Some(block) = response {
+                let open_file = open_file.clone();
+                let write_block = move || open_file.partial.write_block(block_index, &block);
+                match self.executor.run(write_block).await {
+                    Ok(()) => {
+                        self.progress
+                            .add_transferred_bytes(file.get_block_length(block_index) as u64);
+                        return Ok(());
+                    }
+                    Err(error @ Error::Damaged { .. }) => {
+                        tracing::warn!(donor_index, %error, "received an invalid block");
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            donor_indexes.retain(|&index| index != donor_index);
+        }
+        self.outcome.lock().has_lost_donor |= !donor_indexes.is_empty();
+        Ok(())
+    }
+}

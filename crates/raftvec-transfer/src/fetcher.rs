@@ -1,0 +1,164 @@
+//! The receiving side of transfers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
+use raftvec_snapshot::{FileRef, Repository, Snapshot};
+use raftvec_transport::Transport;
+
+use crate::download::download_files;
+use crate::plan::{OfferCriteria, Offers, plan_files, plan_snapshot};
+use crate::protocol::{DonorClient, OfferRequest, SnapshotId};
+use crate::{BlockingExecutor, Progress, TransferError};
+
+/// How long other donors may take to answer once an acceptable offer has arrived.
+const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// Downloads per [`Fetcher::fetch_snapshot`] call, each of which starts with new offers.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+/// Fetches snapshots and files from the [`crate::Donor`]s of other nodes.
+///
+/// Its futures are cancel-safe: dropping one stops its requests and keeps the stored blocks.
+#[derive(Clone)]
+pub struct Fetcher {
+    transport: Arc<dyn Transport>,
+    executor: BlockingExecutor,
+}
+
+impl Fetcher {
+    /// Creates a fetcher.
+    pub fn new(transport: Arc<dyn Transport>, executor: BlockingExecutor) -> Self {
+        Self {
+            transport,
+            executor,
+        }
+    }
+
+    /// Downloads a snapshot at or after `minimum_index` from the addresses in `donors`.
+    ///
+    /// The result is complete and pinned, but not published. It lacks the derived files that no
+    /// donor could supply. After an error, a cancellation or a restart, another call resumes the
+    /// download, except that a full disk discards it. Calls for one repository must not overlap.
+    pub async fn fetch_snapshot(
+        &self,
+        repository: &Repository,
+        donors: &[String],
+        minimum_index: u64,
+        progress: &Progress,
+    ) -> Result<Snapshot, TransferError> {
+        let criteria = OfferCriteria {
+            minimum_index,
+            resumed_snapshot: repository
+                .get_download()
+                .filter(|download| download.manifest().last_applied_index >= minimum_index)
+                .map(|download| SnapshotId::compute(download.manifest())),
+            failed_snapshots: BTreeSet::new(),
+        };
+        let result = self
+            .fetch_best_offer(repository, donors, criteria, progress)
+            .await;
+        if matches!(&result, Err(TransferError::Repository(error)) if error.is_disk_full()) {
+            let repository = repository.clone();
+            self.executor
+                .run(move || repository.abandon_download())
+                .await?;
+        }
+        result
+    }
+
+    async fn fetch_best_offer(
+        &self,
+        repository: &Repository,
+        donors: &[String],
+        mut criteria: OfferCriteria,
+        progress: &Progress,
+    ) -> Result<Snapshot, TransferError> {
+        let mut result = Err(TransferError::NoSnapshot {
+            minimum_index: criteria.minimum_index,
+        });
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let mut clients = self.create_clients(repository, donors);
+            let offers = collect_offers(&mut clients, &criteria).await;
+            let Some(offer) = criteria.choose_offer(&offers) else {
+                break;
+            };
+            let (target, manifest) = (repository.clone(), offer.manifest.clone());
+            let snapshot = self
+                .executor
+                .run(move || target.begin_download(manifest))
+                .await?;
+            let queues = plan_snapshot(&offer.manifest, &offers, donors.len());
+            let outcome =
+                download_files(repository, clients, queues, self.executor, progress).await?;
+            result = match repository.list_missing_files(&offer.manifest).first() {
+                Some(&file) => result.or(Err(TransferError::FileUnavailable { file })),
+                // The snapshot is usable, but fetching another donor's derived files is much
+                // cheaper than recomputing the lost ones.
+                None if outcome.has_lost_donor => Ok(snapshot),
+                None => return Ok(snapshot),
+            };
+            criteria.failed_snapshots.insert(offer.snapshot_id);
+            criteria.resumed_snapshot = Some(offer.snapshot_id);
+        }
+        result
+    }
+
+    /// Downloads the missing or damaged blocks of `files` from the addresses in `donors`.
+    ///
+    /// An unavailable file does not stop the others. The caller must keep the files pinned, as a
+    /// published manifest does.
+    pub async fn fetch_files(
+        &self,
+        repository: &Repository,
+        donors: &[String],
+        files: &[FileRef],
+        progress: &Progress,
+    ) -> Result<(), TransferError> {
+        let clients = self.create_clients(repository, donors);
+        let queues = plan_files(files, donors.len());
+        download_files(repository, clients, queues, self.executor, progress).await?;
+        match files.iter().find(|file| !repository.has_file(file)) {
+            Some(&file) => Err(TransferError::FileUnavailable { file }),
+            None => Ok(()),
+        }
+    }
+
+    fn create_clients(&self, repository: &Repository, donors: &[String]) -> Vec<DonorClient> {
+        let create_client = |address: &String| DonorClient {
+            transport: self.transport.clone(),
+            address: address.clone(),
+            cluster_id: repository.cluster_id(),
+            group_id: repository.group_id(),
+            leased_snapshot: None,
+        };
+        donors.iter().map(create_client).collect()
+    }
+}
+
+/// Asks all donors for an offer, and makes each client renew the lease of its donor's offer.
+async fn collect_offers(clients: &mut [DonorClient], criteria: &OfferCriteria) -> Offers {
+    let request = OfferRequest {
+        resumed_snapshot: criteria.resumed_snapshot,
+    };
+    let calls = FuturesUnordered::new();
+    for (donor_index, client) in clients.iter_mut().enumerate() {
+        calls.push(async move {
+            let offer = client.get_offer(request).await.ok()??;
+            client.leased_snapshot = Some(offer.snapshot_id);
+            Some((donor_index, offer))
+        });
+    }
+    let mut responses = calls.filter_map(future::ready);
+    let mut offers = Offers::new();
+    while criteria.choose_offer(&offers).is_none()
+        && let Some((donor_index, offer)) = responses.next().await
+    {
+        offers.insert(donor_index, offer);
+    }
+    let late_responses = responses.take_until(tokio::time::sleep(OFFER_GRACE_PERIOD));
+    offers.extend(late_responses.collect::<Vec<_>>().await);
+    offers
+}

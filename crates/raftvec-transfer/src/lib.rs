@@ -1,0 +1,24 @@
+//! Transfer of snapshots between replicas.
+//!
+//! A [`Fetcher`] pulls the blocks that its repository lacks from the [`Donor`]s of all peers at
+//! once, and verifies each block before writing it. `docs/snapshots.md` describes the protocol.
+//!
+//! The crate reads only tokio's clock and uses no randomness, so with [`BlockingExecutor::Inline`]
+//! it is deterministic on a current-thread runtime.
+
+mod donor;
+mod donor_pool;
+mod download;
+mod error;
+mod executor;
+mod fetcher;
+mod lease;
+mod plan;
+mod progress;
+mod protocol;
+
+pub use donor::Donor;
+pub use error::TransferError;
+pub use executor::BlockingExecutor;
+pub use fetcher::Fetcher;
+pub use progress::{Progress, ProgressReport};

@@ -1,0 +1,185 @@
+//! Transfers without faults.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_snapshot::{BLOCK_BYTES, OsFileSystem, Repository};
+use raftvec_transfer::{BlockingExecutor, Donor, Fetcher, Progress, ProgressReport, TransferError};
+use raftvec_transport::{MemoryNetwork, Service};
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn newest_snapshot_is_fetched_from_both_donors_and_not_published() {
+    let (fixture, [expected, _]) = Fixture::with_shard();
+    let snapshot = fixture.fetch_snapshot(5).await.unwrap();
+
+    assert_eq!(snapshot.manifest(), &expected);
+    fixture.receiver.assert_has_all_files(&expected);
+    assert!(fixture.receiver.repository.list_snapshots().is_empty());
+    let total_bytes = expected.get_total_bytes();
+    let expected_report = ProgressReport {
+        total_bytes,
+        completed_bytes: total_bytes,
+        transferred_bytes: total_bytes,
+    };
+    assert_eq!(fixture.progress.get_report(), expected_report);
+    assert!(fixture.get_sent_bytes() < total_bytes + 10_000);
+    for donor in &fixture.donors {
+        assert!(
+            donor.get_sent_bytes() > total_bytes * 2 / 5,
+            "{} sent {}",
+            donor.address,
+            donor.get_sent_bytes()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_missing_files_are_transferred() {
+    let (fixture, [expected, _]) = Fixture::with_shard();
+    save_snapshot(&fixture.receiver.repository, 1, &describe_shard(1));
+    fixture.fetch_snapshot(20).await.unwrap();
+
+    fixture.receiver.assert_has_all_files(&expected);
+    let missing_bytes =
+        get_file(&expected, INDEX_FILE).length + get_file(&expected, TAIL_FILE).length;
+    let report = fixture.progress.get_report();
+    assert_eq!(report.transferred_bytes, missing_bytes);
+    assert_eq!(report.completed_bytes, expected.get_total_bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_files_including_empty_and_repeated_ones_are_fetched() {
+    let fixture = Fixture::new();
+    let mut specs: Vec<_> = (0..2000)
+        .map(|seed| FileSpec::required(seed, seed as usize))
+        .collect();
+    specs.extend([specs[9], FileSpec::derived(9, 9)]);
+    let expected = save_snapshot(&fixture.donors[1].storage.repository, 3, &specs);
+    fixture.fetch_snapshot(3).await.unwrap();
+
+    fixture.receiver.assert_has_all_files(&expected);
+    assert_eq!(
+        fixture.progress.get_report().transferred_bytes,
+        expected.get_total_bytes()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn outstanding_requests_are_concurrent_and_bounded() {
+    let fixture = Fixture::new();
+    let donor = &fixture.donors[0];
+    let specs: Vec<_> = (0..30)
+        .map(|seed| FileSpec::required(seed, 2 * BLOCK_BYTES))
+        .collect();
+    save_snapshot(&donor.storage.repository, 1, &specs);
+    fixture.fetch_snapshot(1).await.unwrap();
+
+    let max_queued_count = donor.link.lock().max_queued_count;
+    assert!((8..=16).contains(&max_queued_count), "{max_queued_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_below_minimum_index_is_refused() {
+    let (fixture, _) = Fixture::with_shard();
+    let result = fixture.fetch_snapshot(21).await;
+    assert!(matches!(
+        result,
+        Err(TransferError::NoSnapshot { minimum_index: 21 })
+    ));
+    assert!(fixture.receiver.disk.list_files().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn donor_serves_nothing_to_another_cluster_or_group() {
+    let (mut fixture, [manifest, _]) = Fixture::with_shard();
+    for (cluster_id, group_id) in [(CLUSTER_ID + 1, GROUP_ID), (CLUSTER_ID, GROUP_ID + 1)] {
+        let disk = fixture.receiver.disk.clone();
+        fixture.receiver.repository =
+            Repository::open(disk, Path::new(DIRECTORY), cluster_id, group_id).unwrap();
+        assert!(matches!(
+            fixture.fetch_snapshot(0).await,
+            Err(TransferError::NoSnapshot { .. })
+        ));
+        assert!(
+            fixture
+                .fetch_files(&[get_file(&manifest, ROW_FILE)])
+                .await
+                .is_err()
+        );
+    }
+    assert_eq!(fixture.get_sent_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_repository_is_not_offered() {
+    let (fixture, [_, expected]) = Fixture::with_shard();
+    fixture.donors[0].donor.remove_repository(GROUP_ID);
+    assert_eq!(
+        fixture.fetch_snapshot(0).await.unwrap().manifest(),
+        &expected
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_outlasts_retention_during_a_slow_transfer_and_then_expires() {
+    let fixture = Fixture::new();
+    let donor = &fixture.donors[0];
+    let repository = &donor.storage.repository;
+    let expected = donor.save_shard(1);
+    donor.link.lock().time_per_block = Duration::from_secs(8);
+    let replace_snapshots = || {
+        save_snapshot(repository, 2, &[]);
+        save_snapshot(repository, 3, &[]);
+    };
+    // Half of the transfer takes longer than one lease duration.
+    let snapshot = fixture
+        .fetch_with_fault(1, 50, replace_snapshots)
+        .await
+        .unwrap();
+    assert_eq!(snapshot.manifest(), &expected);
+    fixture.receiver.assert_has_all_files(&expected);
+    assert!(fixture.get_sent_bytes() < expected.get_total_bytes() * 5 / 4);
+
+    tokio::time::sleep(Duration::from_secs(61)).await;
+    repository.collect_garbage().unwrap();
+    assert_eq!(
+        donor.storage.disk.list_files().len(),
+        2,
+        "only the two manifests remain"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn spawned_fetch_works_with_real_files_and_threads() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = ["source", "target"]
+        .map(|name| open_repository(Arc::new(OsFileSystem), &directory.path().join(name)));
+    let expected = save_snapshot(&source, 1, &describe_shard(1));
+    let network = MemoryNetwork::default();
+    let donor = Arc::new(Donor::new(BlockingExecutor::ThreadPool));
+    donor.add_repository(source);
+    network.register_handler("donor", Service::Transfer, donor);
+
+    let fetcher = Fetcher::new(
+        network.create_transport(RECEIVER_ADDRESS),
+        BlockingExecutor::ThreadPool,
+    );
+    let repository = target.clone();
+    let task = tokio::spawn(async move {
+        let (donors, progress) = (["donor".to_owned()], Progress::default());
+        // Each fetch overlaps the blocking writes that the cancelled one has left running.
+        let mut timeout = Duration::from_millis(4);
+        loop {
+            let fetch = fetcher.fetch_snapshot(&repository, &donors, 1, &progress);
+            match tokio::time::timeout(timeout, fetch).await {
+                Ok(result) => return result,
+                Err(_) => timeout = timeout.mul_f64(1.2),
+            }
+        }
+    });
+    assert_eq!(task.await.unwrap().unwrap().manifest(), &expected);
+    assert_eq!(list_unloadable_files(&target, &expected), []);
+}
