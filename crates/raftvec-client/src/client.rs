@@ -19,35 +19,20 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps the deadline from overflowing.
 const MAX_TIMEOUT: Duration = Duration::from_hours(24);
 
-/// Options of [`Client::read`].
+/// Options of [`Client::read`] and [`Client::write`].
 #[derive(Clone, Copy, Debug)]
-pub struct ReadOptions {
-    /// Bounds the read with all its retries. The default is 10 s.
+pub struct RequestOptions {
+    /// Bounds the request with all its retries. The default is 10 s.
     pub timeout: Duration,
     /// Makes a single attempt on this node's replicas, which answer or refuse.
     pub node_id: Option<u64>,
 }
 
-impl Default for ReadOptions {
+impl Default for RequestOptions {
     fn default() -> Self {
         Self {
             timeout: DEFAULT_TIMEOUT,
             node_id: None,
-        }
-    }
-}
-
-/// Options of [`Client::write`].
-#[derive(Clone, Copy, Debug)]
-pub struct WriteOptions {
-    /// Bounds the write with all its retries. The default is 10 s.
-    pub timeout: Duration,
-}
-
-impl Default for WriteOptions {
-    fn default() -> Self {
-        Self {
-            timeout: DEFAULT_TIMEOUT,
         }
     }
 }
@@ -98,7 +83,7 @@ impl Client {
     pub async fn write(
         &self,
         request: WriteRequest,
-        options: WriteOptions,
+        options: RequestOptions,
     ) -> Result<WriteResponse> {
         request.validate()?;
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
@@ -109,6 +94,7 @@ impl Client {
             Writer {
                 route: &route,
                 caller_write_id,
+                node_id: options.node_id,
             }
             .write(operation)
             .await
@@ -118,15 +104,20 @@ impl Client {
 
     /// Sends a read to one replica of each of its shards and merges the results. It fails unless
     /// every shard answers.
-    pub async fn read(&self, request: ReadRequest, options: ReadOptions) -> Result<ReadResponse> {
+    pub async fn read(
+        &self,
+        request: ReadRequest,
+        options: RequestOptions,
+    ) -> Result<ReadResponse> {
         request.validate()?;
         let request = &request;
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };
-        let destination = options
-            .node_id
-            .map_or(Destination::AnyReplica, Destination::Node);
+        let destination = Destination {
+            is_write: false,
+            node_id: options.node_id,
+        };
         self.route_request(target, options.timeout, |route| async move {
             Reader {
                 route: &route,

@@ -31,7 +31,8 @@ mod topology;
 mod write;
 mod write_id;
 
-pub use client::{Client, ReadOptions, WriteOptions};
+pub use client::{Client, RequestOptions};
 pub use connector::NodeConnector;
 pub use grpc::{ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_channel};
 pub use session::Session;
+pub use write::DECLARED_ITEMS_PER_SHARD;

@@ -107,7 +107,7 @@ pub(crate) async fn describe_shards(
     let reader = Reader {
         route,
         request: &ReadRequest::default(),
-        destination: Destination::AnyReplica,
+        destination: Destination::default(),
     };
     let operation = Operation::Describe(describe);
     let reads = route

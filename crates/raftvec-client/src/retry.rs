@@ -30,14 +30,12 @@ const FORWARDED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const TOPOLOGY_AGE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// Which replicas may take a request.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Destination {
-    /// For a write.
-    Leader,
-    /// For a read.
-    AnyReplica,
-    /// For a read with a single attempt, on the node with this id.
-    Node(u64),
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Destination {
+    /// Only the leader takes a write. Any replica takes a read.
+    pub is_write: bool,
+    /// Restricts the call to a single attempt on this node.
+    pub node_id: Option<u64>,
 }
 
 /// Calls `send` on replicas of `shard` until one gives a final answer or the deadline passes.
@@ -56,7 +54,7 @@ where
     let run_attempt = |host: Arc<NodeState>| async {
         // A write sent to a paused or cut-off node has an unknown outcome. One that is held back
         // by a failed ping is refused.
-        if destination == Destination::Leader && !host.has_responded_recently() {
+        if destination.is_write && !host.has_responded_recently() {
             route
                 .topology
                 .connector
@@ -75,7 +73,7 @@ where
         .run(run_attempt)
         .await;
     result.map_err(|error| {
-        let may_apply = destination == Destination::Leader && unresolved_count.load(Relaxed) > 0;
+        let may_apply = destination.is_write && unresolved_count.load(Relaxed) > 0;
         // STALE_LAYOUT settles earlier attempts too: the shard found no duplicate, and a layout is
         // permanent, so it refuses any of them that arrives later.
         if may_apply && error.code() != ErrorCode::StaleLayout {
@@ -178,32 +176,32 @@ impl<'a> ShardCall<'a> {
 
     fn choose_replica(&self) -> Option<Arc<Replica>> {
         let replicas = self.shard.replicas.load();
-        let mut candidates = replicas.iter().filter(|replica| {
+        let candidates = replicas.iter().filter(|replica| {
             let node_id = replica.get_node_id();
-            !self.is_pending(node_id) && !self.failed_node_ids.contains(&node_id)
+            self.destination
+                .node_id
+                .is_none_or(|required_id| required_id == node_id)
+                && !self.is_pending(node_id)
+                && !self.failed_node_ids.contains(&node_id)
         });
-        match self.destination {
-            Destination::Leader => {
-                let leader_node_id = *self.shard.leader_node_id.lock();
-                candidates.min_by_key(|replica| {
-                    (
-                        Some(replica.get_node_id()) != leader_node_id,
-                        replica.is_avoided(),
-                    )
-                })
-            }
-            Destination::AnyReplica => candidates.min_by_key(|replica| {
+        let replica = if self.destination.is_write {
+            let leader_node_id = *self.shard.leader_node_id.lock();
+            candidates.min_by_key(|replica| {
+                (
+                    Some(replica.get_node_id()) != leader_node_id,
+                    replica.is_avoided(),
+                )
+            })
+        } else {
+            candidates.min_by_key(|replica| {
                 (
                     replica.is_avoided(),
                     replica.host.get_load(),
                     rand::random::<u32>(),
                 )
-            }),
-            Destination::Node(node_id) => {
-                candidates.find(|replica| replica.get_node_id() == node_id)
-            }
-        }
-        .cloned()
+            })
+        };
+        replica.cloned()
     }
 
     fn is_pending(&self, node_id: u64) -> bool {
@@ -230,7 +228,7 @@ impl<'a> ShardCall<'a> {
             .mul_f32(rand::random_range(0.5..1.0));
         if !self.pending_replicas.is_empty() {
             backoff = backoff.max(self.hedge_delay.get());
-        } else if let Destination::Node(node_id) = self.destination {
+        } else if let Some(node_id) = self.destination.node_id {
             return Err(Error::unavailable(format!(
                 "node {node_id} has no replica of shard {}",
                 self.shard.index
@@ -245,7 +243,7 @@ impl<'a> ShardCall<'a> {
         replica.record_success();
         replica.host.set_responsive(true);
         self.hedge_delay.record_latency(latency);
-        if self.destination == Destination::Leader {
+        if self.destination.is_write {
             *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
         }
         self.pending_replicas
@@ -261,9 +259,9 @@ impl<'a> ShardCall<'a> {
         replica
             .host
             .set_responsive(!matches!(code, OutcomeUnknown | Unavailable));
-        let is_retryable = match self.destination {
-            Destination::Node(_) => code == StaleTopology,
-            _ => matches!(
+        let is_retryable = match self.destination.node_id {
+            Some(_) => code == StaleTopology,
+            None => matches!(
                 code,
                 NotLeader | OutcomeUnknown | Overloaded | StaleTopology | Unavailable
             ),
@@ -286,7 +284,7 @@ impl<'a> ShardCall<'a> {
                 .topology
                 .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
         }
-        let has_reached_leader = self.destination == Destination::Leader
+        let has_reached_leader = self.destination.is_write
             && (code == Overloaded || leader_hint.is_some_and(|node_id| self.is_pending(node_id)));
         if has_reached_leader {
             self.end_round()
@@ -304,7 +302,7 @@ impl<'a> ShardCall<'a> {
     fn build_timeout_error(&self) -> Error {
         let (code, problem) = match self.destination {
             _ if self.is_overloaded() => (ErrorCode::Overloaded, "is overloaded"),
-            Destination::Leader => (
+            _ if self.destination.is_write => (
                 ErrorCode::Unavailable,
                 "has no reachable leader with a majority",
             ),

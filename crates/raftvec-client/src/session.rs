@@ -14,7 +14,7 @@ use raftvec_api::{
 };
 
 use crate::merge::{extract_count, extract_description, extract_page, extract_query_result};
-use crate::{Client, ReadOptions, WriteOptions};
+use crate::{Client, RequestOptions};
 
 /// Sends its token with every read, and advances it with every response. A read therefore sees
 /// all that the session has written or read before.
@@ -25,7 +25,7 @@ use crate::{Client, ReadOptions, WriteOptions};
 pub struct Session {
     client: Client,
     target: Target,
-    options: ReadOptions,
+    options: RequestOptions,
     max_staleness_ms: Option<u64>,
     /// One for each collection UUID, the last merged at the end. A token from a deleted or
     /// unrelated collection must not displace the positions in the current one.
@@ -40,7 +40,7 @@ impl Session {
                 collection,
                 ..Target::default()
             },
-            options: ReadOptions::default(),
+            options: RequestOptions::default(),
             max_staleness_ms: None,
             tokens: Arc::default(),
         }
@@ -167,8 +167,9 @@ impl Session {
             .client
             .write(
                 request,
-                WriteOptions {
-                    timeout: self.options.timeout,
+                RequestOptions {
+                    node_id: None,
+                    ..self.options
                 },
             )
             .await?;

@@ -19,11 +19,13 @@ use crate::retry::{Destination, call_shard};
 use crate::routing::{Route, ShardState};
 use crate::write_id::scope_to_layout;
 
-const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
+/// A declared tenant gets one shard for this many expected items.
+pub const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
 
 pub(crate) struct Writer<'a> {
     pub route: &'a Route<'a>,
     pub caller_write_id: Option<&'a WriteId>,
+    pub node_id: Option<u64>,
 }
 
 impl Writer<'_> {
@@ -133,7 +135,10 @@ impl Writer<'_> {
         call_shard(
             self.route,
             shard,
-            Destination::Leader,
+            Destination {
+                is_write: true,
+                node_id: self.node_id,
+            },
             &shard.write_hedge_delay,
             |host| async move {
                 let request = WriteRequest {
