@@ -40,8 +40,8 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Returns a whole file, aligned to [`MAPPING_ALIGNMENT`].
     ///
-    /// The bytes stay valid after the file is renamed or removed. The caller must not modify the
-    /// file while they are in use.
+    /// The bytes stay valid after the file is renamed or removed. While they are in use, the
+    /// caller must not write anything to the file but the bytes that were mapped.
     fn map_file(&self, path: &Path) -> io::Result<Bytes>;
 
     /// Atomically renames a file within its directory, replacing `to`.

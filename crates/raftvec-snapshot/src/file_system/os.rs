@@ -73,8 +73,9 @@ impl FileSystem for OsFileSystem {
 
     fn map_file(&self, path: &Path) -> io::Result<Bytes> {
         let file = File::open(path)?;
-        // SAFETY: The trait requires that a mapped file is not modified, and the data directory
-        // belongs to this process alone. Rename and removal do not affect a mapping.
+        // SAFETY: The trait requires that the content of a mapped file is not changed, it has no
+        // truncation, and the data directory belongs to this process alone. Rename and removal do
+        // not affect a mapping.
         let mapping = unsafe { Mmap::map(&file)? };
         #[cfg(target_os = "linux")]
         populate_mapping(&mapping)?;

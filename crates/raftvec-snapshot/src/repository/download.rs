@@ -14,7 +14,7 @@ use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository, Snapshot};
 use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
 use crate::file_system::remove_or_warn;
-use crate::{Block, Error, FileRef, Manifest, Result};
+use crate::{BLOCK_BYTES, Block, Error, FileRef, Manifest, Result};
 
 impl Repository {
     /// Records `manifest` as the snapshot being downloaded, replacing the previous one.
@@ -60,6 +60,11 @@ impl Repository {
         let directory = self.lock_directory();
         let output = SyncingFile::open(self.file_system(), path)?;
         drop(directory);
+        if file.length >= BLOCK_BYTES as u64 {
+            // Synced blocks survive a power loss only under a durable name. A smaller file is
+            // cheaper to fetch again than this sync.
+            self.sync_directory()?;
+        }
         let missing_blocks = self.find_invalid_blocks(output.path(), file);
         Ok(PartialFile {
             repository: self.clone(),

@@ -109,6 +109,11 @@ impl Repository {
         }
         let names = self.list_directory()?;
         let garbage = take_garbage(&mut self.lock_state(), &names);
+        if !garbage.is_empty() {
+            // A failed publication removes its manifest without a sync. If a crash brought that
+            // manifest back, it would refer to removed files.
+            self.sync_directory()?;
+        }
         garbage
             .into_iter()
             .try_for_each(|name| self.remove_file(name))

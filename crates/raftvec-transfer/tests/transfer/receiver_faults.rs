@@ -75,6 +75,26 @@ async fn receiver_crash_and_donor_death_move_less_than_twice_the_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_power_losses_move_less_than_twice_the_snapshot() {
+    let mut fixture = Fixture::new();
+    let specs: Vec<_> = (0..4)
+        .map(|seed| FileSpec::required(seed, 20 * BLOCK_BYTES))
+        .collect();
+    let expected = save_snapshot(&fixture.donors[0].storage.repository, 1, &specs);
+    for percent in [30, 60, 90] {
+        fixture.fetch_until(percent).await;
+        fixture
+            .receiver
+            .restart_after_crash(CrashMode::DropUnsynced);
+    }
+    fixture.fetch_snapshot(1).await.unwrap();
+    fixture.receiver.assert_has_all_files(&expected);
+    let ratio = fixture.get_sent_bytes() as f64 / expected.get_total_bytes() as f64;
+    println!("ratio={ratio:.2}");
+    assert!(ratio < 2.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn repair_transfers_only_the_damaged_block() {
     let (fixture, _) = Fixture::with_shard();
     let repository = &fixture.receiver.repository;

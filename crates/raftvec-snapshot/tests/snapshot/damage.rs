@@ -1,0 +1,123 @@
+//! Detection and repair of damaged files and manifests.
+
+use raftvec_snapshot::{BLOCK_BYTES, CrashMode, Error, FileSystem, ScrubReport};
+
+use crate::fixture::*;
+
+#[test]
+fn damaged_required_file_makes_the_older_snapshot_the_newest() {
+    let (disk, repository) = create_repository(&[1, 5]);
+    let file = get_file(5, TAIL_FILE);
+    disk.corrupt_byte(&repository.get_file_path(&file), 10)
+        .unwrap();
+
+    let error = repository.load_file(&file).unwrap_err();
+    assert!(error.to_string().contains("block_index=0"), "{error}");
+    assert_eq!(repository.get_quarantine_count(), 1);
+    assert_eq!(repository.list_missing_files(&create_manifest(5)), [file]);
+    assert_eq!(get_newest_index(&repository), Some(1));
+    save_snapshot(&repository, 3).unwrap();
+    assert_eq!(get_newest_index(&repository), Some(3));
+}
+
+#[test]
+fn incomplete_snapshot_does_not_count_as_the_fallback() {
+    let (disk, repository) = create_repository(&[1, 2]);
+    disk.truncate_file(&repository.get_file_path(&get_file(2, TAIL_FILE)), 0)
+        .unwrap();
+    repository.scrub().unwrap();
+    save_snapshot(&repository, 3).unwrap();
+    assert_eq!(list_snapshot_indexes(&repository), [3, 2, 1]);
+    save_snapshot(&repository, 4).unwrap();
+    assert_eq!(list_snapshot_indexes(&repository), [4, 3]);
+    assert_no_garbage(&disk, &repository);
+}
+
+#[test]
+fn snapshot_is_complete_without_its_derived_file() {
+    let (disk, repository) = create_repository(&[1]);
+    let file = get_file(1, DERIVED_FILE);
+    disk.remove_file(&repository.get_file_path(&file)).unwrap();
+    assert_eq!(repository.scrub().unwrap().damaged_files, [file]);
+    assert_eq!(get_newest_index(&repository), Some(1));
+    repository.publish(create_manifest(1)).unwrap();
+    assert_eq!(get_newest_index(&open_repository(&disk).unwrap()), Some(1));
+}
+
+#[test]
+fn save_replaces_an_undetected_damaged_copy_of_its_content() {
+    let (disk, repository) = create_repository(&[1]);
+    disk.corrupt_byte(&repository.get_file_path(&get_file(1, SHARED_FILE)), 0)
+        .unwrap();
+    save_snapshot(&repository, 2).unwrap();
+    assert_snapshots_load(&repository);
+}
+
+#[test]
+fn damaged_or_misnamed_manifest_is_dropped_at_open() {
+    let (disk, _) = create_repository(&[1, 2]);
+    let paths = list_manifest_paths(&disk);
+    let copies = [(); 3].map(|()| disk.copy_disk());
+    copies[0].corrupt_byte(&paths[1], 8).unwrap();
+    copies[1].truncate_file(&paths[1], 0).unwrap();
+    write_bytes(&*copies[2], &paths[1], &read_bytes(&*disk, &paths[0]));
+    for disk in copies {
+        let repository = open_repository(&disk).unwrap();
+        assert_eq!(list_snapshot_indexes(&repository), [1]);
+        assert!(
+            repository.has_file(&get_file(2, TAIL_FILE)),
+            "a download can reuse the file"
+        );
+    }
+}
+
+#[test]
+fn scrub_quarantines_files_and_rewrites_manifests() {
+    let (disk, repository) = create_repository(&[1]);
+    let file = get_file(1, DERIVED_FILE);
+    disk.corrupt_byte(&repository.get_file_path(&file), 99)
+        .unwrap();
+    disk.corrupt_byte(&list_manifest_paths(&disk)[0], 99)
+        .unwrap();
+    let expected = ScrubReport {
+        verified_bytes: create_manifest(1).get_total_bytes() - file.length,
+        damaged_files: vec![file],
+        rewritten_manifest_count: 1,
+    };
+    assert_eq!(repository.scrub().unwrap(), expected);
+    let repository = open_repository(&disk.crash(CrashMode::DropUnsynced)).unwrap();
+    assert_eq!(get_newest_index(&repository), Some(1));
+}
+
+#[test]
+fn quarantined_file_accepts_only_the_correct_copy_of_its_damaged_block() {
+    let expected = generate_content(1, 3 * BLOCK_BYTES);
+    let [(disk, repository), (_, peer)] = [(); 2].map(|()| create_repository(&[]));
+    let file = repository.write_file(&[&expected]).unwrap().file_ref();
+    peer.write_file(&[&expected]).unwrap();
+    let other_file = peer
+        .write_file(&[&generate_content(2, expected.len())])
+        .unwrap()
+        .file_ref();
+    let read_peer_block = |file, index| peer.read_block(file, index).unwrap().unwrap();
+
+    disk.corrupt_byte(&repository.get_file_path(&file), BLOCK_BYTES as u64)
+        .unwrap();
+    assert!(matches!(
+        repository.read_block(&file, 1),
+        Err(Error::Damaged { .. })
+    ));
+    let partial = repository.open_partial_file(&file).unwrap();
+    assert_eq!(partial.list_missing_blocks(), [1]);
+    for wrong_block in [read_peer_block(&file, 2), read_peer_block(&other_file, 1)] {
+        assert!(matches!(
+            partial.write_block(1, &wrong_block),
+            Err(Error::Damaged { .. })
+        ));
+    }
+    assert!(matches!(partial.finish(), Err(Error::MissingFile { .. })));
+
+    partial.write_block(1, &read_peer_block(&file, 1)).unwrap();
+    partial.finish().unwrap();
+    assert!(repository.load_file(&file).unwrap().bytes == expected);
+}

@@ -1,0 +1,9 @@
+//! Tests of the file systems and the snapshot repository.
+
+mod crash;
+mod damage;
+mod file_system;
+mod fixture;
+mod fuzz;
+mod repository;
+mod simulated_faults;
