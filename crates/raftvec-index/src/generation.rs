@@ -1,0 +1,253 @@
+//! The public index: all tenants of one generation, and the scheduling of their maintenance.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::context::Context;
+use crate::file::{IndexCapture, LoadError, load_tenants};
+use crate::maintenance::Progress;
+use crate::planner::CostModel;
+use crate::search::{SearchRequest, rerank_rows};
+use crate::table::Table;
+use crate::tenant::{Tables, Tenant};
+use crate::{IndexConfig, Neighbor, RowFilter, RowSource};
+
+/// Counters of a [`GenerationIndex`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct IndexStatistics {
+    /// Appended minus removed rows.
+    pub row_count: u64,
+    /// Rows that wait to be linked. Rows of tenants that are too small for a graph do not count.
+    pub unlinked_count: u64,
+    /// Rows linked since the start of the last completed save.
+    pub linked_since_save_count: u64,
+    /// The lowest recall that calibration measured among the tenants, if any is calibrated.
+    pub measured_recall: Option<f32>,
+    /// Approximate size of the index in memory.
+    pub memory_bytes: u64,
+}
+
+/// The index of all tenants of one embedding generation in one shard.
+///
+/// All methods may be called concurrently, except where they state otherwise.
+pub struct GenerationIndex {
+    context: Arc<Context>,
+    tenants: RwLock<BTreeMap<u32, Arc<Tenant>>>,
+    /// Tenants that may need maintenance, served in round-robin order.
+    maintenance_queue: Mutex<VecDeque<Arc<Tenant>>>,
+}
+
+impl GenerationIndex {
+    /// Creates an empty index.
+    pub fn new(config: IndexConfig) -> Self {
+        Self::with_cost_model(config, CostModel::new(config.dimension))
+    }
+
+    pub(crate) fn with_cost_model(config: IndexConfig, cost_model: CostModel) -> Self {
+        Self {
+            context: Arc::new(Context::new(config, cost_model)),
+            tenants: RwLock::default(),
+            maintenance_queue: Mutex::default(),
+        }
+    }
+
+    /// Loads a file that [`IndexCapture::save`] wrote. `rows` are the rows at `position`.
+    ///
+    /// Rows in the file that are not live in `rows` are dropped, so the result holds exactly the
+    /// rows at `position`, and log replay continues with [`append`](Self::append) and
+    /// [`remove`](Self::remove).
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file is malformed, or was saved with another `config` or `position`.
+    pub fn load(
+        config: IndexConfig,
+        position: u64,
+        bytes: &[u8],
+        rows: &(impl RowSource + Sync),
+    ) -> Result<Self, LoadError> {
+        Self::new(config).load_file(position, bytes, rows)
+    }
+
+    pub(crate) fn load_file(
+        self,
+        position: u64,
+        bytes: &[u8],
+        rows: &(impl RowSource + Sync),
+    ) -> Result<Self, LoadError> {
+        for (id, tenant) in load_tenants(&self.context, position, bytes, rows)? {
+            let tenant = Arc::new(tenant);
+            self.schedule_tenant(&tenant);
+            self.tenants.write().insert(id, tenant);
+        }
+        Ok(self)
+    }
+
+    /// Captures the index at log index `position`. No append or removal may run during this call.
+    ///
+    /// The saved file holds every row that is live now, whatever changes follow. The slots of rows
+    /// that are removed later are not reused until the capture is dropped.
+    pub fn capture(&self, position: u64) -> IndexCapture {
+        let tenants = self.tenants.read();
+        let tables = tenants
+            .iter()
+            .map(|(&id, tenant)| (id, tenant.get_tables()));
+        IndexCapture::new(self.context.clone(), position, tables)
+    }
+
+    /// Adds a row, which searches find at once. It computes no distance to another row.
+    ///
+    /// Call it once per row, before any [`RowSource`] reports the row as live. `vector` has the
+    /// configured dimension.
+    pub fn append(&self, tenant: u32, row: u64, vector: &[f32]) {
+        debug_assert_eq!(vector.len(), self.context.config.dimension);
+        let tenant = self.get_tenant(tenant).unwrap_or_else(|| {
+            let current = Arc::new(Table::new(self.context.clone(), Vec::new()));
+            let created = Arc::new(Tenant::new(
+                Tables {
+                    current,
+                    previous: None,
+                },
+                0,
+            ));
+            self.tenants
+                .write()
+                .entry(tenant)
+                .or_insert(created)
+                .clone()
+        });
+        tenant.append_row(row, vector);
+        self.schedule_tenant(&tenant);
+    }
+
+    /// Releases an appended row in constant time.
+    ///
+    /// Call it once per row, when no running or future search uses a [`RowSource`] in which the
+    /// row is live.
+    pub fn remove(&self, tenant: u32, row: u64) {
+        if let Some(tenant) = self.get_tenant(tenant) {
+            tenant.remove_row(row);
+            self.schedule_tenant(&tenant);
+        }
+    }
+
+    /// Releases all rows of a tenant, under the same condition as [`remove`](Self::remove).
+    pub fn remove_tenant(&self, tenant: u32) {
+        let removed = self.tenants.write().remove(&tenant);
+        if let Some(tenant) = removed {
+            tenant.mark_removed();
+        }
+    }
+
+    /// Returns the tenant's `k` nearest rows that are live in `rows` and satisfy `filter`, nearest
+    /// first. Each row occurs at most once, and the result is short only if fewer rows match.
+    pub fn search(
+        &self,
+        tenant: u32,
+        query: &[f32],
+        k: usize,
+        rows: &impl RowSource,
+        filter: Option<RowFilter<'_>>,
+    ) -> Vec<Neighbor> {
+        let Some(tenant) = self.get_tenant(tenant).filter(|_| k > 0) else {
+            return Vec::new();
+        };
+        let request = SearchRequest {
+            query,
+            k,
+            rows,
+            filter,
+        };
+        let tables = tenant.get_tables();
+        let mut outcome = request.search_table(&tables.current);
+        if let Some(previous) = &tables.previous {
+            outcome.rows.extend(request.search_table(previous).rows);
+        }
+        if tables.current.record_query(query, outcome.cost) {
+            self.schedule_tenant(&tenant);
+        }
+        rerank_rows(self.context.config.metric, query, k, outcome.rows, rows)
+    }
+
+    /// Does a few milliseconds of linking, delete repair or calibration with any recent `rows`.
+    ///
+    /// Returns false if there is nothing to do now. Searches create work too, so call it
+    /// periodically even without writes.
+    pub fn run_maintenance(&self, rows: &impl RowSource) -> bool {
+        let tenant_count = self.maintenance_queue.lock().len();
+        for _ in 0..tenant_count {
+            let Some(tenant) = self.take_scheduled_tenant() else {
+                break;
+            };
+            let progress = tenant.run_maintenance(rows);
+            if progress != Progress::Idle {
+                self.schedule_tenant(&tenant);
+            }
+            if progress >= Progress::Advanced {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns the counters, in time proportional to the number of tenants.
+    pub fn get_statistics(&self) -> IndexStatistics {
+        let saved_link_count = self.context.saved_link_count.load(Ordering::Relaxed);
+        let link_count = self.context.link_count.load(Ordering::Relaxed);
+        let mut statistics = IndexStatistics {
+            unlinked_count: self.get_unlinked_count(),
+            linked_since_save_count: link_count.saturating_sub(saved_link_count),
+            ..IndexStatistics::default()
+        };
+        let tenants: Vec<_> = self.tenants.read().values().cloned().collect();
+        for tenant in tenants {
+            statistics.row_count += tenant.get_row_count();
+            statistics.memory_bytes += size_of::<Tenant>() as u64;
+            for table in tenant.get_tables().iter() {
+                statistics.memory_bytes += table.get_memory_bytes() as u64;
+                let recall = table.state.lock().calibrations.get_recall();
+                statistics.measured_recall = recall
+                    .into_iter()
+                    .chain(statistics.measured_recall)
+                    .reduce(f32::min);
+            }
+        }
+        statistics
+    }
+
+    /// Returns [`IndexStatistics::unlinked_count`] in constant time.
+    pub fn get_unlinked_count(&self) -> u64 {
+        self.context.unlinked_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of the tenant's rows that were loaded or appended, and not removed.
+    pub fn get_row_count(&self, tenant: u32) -> u64 {
+        self.get_tenant(tenant)
+            .map_or(0, |tenant| tenant.get_row_count())
+    }
+
+    pub(crate) fn get_tenant(&self, tenant: u32) -> Option<Arc<Tenant>> {
+        self.tenants.read().get(&tenant).cloned()
+    }
+
+    /// A tenant with unlinked rows stays in the queue, so that other threads link them too.
+    fn take_scheduled_tenant(&self) -> Option<Arc<Tenant>> {
+        let mut queue = self.maintenance_queue.lock();
+        let tenant = queue.pop_front()?;
+        if tenant.has_unlinked_rows() {
+            queue.push_back(tenant.clone());
+        } else {
+            tenant.is_scheduled.store(false, Ordering::SeqCst);
+        }
+        Some(tenant)
+    }
+
+    fn schedule_tenant(&self, tenant: &Arc<Tenant>) {
+        if !tenant.is_scheduled.swap(true, Ordering::SeqCst) {
+            self.maintenance_queue.lock().push_back(tenant.clone());
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Best-first graph search that can be resumed with a wider beam.
+
+use std::cell::Cell;
+
+use super::{Graph, MAX_DEGREE, SlotSet};
+use crate::quantizer::EncodedQuery;
+
+/// A slot and its estimated distance from a query or node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidate {
+    pub slot: u32,
+    pub distance: f32,
+}
+
+#[derive(Clone, Copy)]
+enum Status {
+    Unexpanded = 0,
+    Expanded = 1,
+    Accepted = 2,
+    Rejected = 3,
+}
+
+/// Distance (32 bits), slot (30 bits) and status (2 bits), ordered by distance as an integer.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry(i64);
+
+impl Entry {
+    const STATUS_MASK: i64 = 3;
+
+    #[inline(always)]
+    fn new(slot: u32, distance: f32) -> Self {
+        Self(i64::from(flip_negative_bits(distance.to_bits() as i32)) << 32 | i64::from(slot << 2))
+    }
+
+    fn get_slot(self) -> u32 {
+        self.0 as u32 >> 2
+    }
+
+    fn get_distance_key(self) -> i32 {
+        (self.0 >> 32) as i32
+    }
+
+    fn has_status(self, status: Status) -> bool {
+        self.0 & Self::STATUS_MASK == status as i64
+    }
+
+    fn set_status(&mut self, status: Status) {
+        self.0 = self.0 & !Self::STATUS_MASK | status as i64;
+    }
+
+    fn to_candidate(self) -> Candidate {
+        let distance = f32::from_bits(flip_negative_bits(self.get_distance_key()) as u32);
+        Candidate {
+            slot: self.get_slot(),
+            distance,
+        }
+    }
+}
+
+/// Maps the bits of a float to an integer with the same order. It is its own inverse.
+#[inline(always)]
+fn flip_negative_bits(bits: i32) -> i32 {
+    bits ^ (bits >> 31 & i32::MAX)
+}
+
+/// Every visited slot but the excluded one is in `beam` or `overflow`.
+#[derive(Default)]
+struct Buffers {
+    visited: SlotSet,
+    /// The nearest entries, sorted.
+    beam: Vec<Entry>,
+    /// The other entries, unsorted.
+    overflow: Vec<Entry>,
+}
+
+thread_local! {
+    static IDLE_BUFFERS: Cell<Buffers> = Cell::default();
+}
+
+pub(crate) struct BeamSearch<'a> {
+    graph: &'a Graph<'a>,
+    query: &'a EncodedQuery,
+    excluded_slot: Option<u32>,
+    skips_duplicates: bool,
+    buffers: Buffers,
+    /// All beam entries before this index are expanded.
+    cursor: usize,
+}
+
+impl<'a> BeamSearch<'a> {
+    /// The search neither returns `excluded_slot` nor follows its edges.
+    pub fn new(graph: &'a Graph, query: &'a EncodedQuery, excluded_slot: Option<u32>) -> Self {
+        let mut buffers = IDLE_BUFFERS.take();
+        if let Some(slot) = excluded_slot {
+            buffers.visited.insert(slot);
+        }
+        Self {
+            graph,
+            query,
+            excluded_slot,
+            skips_duplicates: false,
+            buffers,
+            cursor: 0,
+        }
+    }
+
+    /// Keeps one entry per distance, so that copies of one vector cannot fill the beam.
+    pub fn skip_duplicates(&mut self) {
+        self.skips_duplicates = true;
+    }
+
+    /// Continues until the nearest `capacity` visited nodes are expanded. `capacity` is positive
+    /// and does not decrease between calls.
+    pub fn expand_beam(&mut self, capacity: usize) {
+        let graph = self.graph;
+        if self.buffers.beam.is_empty() {
+            for slots in graph.entry_points.chunks(MAX_DEGREE) {
+                self.visit_slots(slots.iter().copied(), capacity);
+            }
+        } else {
+            self.refill_beam(capacity);
+        }
+        while let Some(slot) = self.take_nearest_unexpanded() {
+            let targets = graph
+                .adjacency
+                .iter_edges(slot)
+                .map(|edge| edge.get_target());
+            self.visit_slots(targets, capacity);
+        }
+    }
+
+    fn refill_beam(&mut self, capacity: usize) {
+        let Buffers { beam, overflow, .. } = &mut self.buffers;
+        let remaining_count = overflow.len().saturating_sub(capacity - beam.len());
+        if remaining_count < overflow.len() {
+            overflow.select_nth_unstable_by(remaining_count, |a, b| b.cmp(a));
+        }
+        overflow[remaining_count..].sort_unstable();
+        beam.extend(overflow.drain(remaining_count..));
+    }
+
+    fn take_nearest_unexpanded(&mut self) -> Option<u32> {
+        let entries = self.buffers.beam.iter_mut().enumerate().skip(self.cursor);
+        let mut unexpanded = entries.filter(|(_, entry)| entry.has_status(Status::Unexpanded));
+        let (index, entry) = unexpanded.next()?;
+        entry.set_status(Status::Expanded);
+        self.cursor = index + 1;
+        if let Some((_, next)) = unexpanded.next() {
+            self.graph.adjacency.prefetch_list(next.get_slot());
+        }
+        Some(entry.get_slot())
+    }
+
+    /// `slots` yields at most `MAX_DEGREE` items.
+    #[inline(always)]
+    fn visit_slots(&mut self, slots: impl Iterator<Item = u32>, capacity: usize) {
+        let mut unvisited = [0; MAX_DEGREE];
+        let mut count = 0;
+        for slot in slots {
+            unvisited[count] = slot;
+            count += usize::from(self.buffers.visited.insert(slot));
+        }
+        let unvisited = &unvisited[..count];
+        self.graph.slots.prefetch_records(unvisited);
+
+        let mut entries = [Entry::default(); MAX_DEGREE];
+        let mut index = 0;
+        self.graph.slots.estimate_distances(
+            self.query,
+            unvisited.iter().copied(),
+            |slot, _, distance| {
+                entries[index] = Entry::new(slot, distance);
+                index += 1;
+            },
+        );
+        for &entry in &entries[..count] {
+            if self
+                .buffers
+                .beam
+                .get(capacity - 1)
+                .is_some_and(|&last| entry > last)
+            {
+                self.buffers.overflow.push(entry);
+            } else {
+                self.insert_entry(entry, capacity);
+            }
+        }
+    }
+
+    fn insert_entry(&mut self, entry: Entry, capacity: usize) {
+        let Buffers { beam, overflow, .. } = &mut self.buffers;
+        let index = beam.partition_point(|&other| other < entry);
+        let mut adjacent = beam[index.saturating_sub(1)..].iter().take(2);
+        if self.skips_duplicates
+            && adjacent.any(|other| other.get_distance_key() == entry.get_distance_key())
+        {
+            overflow.push(entry);
+            return;
+        }
+        beam.insert(index, entry);
+        if beam.len() > capacity {
+            overflow.extend(beam.pop());
+        }
+        if index <= self.cursor {
+            self.cursor = index;
+            self.graph.adjacency.prefetch_list(entry.get_slot());
+        }
+    }
+
+    /// Returns the beam's entries that satisfy `accepts`, nearest first. Over all calls, `accepts`
+    /// is evaluated once per slot.
+    pub fn list_matches(&mut self, accepts: impl Fn(u32) -> bool) -> Vec<Candidate> {
+        let mut matches = Vec::with_capacity(self.buffers.beam.len());
+        for entry in &self.buffers.beam {
+            self.graph.slots.prefetch_row(entry.get_slot());
+        }
+        for entry in &mut self.buffers.beam {
+            if entry.has_status(Status::Expanded) {
+                let is_accepted = accepts(entry.get_slot());
+                entry.set_status(if is_accepted {
+                    Status::Accepted
+                } else {
+                    Status::Rejected
+                });
+            }
+            if entry.has_status(Status::Accepted) {
+                matches.push(entry.to_candidate());
+            }
+        }
+        matches
+    }
+
+    /// Returns the expanded nodes: the beam, and the path that led to it.
+    pub fn iter_expanded(&self) -> impl Iterator<Item = Candidate> {
+        let entries = self.buffers.beam.iter().chain(&self.buffers.overflow);
+        entries
+            .filter(|entry| !entry.has_status(Status::Unexpanded))
+            .map(|entry| entry.to_candidate())
+    }
+
+    /// Returns whether the beam holds every reachable node.
+    pub fn is_exhausted(&self) -> bool {
+        self.buffers.overflow.is_empty()
+    }
+
+    /// Returns how much farther the end of the beam is than `candidate`, relative to the distance
+    /// of `candidate`. A low value means that many nodes are about as near, so the search is hard.
+    pub fn compute_contrast(&self, candidate: Candidate) -> f32 {
+        let last = self
+            .buffers
+            .beam
+            .last()
+            .map_or(candidate, |entry| entry.to_candidate());
+        let record = self.graph.slots.get_record(candidate.slot);
+        let excess = candidate.distance - self.query.compute_ideal_distance(record);
+        (last.distance - candidate.distance) / excess.max(f32::MIN_POSITIVE)
+    }
+}
+
+impl Drop for BeamSearch<'_> {
+    fn drop(&mut self) {
+        let mut buffers = std::mem::take(&mut self.buffers);
+        let entries = buffers.beam.drain(..).chain(buffers.overflow.drain(..));
+        entries
+            .map(Entry::get_slot)
+            .chain(self.excluded_slot)
+            .for_each(|slot| buffers.visited.remove(slot));
+        IDLE_BUFFERS.set(buffers);
+    }
+}

@@ -1,0 +1,139 @@
+//! Insertion of nodes, and the anchors that keep them reachable.
+
+use rand::prelude::*;
+
+use super::prune::EdgeCandidate;
+use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
+use crate::planner::MIN_BEAM_WIDTH;
+use crate::quantizer::EncodedQuery;
+
+const LINK_BEAM_WIDTH: usize = 96;
+/// Leaves most of a list to the edges that pruning selects.
+const MAX_ANCHOR_COUNT: usize = 8;
+const MAX_ANCHOR_DEPTH: usize = 64;
+
+impl Graph<'_> {
+    /// Adds edges from and to `slot`. Returns false if no node can anchor it, in which case the
+    /// caller makes it an entry point.
+    pub fn link_node(&self, slot: u32) -> bool {
+        let nearest = self.find_nearest_nodes(slot, LINK_BEAM_WIDTH);
+        let candidates = nearest
+            .iter()
+            .map(|node| EdgeCandidate::new(Edge::new(node.slot, false), node.distance));
+        let edges = self.select_edges(candidates.collect());
+        self.adjacency.lock_list(slot).set_edges(&edges);
+        let is_anchored = self.add_anchor(slot, &nearest);
+        for edge in edges {
+            self.add_edge(edge.get_target(), Edge::new(slot, false));
+        }
+        is_anchored
+    }
+
+    /// Replaces the lost anchor of `slot`. The result is as for `link_node`.
+    pub fn anchor_node(&self, slot: u32) -> bool {
+        self.add_anchor(slot, &self.find_nearest_nodes(slot, MIN_BEAM_WIDTH))
+    }
+
+    /// Adds an anchor to `slot` if the narrowest search for its own vector does not reach it.
+    pub fn ensure_findable(&self, slot: u32) {
+        let nearest = self.find_nearest_nodes(slot, MIN_BEAM_WIDTH);
+        let mut edges = nearest
+            .iter()
+            .flat_map(|node| self.adjacency.iter_edges(node.slot));
+        if !has_duplicate(&nearest) && !edges.any(|edge| edge.get_target() == slot) {
+            self.add_anchor(slot, &nearest);
+        }
+    }
+
+    /// Returns the linked nodes that a search for `slot` expands without passing through it,
+    /// nearest first.
+    fn find_nearest_nodes(&self, slot: u32, beam_width: usize) -> Vec<Candidate> {
+        let query = EncodedQuery::from_record(self.slots.get_record(slot));
+        let mut search = BeamSearch::new(self, &query, Some(slot));
+        search.skip_duplicates();
+        search.expand_beam(beam_width);
+        let mut nodes = Vec::with_capacity(2 * beam_width);
+        nodes.extend(
+            search
+                .iter_expanded()
+                .filter(|node| self.slots.is_linked(node.slot)),
+        );
+        nodes.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        nodes
+    }
+
+    fn add_anchor(&self, slot: u32, nearest: &[Candidate]) -> bool {
+        let anchor = Edge::new(slot, true);
+        // Copies of one vector form a tree, and leave the anchors of the nodes around them unused.
+        (!has_duplicate(nearest) && nearest.iter().any(|node| self.add_edge(node.slot, anchor)))
+            || nearest
+                .iter()
+                .any(|node| self.add_anchor_below(node.slot, slot))
+    }
+
+    /// Follows the anchors nearest to `slot` from `parent` until a node can take one more. Ties are
+    /// broken at random, which keeps a tree of duplicates balanced.
+    fn add_anchor_below(&self, mut parent: u32, slot: u32) -> bool {
+        let mut rng = SmallRng::seed_from_u64(slot.into());
+        for _ in 0..MAX_ANCHOR_DEPTH {
+            if self.add_edge(parent, Edge::new(slot, true)) {
+                return true;
+            }
+            let anchors = self
+                .adjacency
+                .iter_edges(parent)
+                .filter(|edge| edge.is_anchor());
+            let mut children: Vec<u32> = anchors.map(Edge::get_target).collect();
+            children.retain(|&child| child != slot && self.slots.is_linked(child));
+            children.shuffle(&mut rng);
+            match self.sort_by_distance(slot, &children).first() {
+                Some(child) => parent = child.slot,
+                None => break,
+            }
+        }
+        false
+    }
+
+    /// Returns `slots` in stable order of their distance from `origin`.
+    pub(super) fn sort_by_distance(&self, origin: u32, slots: &[u32]) -> Vec<Candidate> {
+        self.slots.prefetch_records(slots);
+        let mut candidates = Vec::with_capacity(slots.len());
+        let items = slots.iter().map(|&slot| (slot, slot));
+        self.slots
+            .estimate_node_distances(origin, items, |slot, distance| {
+                candidates.push(Candidate { slot, distance });
+            });
+        candidates.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        candidates
+    }
+
+    /// Returns false if `edge` is an anchor and `owner` has `MAX_ANCHOR_COUNT` others.
+    fn add_edge(&self, owner: u32, edge: Edge) -> bool {
+        let list = self.adjacency.lock_list(owner);
+        let mut edges = list.to_vec();
+        if edges.contains(&Edge::new(edge.get_target(), true)) {
+            return true;
+        }
+        if edge.is_anchor()
+            && edges.iter().filter(|edge| edge.is_anchor()).count() >= MAX_ANCHOR_COUNT
+        {
+            return false;
+        }
+        match edges
+            .iter_mut()
+            .find(|other| other.get_target() == edge.get_target())
+        {
+            Some(existing) => *existing = edge,
+            None => edges.push(edge),
+        }
+        if edges.len() > MAX_DEGREE {
+            edges = self.prune_edges(owner, &edges);
+        }
+        list.set_edges(&edges);
+        true
+    }
+}
+
+fn has_duplicate(nearest: &[Candidate]) -> bool {
+    nearest.first().is_some_and(|node| node.distance == 0.0)
+}

@@ -1,0 +1,40 @@
+//! A mutable Vamana-style proximity graph over the slots of a table.
+//!
+//! Pruning alone can leave a node without incoming edges. Therefore every node that is not an entry
+//! point is the target of an *anchor*: an edge, from a node that was reachable without it, that
+//! pruning never removes.
+
+mod adjacency;
+mod beam;
+mod link;
+mod prune;
+mod repair;
+mod slot_set;
+
+use std::sync::Arc;
+
+pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE};
+pub(crate) use beam::{BeamSearch, Candidate};
+pub(crate) use slot_set::SlotSet;
+
+use crate::slots::Slots;
+use crate::table::{Pin, Table, TableState};
+
+/// Access to a table's graph for the duration of one operation.
+pub(crate) struct Graph<'a> {
+    slots: &'a Slots,
+    adjacency: &'a Adjacency,
+    entry_points: Arc<Vec<u32>>,
+    _pin: Pin,
+}
+
+impl<'a> Graph<'a> {
+    pub fn new(table: &'a Table, state: &TableState) -> Self {
+        Self {
+            slots: &table.slots,
+            adjacency: &table.adjacency,
+            entry_points: state.entry_points.clone(),
+            _pin: state.pin.clone(),
+        }
+    }
+}

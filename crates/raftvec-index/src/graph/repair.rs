@@ -1,0 +1,76 @@
+//! Replacement of edges whose targets are deleted.
+
+use super::prune::PRUNED_DEGREE;
+use super::{Candidate, Edge, Graph, MAX_DEGREE, SlotSet};
+
+/// Candidates that are tested for occlusion, per lost edge.
+const CANDIDATES_PER_LOST_EDGE: usize = 8;
+
+impl Graph<'_> {
+    /// Replaces the edges from `owner` into `deleted` with edges to the deleted nodes' neighbors.
+    /// Returns the number of edges that were lost.
+    pub fn repair_node(&self, owner: u32, deleted: &SlotSet) -> usize {
+        // Without the lock, a concurrent pruning could move an edge past this check.
+        let list = self.adjacency.lock_list(owner);
+        if !list.iter().any(|edge| deleted.contains(edge.get_target())) {
+            return 0;
+        }
+        let mut edges = list.to_vec();
+        let lost: Vec<Edge> = edges
+            .extract_if(.., |edge| deleted.contains(edge.get_target()))
+            .collect();
+        let target_degree = (edges.len() + lost.len()).min(PRUNED_DEGREE);
+        if edges.len() < target_degree {
+            let mut slots = Vec::with_capacity(lost.len() * MAX_DEGREE);
+            for edge in &lost {
+                slots.extend(
+                    self.adjacency
+                        .iter_edges(edge.get_target())
+                        .map(Edge::get_target),
+                );
+            }
+            slots.retain(|&slot| {
+                slot != owner
+                    && !deleted.contains(slot)
+                    && edges.iter().all(|edge| edge.get_target() != slot)
+            });
+            slots.sort_unstable();
+            slots.dedup();
+            let mut candidates = self.sort_by_distance(owner, &slots);
+            candidates.truncate(lost.len() * CANDIDATES_PER_LOST_EDGE);
+            self.add_replacements(&mut edges, &candidates, target_degree);
+        }
+        list.set_edges(&edges);
+        lost.len()
+    }
+
+    /// Prefers candidates that no existing edge leads toward, then the nearest.
+    fn add_replacements(
+        &self,
+        edges: &mut Vec<Edge>,
+        candidates: &[Candidate],
+        target_degree: usize,
+    ) {
+        self.prefetch_targets(edges);
+        let mut occluded = Vec::new();
+        for candidate in candidates {
+            if edges.len() == target_degree {
+                return;
+            }
+            let mut is_occluded = false;
+            let targets = edges.iter().map(|edge| (edge.get_target(), ()));
+            self.slots
+                .estimate_node_distances(candidate.slot, targets, |(), distance| {
+                    is_occluded |= distance < candidate.distance || distance == 0.0;
+                });
+            let destination = if is_occluded {
+                &mut occluded
+            } else {
+                &mut *edges
+            };
+            destination.push(Edge::new(candidate.slot, false));
+        }
+        edges.extend(occluded);
+        edges.truncate(target_degree);
+    }
+}

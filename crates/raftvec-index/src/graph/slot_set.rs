@@ -1,0 +1,39 @@
+//! A bitmap of slots that grows on demand.
+
+#[derive(Default)]
+pub(crate) struct SlotSet {
+    words: Vec<u64>,
+}
+
+impl SlotSet {
+    /// Returns whether `slot` was absent.
+    #[inline(always)]
+    pub fn insert(&mut self, slot: u32) -> bool {
+        let (index, mask) = locate_bit(slot);
+        if index >= self.words.len() {
+            self.words.resize(index + 1, 0);
+        }
+        let was_absent = self.words[index] & mask == 0;
+        self.words[index] |= mask;
+        was_absent
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, slot: u32) {
+        let (index, mask) = locate_bit(slot);
+        if let Some(word) = self.words.get_mut(index) {
+            *word &= !mask;
+        }
+    }
+
+    #[inline(always)]
+    pub fn contains(&self, slot: u32) -> bool {
+        let (index, mask) = locate_bit(slot);
+        self.words.get(index).is_some_and(|word| word & mask != 0)
+    }
+}
+
+#[inline(always)]
+fn locate_bit(slot: u32) -> (usize, u64) {
+    (slot as usize / 64, 1 << (slot % 64))
+}

@@ -1,0 +1,49 @@
+//! The similarity index that a replica derives from its rows.
+//!
+//! A [`GenerationIndex`] holds int8 codes of every tenant's vectors. It scans small tenants, links
+//! large ones into a proximity graph in the background, and reranks candidates on the original
+//! vectors. The caller's [`RowSource`] alone decides which rows are visible. `docs/index.md`
+//! describes the algorithms.
+
+mod calibration;
+mod collector;
+mod column;
+mod context;
+mod file;
+mod generation;
+mod graph;
+mod kernels;
+mod maintenance;
+mod metric;
+mod planner;
+mod quantizer;
+mod rotation;
+mod search;
+mod slots;
+mod table;
+mod tenant;
+
+pub use file::{IndexCapture, LoadError};
+pub use generation::{GenerationIndex, IndexStatistics};
+pub use metric::{Metric, Neighbor, normalize_vector, search_exact};
+
+/// The shape of one generation's vectors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct IndexConfig {
+    /// Number of components of every vector.
+    pub dimension: usize,
+    /// How vectors are compared.
+    pub metric: Metric,
+}
+
+/// The rows of one generation at one log position. Any row number may be passed.
+pub trait RowSource {
+    /// Returns whether `row` is visible at this position and has a vector of this generation.
+    fn is_live(&self, row: u64) -> bool;
+
+    /// Returns the original vector of `row`. It must be `Some` for a live row.
+    fn get_vector(&self, row: u64) -> Option<&[f32]>;
+}
+
+/// A predicate that results must satisfy. It is called only on live rows.
+pub type RowFilter<'a> = &'a dyn Fn(u64) -> bool;

@@ -1,0 +1,70 @@
+//! Moves rows from the link queue into the graph.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::Progress;
+use crate::slots::SlotState;
+use crate::table::{Table, TableState};
+
+const BATCH_SIZE: usize = 32;
+
+/// Links the oldest queued rows.
+pub(crate) fn link_batch(table: &Table) -> Progress {
+    let mut state = table.state.lock();
+    if state.link_queue.is_empty() {
+        return Progress::Idle;
+    }
+    // Concurrent batches on an empty graph would each start a component of their own.
+    if state.entry_points.is_empty() && !state.linking_slots.is_empty() {
+        return Progress::Blocked;
+    }
+    let _pin = state.pin.clone();
+    let batch = take_batch(table, &mut state);
+    drop(state);
+
+    let mut graph = table.pin_graph();
+    for &slot in &batch {
+        let is_anchored = graph.link_node(slot);
+        if table.slots.mark_linked(slot) && !is_anchored {
+            add_entry_point(table, &mut table.state.lock(), slot);
+            graph = table.pin_graph();
+        }
+    }
+
+    table
+        .context
+        .link_count
+        .fetch_add(batch.len() as u64, Ordering::Relaxed);
+    let mut state = table.state.lock();
+    state.linking_slots.retain(|slot| !batch.contains(slot));
+    state.change_count += batch.len() as u64;
+    // A search starts by scanning the entry points, which replaces the upper layers of HNSW.
+    if let Some(&slot) = batch.last()
+        && state.entry_points.len() < state.get_node_count().isqrt() / 4
+    {
+        add_entry_point(table, &mut state, slot);
+    }
+    Progress::Advanced
+}
+
+/// Rows that were removed while queued, as frequently replaced items are, are never linked.
+fn take_batch(table: &Table, state: &mut TableState) -> Vec<u32> {
+    let count = state.link_queue.len().min(BATCH_SIZE);
+    let mut batch: Vec<u32> = state.link_queue.drain(..count).collect();
+    if state.link_queue.is_empty() {
+        state.link_queue.shrink_to(BATCH_SIZE);
+    }
+    batch.retain(|&slot| {
+        table.slots.get_state(slot) == SlotState::Unlinked
+            && !state.removed_rows.contains(&table.slots.get_row(slot))
+    });
+    state.linking_slots.extend(&batch);
+    batch
+}
+
+pub(super) fn add_entry_point(table: &Table, state: &mut TableState, slot: u32) {
+    if table.slots.is_linked(slot) && !state.entry_points.contains(&slot) {
+        Arc::make_mut(&mut state.entry_points).push(slot);
+    }
+}

@@ -1,0 +1,94 @@
+//! Exact scores on original vectors.
+
+use crate::kernels::Kernel;
+
+/// How vectors are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Metric {
+    /// Inner product of rows and queries that the caller has passed to [`normalize_vector`].
+    Cosine,
+    /// Inner product.
+    Dot,
+    /// Euclidean distance.
+    Euclidean,
+}
+
+/// One result of a search.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Neighbor {
+    /// The row's sequence number.
+    pub row: u64,
+    /// The value of [`Metric::compute_score`] for the query and the row's original vector.
+    pub score: f32,
+}
+
+impl Metric {
+    /// Returns the inner product (higher is nearer) or the Euclidean distance (lower is nearer).
+    pub fn compute_score(self, a: &[f32], b: &[f32]) -> f32 {
+        self.convert_to_score(self.compute_sort_key(a, b))
+    }
+
+    /// Lower is nearer for every metric.
+    fn compute_sort_key(self, a: &[f32], b: &[f32]) -> f64 {
+        match self {
+            Self::Cosine | Self::Dot => -compute_inner_product(a, b),
+            Self::Euclidean => compute_squared_distance(a, b),
+        }
+    }
+
+    fn convert_to_score(self, sort_key: f64) -> f32 {
+        let score = match self {
+            Self::Cosine | Self::Dot => -sort_key,
+            Self::Euclidean => sort_key.sqrt(),
+        };
+        (score as f32).clamp(f32::MIN, f32::MAX)
+    }
+}
+
+pub(crate) fn compute_inner_product(a: &[f32], b: &[f32]) -> f64 {
+    Kernel::get_fastest().sum_terms(a, b, |a, b| a * b)
+}
+
+pub(crate) fn compute_squared_distance(a: &[f32], b: &[f32]) -> f64 {
+    Kernel::get_fastest().sum_terms(a, b, |a, b| (a - b) * (a - b))
+}
+
+/// Scales `vector` to unit length, whatever its magnitude. A zero vector stays zero.
+pub fn normalize_vector(vector: &mut [f32]) {
+    let norm = compute_inner_product(vector, vector).sqrt();
+    if norm > 0.0 {
+        let factor = norm.recip();
+        for component in vector {
+            *component = (f64::from(*component) * factor) as f32;
+        }
+    }
+}
+
+/// Returns the `k` nearest of the `(row, vector)` pairs: nearest first, ties by ascending row.
+pub fn search_exact<'a>(
+    metric: Metric,
+    query: &[f32],
+    k: usize,
+    vectors: impl IntoIterator<Item = (u64, &'a [f32])>,
+) -> Vec<Neighbor> {
+    let compare = |a: &(f64, u64), b: &(f64, u64)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1));
+    let mut nearest = Vec::new();
+    let mut threshold = f64::INFINITY;
+    for (row, vector) in vectors {
+        let sort_key = metric.compute_sort_key(query, vector);
+        if sort_key > threshold {
+            continue;
+        }
+        nearest.push((sort_key, row));
+        if nearest.len() > k.saturating_mul(2) {
+            threshold = nearest.select_nth_unstable_by(k, compare).1.0;
+            nearest.truncate(k);
+        }
+    }
+    nearest.sort_unstable_by(compare);
+    let convert = |(sort_key, row)| Neighbor {
+        row,
+        score: metric.convert_to_score(sort_key),
+    };
+    nearest.into_iter().take(k).map(convert).collect()
+}

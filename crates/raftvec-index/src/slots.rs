@@ -1,0 +1,174 @@
+//! The per-row arrays of a table. A slot is an index into all of them.
+//!
+//! Records are read with plain SIMD loads, so they must not be written while anyone reads them.
+//! The crate keeps this *reuse invariant*: a reader holds a [`Pin`](crate::table::Pin), and reads
+//! only the records of slots that it saw in a searchable state, in the link queue, among the entry
+//! points or as the target of an edge while holding it. The sweep frees a slot only after it has
+//! removed all those references and every earlier pin has been dropped.
+
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
+
+use crate::column::Column;
+use crate::kernels::{Kernel, prefetch_slice};
+use crate::quantizer::{EncodedQuery, Record};
+
+/// The life cycle of a slot. The values are part of the file format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, bytemuck::NoUninit)]
+#[repr(u8)]
+pub(crate) enum SlotState {
+    Free = 0,
+    /// Holds a row that only scans find.
+    Unlinked = 1,
+    /// Holds a row that is a node of the graph.
+    Linked = 2,
+    /// Never a result, but searches still follow its edges until the sweep frees it.
+    Deleted = 3,
+}
+
+impl SlotState {
+    #[inline(always)]
+    pub fn is_searchable(self) -> bool {
+        matches!(self, Self::Unlinked | Self::Linked)
+    }
+}
+
+pub(crate) struct Slots {
+    kernel: Kernel,
+    pub states: Column<AtomicU8>,
+    pub rows: Column<AtomicU64>,
+    pub records: Column<AtomicU32>,
+}
+
+impl Slots {
+    pub fn new(record_word_count: usize) -> Self {
+        Self {
+            kernel: Kernel::get_fastest(),
+            states: Column::new(1),
+            rows: Column::new(1),
+            records: Column::new(record_word_count),
+        }
+    }
+
+    pub fn reserve(&self, slot_count: u32) {
+        self.states.reserve(slot_count);
+        self.rows.reserve(slot_count);
+        self.records.reserve(slot_count);
+    }
+
+    pub fn get_bytes_per_slot(&self) -> usize {
+        self.states.get_bytes_per_slot()
+            + self.rows.get_bytes_per_slot()
+            + self.records.get_bytes_per_slot()
+    }
+
+    /// Stores a row in a free slot and publishes it as unlinked.
+    pub fn fill_slot(&self, slot: u32, row: u64, record: Record) {
+        debug_assert_eq!(self.get_state(slot), SlotState::Free);
+        for (target, &word) in self.records.get(slot).iter().zip(record.0) {
+            target.store(word, Ordering::Relaxed);
+        }
+        self.rows.get(slot)[0].store(row, Ordering::Relaxed);
+        self.set_state(slot, SlotState::Unlinked);
+    }
+
+    #[inline(always)]
+    pub fn get_state(&self, slot: u32) -> SlotState {
+        match self.states.get(slot)[0].load(Ordering::Acquire) {
+            0 => SlotState::Free,
+            1 => SlotState::Unlinked,
+            2 => SlotState::Linked,
+            _ => SlotState::Deleted,
+        }
+    }
+
+    pub fn is_linked(&self, slot: u32) -> bool {
+        self.get_state(slot) == SlotState::Linked
+    }
+
+    pub fn set_state(&self, slot: u32, state: SlotState) {
+        self.states.get(slot)[0].store(state as u8, Ordering::Release);
+    }
+
+    /// Returns false if the sweep deleted the slot while it was being linked.
+    pub fn mark_linked(&self, slot: u32) -> bool {
+        let (old, new) = (SlotState::Unlinked as u8, SlotState::Linked as u8);
+        self.states.get(slot)[0]
+            .compare_exchange(old, new, Ordering::AcqRel, Ordering::Acquire)
+            .is_ok()
+    }
+
+    #[inline(always)]
+    pub fn get_row(&self, slot: u32) -> u64 {
+        self.rows.get(slot)[0].load(Ordering::Relaxed)
+    }
+
+    #[inline(always)]
+    pub fn get_record(&self, slot: u32) -> Record<'_> {
+        let words = self.records.get(slot);
+        // SAFETY: `AtomicU32` has the layout of `u32`. Only `fill_slot` writes a record, to a free
+        // slot, and by the reuse invariant no reader refers to a free slot.
+        Record(unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), words.len()) })
+    }
+
+    #[inline(always)]
+    pub fn prefetch_records(&self, slots: &[u32]) {
+        for &slot in slots {
+            prefetch_slice(self.records.get(slot));
+        }
+    }
+
+    /// Prefetches the state and the row number of `slot`.
+    #[inline(always)]
+    pub fn prefetch_row(&self, slot: u32) {
+        prefetch_slice(self.states.get(slot));
+        prefetch_slice(self.rows.get(slot));
+    }
+
+    /// Passes each slot, its record and its estimated distance from `query` to `consume`.
+    #[inline(always)]
+    pub fn estimate_distances(
+        &self,
+        query: &EncodedQuery,
+        slots: impl Iterator<Item = u32>,
+        mut consume: impl FnMut(u32, Record, f32),
+    ) {
+        self.multiply_records(
+            query.get_record(),
+            slots.map(|slot| (slot, slot)),
+            |slot, record, product| {
+                consume(slot, record, query.estimate_distance(record, product));
+            },
+        );
+    }
+
+    /// Passes each item and the squared distance between its slot and `origin` to `consume`.
+    #[inline(always)]
+    pub fn estimate_node_distances<T>(
+        &self,
+        origin: u32,
+        items: impl Iterator<Item = (u32, T)>,
+        mut consume: impl FnMut(T, f32),
+    ) {
+        let origin = self.get_record(origin);
+        self.multiply_records(origin, items, |item, record, product| {
+            consume(item, origin.estimate_squared_distance(record, product));
+        });
+    }
+
+    #[inline(always)]
+    fn multiply_records<T>(
+        &self,
+        origin: Record,
+        items: impl Iterator<Item = (u32, T)>,
+        mut consume: impl FnMut(T, Record, i32),
+    ) {
+        let codes = items.map(|(slot, item)| {
+            let record = self.get_record(slot);
+            ((item, record), record.get_code())
+        });
+        self.kernel
+            .multiply_codes(origin.get_code(), codes, |(item, record), product| {
+                consume(item, record, product);
+            });
+    }
+}

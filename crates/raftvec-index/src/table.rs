@@ -1,0 +1,190 @@
+//! A tenant's encoded rows under one quantizer, with their graph and its bookkeeping.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use hashbrown::HashSet;
+use parking_lot::Mutex;
+use rand::prelude::*;
+
+use crate::RowSource;
+use crate::calibration::{Calibrations, QuerySample, QuerySource};
+use crate::context::Context;
+use crate::graph::{Adjacency, Graph};
+use crate::quantizer::{Quantizer, Record};
+use crate::slots::{SlotState, Slots};
+
+const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
+
+/// While a pin is alive, no slot that its holder can reach is freed, and no row that is removed
+/// after its creation is marked as deleted.
+#[derive(Clone, Default)]
+pub(crate) struct Pin(Arc<()>);
+
+/// Ends when the pins created since the start of the previous grace period have been dropped.
+pub(crate) struct GracePeriod(Weak<()>);
+
+impl GracePeriod {
+    pub fn has_ended(&self) -> bool {
+        let has_ended = self.0.strong_count() == 0;
+        // Pairs with the release decrement in `Arc::drop`: the holders' reads happen before reuse.
+        std::sync::atomic::fence(std::sync::atomic::Ordering::Acquire);
+        has_ended
+    }
+}
+
+pub(crate) struct Table {
+    pub context: Arc<Context>,
+    pub quantizer: Quantizer,
+    pub slots: Slots,
+    /// Reserved only if `has_graph` is set.
+    pub adjacency: Adjacency,
+    /// Never held while a distance is computed.
+    pub state: Mutex<TableState>,
+}
+
+#[derive(Default)]
+pub(crate) struct TableState {
+    pub slot_count: u32,
+    pub free_slots: Vec<u32>,
+    /// Removed rows that the next sweep resolves to slots, which saves a map from row to slot.
+    pub removed_rows: HashSet<u64>,
+    /// Dead slots that are not counted in `removed_rows`: being swept, or found dead by a load.
+    pub deleted_count: usize,
+    pub pin: Pin,
+    pub append_count: u64,
+    pub has_graph: bool,
+    pub link_queue: VecDeque<u32>,
+    /// Taken from `link_queue` by a thread that has not finished linking them.
+    pub linking_slots: Vec<u32>,
+    pub entry_points: Arc<Vec<u32>>,
+    /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
+    pub change_count: u64,
+    /// `change_count` at the start of the last reachability check.
+    pub checked_change_count: u64,
+    pub calibrations: Calibrations,
+    pub query_sample: QuerySample,
+}
+
+impl TableState {
+    pub fn get_dead_count(&self) -> usize {
+        self.removed_rows.len() + self.deleted_count
+    }
+
+    pub fn get_live_count(&self) -> usize {
+        (self.slot_count as usize).saturating_sub(self.free_slots.len() + self.get_dead_count())
+    }
+
+    pub fn get_unlinked_count(&self) -> usize {
+        self.link_queue.len() + self.linking_slots.len()
+    }
+
+    /// Returns the approximate number of live nodes in the graph.
+    pub fn get_node_count(&self) -> usize {
+        self.get_live_count()
+            .saturating_sub(self.get_unlinked_count())
+    }
+
+    /// Returns whether enough rows are linked for a graph search to beat a contiguous scan.
+    pub fn is_graph_usable(&self) -> bool {
+        self.has_graph && self.get_unlinked_count() < self.slot_count as usize / 2
+    }
+
+    pub fn find_due_measurement(&self) -> Option<QuerySource> {
+        let source = self
+            .calibrations
+            .find_due_source(self.change_count, &self.query_sample);
+        source.filter(|_| self.is_graph_usable())
+    }
+
+    /// The previous grace period must have ended.
+    pub fn start_grace_period(&mut self) -> GracePeriod {
+        GracePeriod(Arc::downgrade(&std::mem::take(&mut self.pin).0))
+    }
+}
+
+impl Table {
+    pub fn new(context: Arc<Context>, center: Vec<f32>) -> Self {
+        let quantizer = Quantizer::new(context.config, center);
+        Self {
+            context,
+            slots: Slots::new(quantizer.get_record_word_count()),
+            quantizer,
+            adjacency: Adjacency::new(),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn append_row(&self, row: u64, vector: &[f32]) {
+        let words = self.quantizer.encode_row(vector);
+        let mut state = self.state.lock();
+        let slot = state
+            .free_slots
+            .pop()
+            .unwrap_or_else(|| self.add_slot(&mut state));
+        self.slots.fill_slot(slot, row, Record(&words));
+        state.append_count += 1;
+        if state.has_graph {
+            state.link_queue.push_back(slot);
+        } else if state.get_live_count() >= self.context.cost_model.get_graph_threshold() {
+            self.enable_graph(&mut state);
+        }
+    }
+
+    fn add_slot(&self, state: &mut TableState) -> u32 {
+        state.slot_count += 1;
+        self.slots.reserve(state.slot_count);
+        if state.has_graph {
+            self.adjacency.lists.reserve(state.slot_count);
+        }
+        state.slot_count - 1
+    }
+
+    /// Queues every unlinked slot for linking.
+    pub fn enable_graph(&self, state: &mut TableState) {
+        self.adjacency.lists.reserve(state.slot_count);
+        state.has_graph = true;
+        state.link_queue = (0..state.slot_count)
+            .filter(|&slot| self.slots.get_state(slot) == SlotState::Unlinked)
+            .collect();
+    }
+
+    /// Offers a query to the sample. Returns whether a measurement is due.
+    pub fn record_query(&self, query: &[f32], cost: usize) -> bool {
+        let mut state = self.state.lock();
+        if state.has_graph {
+            state.query_sample.record_query(query, cost);
+        }
+        state.find_due_measurement().is_some()
+    }
+
+    pub fn pin_graph(&self) -> Graph<'_> {
+        Graph::new(self, &self.state.lock())
+    }
+
+    /// Returns a random live slot and its original vector, or `None` if they are too rare.
+    pub fn sample_row<'a>(
+        &self,
+        rows: &'a impl RowSource,
+        rng: &mut SmallRng,
+    ) -> Option<(u32, &'a [f32])> {
+        let slot_count = self.state.lock().slot_count;
+        (0..MAX_SAMPLE_ATTEMPT_COUNT).find_map(|_| {
+            let slot = (0..slot_count).choose(rng)?;
+            let is_searchable = self.slots.get_state(slot).is_searchable();
+            let row =
+                Some(self.slots.get_row(slot)).filter(|&row| is_searchable && rows.is_live(row))?;
+            Some((slot, rows.get_vector(row)?))
+        })
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let state = self.state.lock();
+        let edge_bytes = usize::from(state.has_graph) * self.adjacency.lists.get_bytes_per_slot();
+        size_of::<Self>()
+            + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
+            + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
+            + state.removed_rows.allocation_size()
+            + state.query_sample.get_memory_bytes()
+    }
+}

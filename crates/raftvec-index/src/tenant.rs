@@ -1,0 +1,141 @@
+//! One tenant's index: a table, or two while a migration replaces one with the other.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::RowSource;
+use crate::maintenance::{Jobs, Progress, link_batch};
+use crate::table::Table;
+
+/// Every row of the tenant is in at least one of these.
+#[derive(Clone)]
+pub(crate) struct Tables {
+    pub current: Arc<Table>,
+    /// The table whose rows are being copied to `current`. Its slots no longer change.
+    pub previous: Option<Arc<Table>>,
+}
+
+impl Tables {
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Table>> {
+        std::iter::once(&self.current).chain(&self.previous)
+    }
+}
+
+/// The lock order is `jobs`, `state`, then a table's state.
+pub(crate) struct Tenant {
+    jobs: Mutex<Jobs>,
+    state: Mutex<TenantState>,
+    /// Whether the tenant is in the index's maintenance queue.
+    pub is_scheduled: AtomicBool,
+}
+
+struct TenantState {
+    tables: Tables,
+    row_count: u64,
+    /// This tenant's part of `Context::unlinked_count`.
+    published_unlinked_count: u64,
+    is_removed: bool,
+}
+
+impl TenantState {
+    fn publish_unlinked_count(&mut self) {
+        let current = self.tables.current.state.lock();
+        let (mut count, live_count) = (
+            current.get_unlinked_count() as u64,
+            current.get_live_count() as u64,
+        );
+        drop(current);
+        if let Some(previous) = &self.tables.previous {
+            let uncopied_count = self.row_count.saturating_sub(live_count);
+            count += uncopied_count.min(previous.state.lock().get_unlinked_count() as u64);
+        }
+        if self.is_removed {
+            count = 0;
+        }
+        let difference =
+            count.wrapping_sub(std::mem::replace(&mut self.published_unlinked_count, count));
+        self.tables
+            .current
+            .context
+            .unlinked_count
+            .fetch_add(difference, Ordering::Relaxed);
+    }
+}
+
+impl Tenant {
+    pub fn new(tables: Tables, row_count: u64) -> Self {
+        let mut state = TenantState {
+            tables,
+            row_count,
+            published_unlinked_count: 0,
+            is_removed: false,
+        };
+        state.publish_unlinked_count();
+        Self {
+            jobs: Mutex::default(),
+            state: Mutex::new(state),
+            is_scheduled: AtomicBool::new(false),
+        }
+    }
+
+    pub fn get_tables(&self) -> Tables {
+        self.state.lock().tables.clone()
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.state.lock().row_count
+    }
+
+    pub fn append_row(&self, row: u64, vector: &[f32]) {
+        let mut state = self.state.lock();
+        state.tables.current.append_row(row, vector);
+        state.row_count += 1;
+        state.publish_unlinked_count();
+    }
+
+    pub fn remove_row(&self, row: u64) {
+        let mut state = self.state.lock();
+        // The previous table comes first: once a sweep of the current table can consume the
+        // removal, the migration must no longer copy the row.
+        for table in state.tables.previous.iter().chain([&state.tables.current]) {
+            table.state.lock().removed_rows.insert(row);
+        }
+        state.row_count = state.row_count.saturating_sub(1);
+    }
+
+    /// Ends maintenance. Captures and running searches may still use the tables.
+    pub fn mark_removed(&self) {
+        let mut state = self.state.lock();
+        state.is_removed = true;
+        state.publish_unlinked_count();
+    }
+
+    pub fn replace_table(&self, table: Table) {
+        let tables = &mut self.state.lock().tables;
+        tables.previous = Some(std::mem::replace(&mut tables.current, Arc::new(table)));
+    }
+
+    pub fn drop_previous_table(&self) {
+        // Bound to a variable so that its memory is released after the lock.
+        let _previous = self.state.lock().tables.previous.take();
+    }
+
+    pub fn has_unlinked_rows(&self) -> bool {
+        self.state.lock().published_unlinked_count > 0
+    }
+
+    pub fn run_maintenance(&self, rows: &impl RowSource) -> Progress {
+        if self.state.lock().is_removed {
+            return Progress::Idle;
+        }
+        let job_progress = self
+            .jobs
+            .try_lock()
+            .map_or(Progress::Blocked, |mut jobs| jobs.run_steps(self, rows));
+        let link_progress = link_batch(&self.get_tables().current);
+        self.state.lock().publish_unlinked_count();
+        job_progress.max(link_progress)
+    }
+}
