@@ -25,7 +25,8 @@ use crate::{Client, RequestOptions};
 pub struct Session {
     client: Client,
     target: Target,
-    options: RequestOptions,
+    read_options: RequestOptions,
+    write_options: RequestOptions,
     max_staleness_ms: Option<u64>,
     /// One for each collection UUID, the last merged at the end. A token from a deleted or
     /// unrelated collection must not displace the positions in the current one.
@@ -40,7 +41,8 @@ impl Session {
                 collection,
                 ..Target::default()
             },
-            options: RequestOptions::default(),
+            read_options: RequestOptions::default(),
+            write_options: RequestOptions::default(),
             max_staleness_ms: None,
             tokens: Arc::default(),
         }
@@ -58,7 +60,8 @@ impl Session {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         let mut session = self.clone();
-        session.options.timeout = timeout;
+        session.read_options.timeout = timeout;
+        session.write_options.timeout = timeout;
         session
     }
 
@@ -74,7 +77,15 @@ impl Session {
     #[must_use]
     pub fn with_read_node(&self, node_id: u64) -> Self {
         let mut session = self.clone();
-        session.options.node_id = Some(node_id);
+        session.read_options.node_id = Some(node_id);
+        session
+    }
+
+    /// Returns a copy whose writes are refused unless `node_id` is the leader of their shards.
+    #[must_use]
+    pub fn with_write_node(&self, node_id: u64) -> Self {
+        let mut session = self.clone();
+        session.write_options.node_id = Some(node_id);
         session
     }
 
@@ -163,16 +174,7 @@ impl Session {
             write_id,
             operation: Some(operation),
         };
-        let response = self
-            .client
-            .write(
-                request,
-                RequestOptions {
-                    node_id: None,
-                    ..self.options
-                },
-            )
-            .await?;
+        let response = self.client.write(request, self.write_options).await?;
         response
             .token
             .iter()
@@ -236,7 +238,7 @@ impl Session {
             max_staleness_ms: self.max_staleness_ms,
             operation: Some(operation),
         };
-        let response = self.client.read(request, self.options).await?;
+        let response = self.client.read(request, self.read_options).await?;
         response
             .token
             .iter()

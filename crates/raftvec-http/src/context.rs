@@ -1,0 +1,235 @@
+//! What all routes share: URL parameters, headers, the session token and the response envelope.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::HeaderMap;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_api::{Error, Result, WriteId, WriteResponse, write_request};
+use raftvec_client::{Client, Session};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::HttpError;
+use crate::json::{ShardKey, parse_json};
+
+const SESSION_HEADER: &str = "x-raftvec-session";
+const TENANT_HEADER: &str = "x-raftvec-tenant";
+const ROUTING_HEADER: &str = "x-raftvec-routing";
+const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+/// Just under the 5 s after which Qdrant's Python client stops waiting.
+const DEFAULT_TIMEOUT: Duration = Duration::from_millis(4_500);
+/// The default timeout grows by a second for this much of the body.
+const BODY_BYTES_PER_EXTRA_SECOND: usize = 1 << 20;
+/// Parsing a larger body on an async worker would delay the queries that share it.
+const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
+
+pub(crate) struct RouterState {
+    pub client: Client,
+    pub get_node_id: Box<dyn Fn() -> Option<u64> + Send + Sync>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct PathParameters {
+    pub collection: String,
+    /// The generation, tenant, node or point that the path names.
+    pub name: String,
+}
+
+/// Qdrant's `wait`, `ordering` and `consistency` are ignored: the strongest setting always applies.
+#[derive(Deserialize)]
+struct QueryParameters {
+    /// In seconds.
+    timeout: Option<NonZeroU64>,
+}
+
+/// One HTTP request.
+pub(crate) struct Context {
+    pub path: PathParameters,
+    state: Arc<RouterState>,
+    session: Session,
+    header_tenant: Option<String>,
+    write_id: Option<WriteId>,
+    body: Bytes,
+    start_time: Instant,
+}
+
+impl FromRequest<Arc<RouterState>> for Context {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, state: &Arc<RouterState>) -> Result<Self, HttpError> {
+        let start_time = Instant::now();
+        let (mut parts, body) = request.into_parts();
+        let Path(path) = Path::<PathParameters>::from_request_parts(&mut parts, state)
+            .await
+            .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES)
+            .await
+            .map_err(|error| {
+                Error::invalid_argument(format!(
+                    "cannot read a body of at most {MAX_MESSAGE_BYTES} bytes: {error}"
+                ))
+            })?;
+        Ok(Self {
+            session: open_session(state, &path.collection, &parts.headers)?
+                .with_timeout(get_timeout(&parts, &body)?),
+            header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
+            write_id: derive_write_id(&parts, &body)?,
+            state: state.clone(),
+            path,
+            body,
+            start_time,
+        })
+    }
+}
+
+impl Context {
+    pub fn get_client(&self) -> &Client {
+        &self.state.client
+    }
+
+    pub fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
+        parse_json(&self.body)
+    }
+
+    /// Runs `convert` on a body that may be large.
+    pub async fn convert_body<T: Send + 'static>(
+        &self,
+        convert: fn(&[u8]) -> Result<T>,
+    ) -> Result<T> {
+        if self.body.len() <= MAX_INLINE_PARSE_BYTES {
+            return convert(&self.body);
+        }
+        let body = self.body.clone();
+        tokio::task::spawn_blocking(move || convert(&body))
+            .await
+            .map_err(|error| {
+                Error::unavailable(format!("parsing the body did not finish: {error}"))
+            })?
+    }
+
+    /// Returns the request's session for the tenant that `shard_key` or the header names.
+    pub fn get_session(&self, shard_key: Option<ShardKey>) -> Result<Session> {
+        let tenant = match (shard_key, &self.header_tenant) {
+            (Some(ShardKey(tenant)), Some(header_tenant)) if tenant != *header_tenant => {
+                return Err(Error::invalid_argument(format!(
+                    "shard_key is {tenant:?}, but {TENANT_HEADER} is {header_tenant:?}"
+                )));
+            }
+            (Some(ShardKey(tenant)), _) => tenant,
+            (None, header_tenant) => header_tenant.clone().unwrap_or_default(),
+        };
+        Ok(self.session.with_tenant(tenant))
+    }
+
+    /// Sends the request's one write.
+    pub async fn write(
+        &self,
+        shard_key: Option<ShardKey>,
+        operation: write_request::Operation,
+    ) -> Result<WriteResponse> {
+        self.get_session(shard_key)?
+            .write(operation, self.write_id.clone())
+            .await
+    }
+
+    /// Wraps `result` in Qdrant's envelope, and attaches the session token.
+    pub fn build_response(&self, result: impl Serialize) -> Response {
+        #[derive(Serialize)]
+        struct Envelope<T> {
+            result: T,
+            status: &'static str,
+            time: f64,
+        }
+        let envelope = Envelope {
+            result,
+            status: "ok",
+            time: self.start_time.elapsed().as_secs_f64(),
+        };
+        self.attach_token(Json(envelope))
+    }
+
+    pub fn attach_token(&self, response: impl IntoResponse) -> Response {
+        let token_header = self
+            .session
+            .get_token()
+            .map(|token| [(SESSION_HEADER, token.to_string())]);
+        (token_header, response).into_response()
+    }
+}
+
+fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {
+    let mut values = headers.get_all(name).iter();
+    let Some(value) = values.next() else {
+        return Ok(None);
+    };
+    match (str::from_utf8(value.as_bytes()), values.next()) {
+        (Ok(text), None) if !text.is_empty() => Ok(Some(text)),
+        _ => Err(Error::invalid_argument(format!(
+            "header {name} is {value:?}; it must be sent once, as non-empty UTF-8"
+        ))),
+    }
+}
+
+fn get_timeout(parts: &Parts, body: &[u8]) -> Result<Duration> {
+    let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
+        .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+    Ok(match parameters.timeout {
+        Some(seconds) => Duration::from_secs(seconds.get()),
+        None => {
+            DEFAULT_TIMEOUT + Duration::from_secs((body.len() / BODY_BYTES_PER_EXTRA_SECOND) as u64)
+        }
+    })
+}
+
+fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> Result<Session> {
+    let session = state.client.open_session(collection);
+    for value in headers.get_all(SESSION_HEADER) {
+        let list = String::from_utf8_lossy(value.as_bytes());
+        for text in list
+            .split(',')
+            .map(str::trim)
+            .filter(|text| !text.is_empty())
+        {
+            session.merge_token(&text.parse()?);
+        }
+    }
+    match get_header(headers, ROUTING_HEADER)? {
+        None => Ok(session),
+        Some("local") => (state.get_node_id)()
+            .map(|node_id| session.with_read_node(node_id).with_write_node(node_id))
+            .ok_or_else(|| Error::unavailable("this node has not joined a cluster")),
+        Some(other) => Err(Error::invalid_argument(format!(
+            "header {ROUTING_HEADER} is {other:?}; expected \"local\""
+        ))),
+    }
+}
+
+/// Derives the same id on any node from an `Idempotency-Key`. The id also covers the target and the
+/// body, so that reusing a key for another write cannot silently discard that write.
+fn derive_write_id(parts: &Parts, body: &[u8]) -> Result<Option<WriteId>> {
+    let Some(key) = get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)? else {
+        return Ok(None);
+    };
+    let tenant = get_header(&parts.headers, TENANT_HEADER)?.unwrap_or_default();
+    let mut hasher = Xxh3::new();
+    for field in [key, tenant, parts.method.as_str(), parts.uri.path()] {
+        hasher.update(&(field.len() as u64).to_le_bytes());
+        hasher.update(field.as_bytes());
+    }
+    hasher.update(body);
+    Ok(Some(WriteId {
+        client_id: Bytes::copy_from_slice(&hasher.digest128().to_le_bytes()),
+        sequence: 1,
+        lowest_outstanding_sequence: 1,
+        observed_index: 0,
+    }))
+}

@@ -1,0 +1,80 @@
+//! Error responses.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
+use axum::response::{IntoResponse, Response};
+use raftvec_api::{Error, ErrorCode};
+use serde_json::json;
+
+const RETRY_AFTER_SECONDS: &str = "1";
+
+pub(crate) type HttpResult = Result<Response, HttpError>;
+
+/// An error as an HTTP response. A refusal is 4xx or 503, and an unknown outcome is 504.
+#[derive(Debug)]
+pub struct HttpError(pub Error);
+
+impl From<Error> for HttpError {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+fn get_status_code(code: ErrorCode) -> StatusCode {
+    use ErrorCode::*;
+    match code {
+        OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+        InvalidArgument => StatusCode::BAD_REQUEST,
+        Unauthenticated => StatusCode::UNAUTHORIZED,
+        NotFound => StatusCode::NOT_FOUND,
+        AlreadyExists | FailedPrecondition | GenerationIncomplete => StatusCode::CONFLICT,
+        Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Unavailable | DiskFull | NotLeader | StaleTopology | StaleLayout | ClientExpired => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let Self(error) = self;
+        let code = error.code();
+        let mut status = json!({"error": error.message, "code": code.as_name()});
+        if code == ErrorCode::GenerationIncomplete {
+            status["missing_count"] = error.missing_count.into();
+        }
+        if code == ErrorCode::OutcomeUnknown {
+            status["unfinished_shard_indexes"] = error.unfinished_shard_indexes.into();
+        }
+        let retry_after =
+            (code == ErrorCode::Overloaded).then_some([(RETRY_AFTER, RETRY_AFTER_SECONDS)]);
+        (
+            get_status_code(code),
+            retry_after,
+            Json(json!({"status": status})),
+        )
+            .into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_code_distinguishes_refusals_from_unknown_outcomes() {
+        for code in (0..).map_while(|number| ErrorCode::try_from(number).ok()) {
+            let status = get_status_code(code);
+            let is_refusal = status.is_client_error() || status == StatusCode::SERVICE_UNAVAILABLE;
+            assert_eq!(is_refusal, Error::new(code, "").is_refusal(), "{code:?}");
+        }
+    }
+
+    #[test]
+    fn overload_is_429_with_retry_after() {
+        let response = HttpError(Error::overloaded("the queue is full")).into_response();
+        assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(response.headers()[RETRY_AFTER], RETRY_AFTER_SECONDS);
+    }
+}

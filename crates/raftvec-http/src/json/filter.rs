@@ -1,0 +1,216 @@
+//! Qdrant's filter language.
+
+use raftvec_api::filter::Kind;
+use raftvec_api::{Filter, MatchValue, RangeCondition};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{PointId, describe_mismatch};
+
+type ParseResult<T> = Result<T, String>;
+
+/// A filter in a request body. The JSON parser's nesting limit bounds the recursion here.
+#[derive(Deserialize)]
+#[serde(try_from = "Value")]
+pub struct JsonFilter(Filter);
+
+impl TryFrom<Value> for JsonFilter {
+    type Error = String;
+
+    fn try_from(value: Value) -> ParseResult<Self> {
+        parse_clauses(&value).map(Self)
+    }
+}
+
+impl From<JsonFilter> for Filter {
+    fn from(filter: JsonFilter) -> Self {
+        filter.0
+    }
+}
+
+/// Lists an object's fields. A null field counts as absent.
+fn list_fields(value: &Value) -> ParseResult<Vec<(&str, &Value)>> {
+    let fields = value
+        .as_object()
+        .ok_or_else(|| describe_mismatch(value, "an object"))?;
+    Ok(fields
+        .iter()
+        .filter(|(_, value)| !value.is_null())
+        .map(|(name, value)| (name.as_str(), value))
+        .collect())
+}
+
+fn parse_list<T>(
+    value: &Value,
+    parse_element: impl Fn(&Value) -> ParseResult<T>,
+) -> ParseResult<Vec<T>> {
+    let elements = value
+        .as_array()
+        .ok_or_else(|| describe_mismatch(value, "a list"))?;
+    elements.iter().map(parse_element).collect()
+}
+
+/// Omits the operator for a single operand, which saves a level of the nesting limit.
+fn combine_filters(operands: Vec<Filter>, operator: fn(Vec<Filter>) -> Filter) -> Filter {
+    <[Filter; 1]>::try_from(operands).map_or_else(operator, |[operand]| operand)
+}
+
+fn parse_clauses(value: &Value) -> ParseResult<Filter> {
+    let mut operands = Vec::new();
+    for (name, clause) in list_fields(value)? {
+        let conditions = match clause {
+            Value::Array(_) => parse_list(clause, parse_condition),
+            _ => parse_condition(clause).map(|condition| vec![condition]),
+        }
+        .map_err(|message| format!("{name}: {message}"));
+        match name {
+            "must" => operands.extend(conditions?),
+            "must_not" => operands.extend(conditions?.into_iter().map(|condition| !condition)),
+            // Qdrant ignores an empty `should`, whereas an empty `or` is false.
+            "should" if conditions.as_ref().is_ok_and(Vec::is_empty) => {}
+            "should" => operands.push(combine_filters(conditions?, Filter::or)),
+            _ => {
+                return Err(format!(
+                    "{name:?} is not supported in a filter; expected must, should or must_not"
+                ));
+            }
+        }
+    }
+    Ok(combine_filters(operands, Filter::and))
+}
+
+fn parse_condition(value: &Value) -> ParseResult<Filter> {
+    match list_fields(value)?[..] {
+        [("has_id", ids)] => {
+            parse_list(ids, |id| PointId::try_from(id.clone())).map(Filter::has_id)
+        }
+        [("has_vector", generation)] => {
+            parse_string(generation, "has_vector").map(Filter::has_vector)
+        }
+        [("is_empty", field)] => parse_string(&field["key"], "is_empty.key").map(Filter::is_empty),
+        _ if value.get("key").is_some() => parse_field_condition(value),
+        _ => parse_clauses(value),
+    }
+}
+
+fn parse_string<'a>(value: &'a Value, field: &str) -> ParseResult<&'a str> {
+    value
+        .as_str()
+        .ok_or_else(|| format!("{field}: {}", describe_mismatch(value, "a string")))
+}
+
+fn parse_field_condition(value: &Value) -> ParseResult<Filter> {
+    let key = parse_string(&value["key"], "key")?;
+    let mut fields = list_fields(value)?;
+    fields.retain(|(name, _)| *name != "key");
+    match fields[..] {
+        [("match", condition)] => parse_match(key, condition),
+        [("range", condition)] => parse_range(key, condition),
+        [(name, _)] => Err(format!("{name:?} is not supported")),
+        _ => Err(describe_mismatch(value, "either match or range")),
+    }
+    .map_err(|message| format!("key {key:?}: {message}"))
+}
+
+fn parse_match(key: &str, condition: &Value) -> ParseResult<Filter> {
+    match list_fields(condition)?[..] {
+        [("value", value)] => Ok(Filter::match_any(key, [parse_match_value(value)?])),
+        [("any", values)] => Ok(Filter::match_any(
+            key,
+            parse_list(values, parse_match_value)?,
+        )),
+        [("except", values)] => Ok(Filter::match_except(
+            key,
+            parse_list(values, parse_match_value)?,
+        )),
+        [(name, _)] => Err(format!("match.{name} is not supported")),
+        _ => Err(describe_mismatch(condition, "one of value, any and except")),
+    }
+}
+
+fn parse_match_value(value: &Value) -> ParseResult<MatchValue> {
+    match value {
+        Value::String(text) => Ok(text.as_str().into()),
+        Value::Bool(boolean) => Ok((*boolean).into()),
+        _ => value.as_i64().map(MatchValue::from).ok_or_else(|| {
+            describe_mismatch(value, "a string, a signed 64-bit integer or a boolean")
+        }),
+    }
+}
+
+fn parse_range(key: &str, condition: &Value) -> ParseResult<Filter> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Range {
+        gt: Option<f64>,
+        gte: Option<f64>,
+        lt: Option<f64>,
+        lte: Option<f64>,
+    }
+    let Range { gt, gte, lt, lte } =
+        Range::deserialize(condition).map_err(|error| format!("range: {error}"))?;
+    Ok(Kind::Range(RangeCondition {
+        key: key.to_owned(),
+        gt,
+        gte,
+        lt,
+        lte,
+    })
+    .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn clauses_become_boolean_operators() {
+        let filter = json!({
+            "must": {"key": "a.b", "range": {"gte": 1, "lt": null}},
+            "must_not": [{"has_id": [1, "x"]}],
+            "should": [{"has_vector": "v2"}, {"must": [{"is_empty": {"key": "c"}}]}],
+        });
+        let expected = Filter::and([
+            Filter::range("a.b", 1.0..),
+            !Filter::has_id([raftvec_api::ItemId::from(1), "x".into()]),
+            Filter::or([Filter::has_vector("v2"), Filter::is_empty("c")]),
+        ]);
+        assert_eq!(parse_clauses(&filter), Ok(expected));
+    }
+
+    #[test]
+    fn empty_clauses_match_everything() {
+        let filter = json!({"must": null, "should": [], "must_not": []});
+        assert_eq!(parse_clauses(&filter), Ok(Filter::and([])));
+    }
+
+    fn generate_json() -> impl Strategy<Value = Value> {
+        let names =
+            "must|should|must_not|key|match|range|value|any|except|gt|has_id|has_vector|is_empty";
+        let leaf = prop::sample::select(vec![
+            json!(null),
+            json!(true),
+            json!(-1),
+            json!(0.5),
+            json!("a"),
+        ]);
+        leaf.prop_recursive(6, 64, 3, move |element| {
+            prop_oneof![
+                prop::collection::vec(element.clone(), 0..3).prop_map(Value::from),
+                prop::collection::vec((names, element), 0..3).prop_map(Value::from_iter),
+            ]
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 5_000, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn arbitrary_json_does_not_panic(value in generate_json()) {
+            let _ = parse_condition(&value);
+        }
+    }
+}

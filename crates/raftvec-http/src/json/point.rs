@@ -1,0 +1,217 @@
+//! Points and vectors in requests.
+//!
+//! Vectors stay raw text until the point's id is known, so that an error can name the id.
+
+use std::fmt;
+
+use bytes::Bytes;
+use raftvec_api::limits::MAX_DIMENSION;
+use raftvec_api::{BackfillVector, Error, Item, ItemId, Result, Vector};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use super::{PointId, describe_mismatch};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Point<'a> {
+    id: PointId,
+    #[serde(borrow)]
+    vector: &'a RawValue,
+    payload: Option<&'a RawValue>,
+}
+
+impl Point<'_> {
+    pub fn into_item(self) -> Result<Item> {
+        let payload = self.payload.map_or("", RawValue::get);
+        Ok(Item {
+            vectors: parse_item_vectors(&self.id.0, self.vector)?,
+            id: Some(self.id.0),
+            payload: Bytes::copy_from_slice(payload.as_bytes()),
+            version: 0,
+        })
+    }
+}
+
+/// Points as parallel lists.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PointBatch<'a> {
+    ids: Vec<PointId>,
+    #[serde(borrow)]
+    vectors: &'a RawValue,
+    payloads: Option<Vec<Option<&'a RawValue>>>,
+}
+
+impl PointBatch<'_> {
+    pub fn into_items(self) -> Result<Vec<Item>> {
+        let mut items = Vec::from_iter(self.ids.into_iter().map(|id| Item {
+            id: Some(id.0),
+            ..Item::default()
+        }));
+        for (generation, column) in split_by_generation(self.vectors)? {
+            let vectors: Vec<&RawValue> = serde_json::from_str(column.get()).map_err(|_| {
+                Error::invalid_argument(describe_mismatch(column, "a list of vectors"))
+                    .add_context("batch.vectors")
+            })?;
+            check_column_length("batch.vectors", vectors.len(), items.len())?;
+            for (item, vector) in items.iter_mut().zip(vectors) {
+                let vector = parse_vector(generation.clone(), vector).map_err(|error| {
+                    error.add_context(format_args!("id {}", item.id.clone().unwrap_or_default()))
+                })?;
+                item.vectors.push(vector);
+            }
+        }
+        if let Some(payloads) = self.payloads {
+            check_column_length("batch.payloads", payloads.len(), items.len())?;
+            for (item, payload) in items.iter_mut().zip(payloads) {
+                item.payload = Bytes::copy_from_slice(payload.map_or("", RawValue::get).as_bytes());
+            }
+        }
+        Ok(items)
+    }
+}
+
+fn check_column_length(field: &str, length: usize, id_count: usize) -> Result<()> {
+    if length == id_count {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "{field} has {length} elements, but batch.ids has {id_count}"
+    )))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackfillPoint<'a> {
+    id: PointId,
+    version: Option<u64>,
+    #[serde(borrow)]
+    vector: &'a RawValue,
+}
+
+impl BackfillPoint<'_> {
+    pub fn into_vectors(self) -> Result<impl Iterator<Item = BackfillVector>> {
+        let PointId(id) = self.id;
+        let version = self.version.ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "id {id}: version is missing; send the version that was returned with the payload that you embedded"
+            ))
+        })?;
+        let vectors = parse_item_vectors(&id, self.vector)?;
+        Ok(vectors.into_iter().map(move |vector| BackfillVector {
+            id: Some(id.clone()),
+            version,
+            vector: Some(vector),
+        }))
+    }
+}
+
+fn parse_item_vectors(id: &ItemId, json: &RawValue) -> Result<Vec<Vector>> {
+    split_by_generation(json)
+        .and_then(|entries| {
+            entries
+                .into_iter()
+                .map(|(generation, values)| parse_vector(generation, values))
+                .collect()
+        })
+        .map_err(|error| error.add_context(format_args!("id {id}")))
+}
+
+/// An object is keyed by generation, and anything else belongs to the unnamed generation. Repeated
+/// keys are kept, so that validation refuses them.
+fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> {
+    struct EntryVisitor;
+
+    impl<'de> Visitor<'de> for EntryVisitor {
+        type Value = Vec<(String, &'de RawValue)>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("an object keyed by generation")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+            std::iter::from_fn(|| map.next_entry().transpose()).collect()
+        }
+    }
+
+    if !json.get().starts_with('{') {
+        return Ok(vec![(String::new(), json)]);
+    }
+    json.deserialize_map(EntryVisitor)
+        .map_err(|error| Error::invalid_argument(format!("vector: {error}")))
+}
+
+/// Parses a list of numbers straight into packed float32 values. `json` is known to be well
+/// formed, so it is such a list exactly if each comma-separated piece parses as a number.
+pub fn parse_vector(generation: String, json: &RawValue) -> Result<Vector> {
+    let build_error =
+        |message| Error::invalid_argument(format!("vector {generation:?}: {message}"));
+    let elements = json
+        .get()
+        .strip_prefix('[')
+        .and_then(|text| text.strip_suffix(']'))
+        .filter(|elements| !elements.trim_ascii().is_empty())
+        .ok_or_else(|| build_error(describe_mismatch(json, "a non-empty list of numbers")))?;
+    let dimension = elements.bytes().filter(|&byte| byte == b',').count() + 1;
+    if dimension > MAX_DIMENSION {
+        return Err(build_error(format!(
+            "dimension is {dimension}; the limit is {MAX_DIMENSION}"
+        )));
+    }
+    let mut values = Vec::with_capacity(dimension * size_of::<f32>());
+    for (index, text) in elements.split(',').map(str::trim_ascii).enumerate() {
+        match text.parse::<f32>() {
+            Ok(value) if value.is_finite() => values.extend(value.to_le_bytes()),
+            _ => {
+                return Err(build_error(format!(
+                    "index {index}: {}",
+                    describe_mismatch(text, "a finite float32")
+                )));
+            }
+        }
+    }
+    Ok(Vector {
+        generation,
+        values: values.into(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_text(text: &str) -> Result<Vec<f32>> {
+        let json = serde_json::from_str(text).unwrap();
+        parse_vector(String::new(), json).map(|vector| vector.to_floats())
+    }
+
+    #[test]
+    fn every_json_number_syntax_is_parsed() {
+        let text = "[ 1,-0.5 ,\r\n\t2e3, 1E-2, 0.10000000149011612, 1e-60, -0 ]";
+        assert_eq!(
+            parse_text(text).unwrap(),
+            [1.0, -0.5, 2000.0, 0.01, 0.1, 0.0, 0.0]
+        );
+    }
+
+    #[test]
+    fn anything_but_a_flat_list_of_numbers_is_refused() {
+        for text in [
+            "[]",
+            "[ ]",
+            "1",
+            "[[1,2]]",
+            "[1,[2,3]]",
+            r#"["1,2"]"#,
+            r#""[1]""#,
+            "[null]",
+            "[true]",
+            "[1e39]",
+            r#"{"indices":[1]}"#,
+        ] {
+            assert!(parse_text(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Points in responses, and the selectors that choose their parts.
+
+use raftvec_api::{Hit, Item, ItemPage, Projection, Vector};
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use super::PointId;
+
+#[derive(Deserialize)]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "expected a boolean, a list of keys, {include} or {exclude}"
+)]
+pub enum PayloadSelector {
+    All(bool),
+    Keys(Vec<String>),
+    Include { include: Vec<String> },
+    Exclude { exclude: Vec<String> },
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a boolean or a list of vector names")]
+pub enum VectorSelector {
+    All(bool),
+    Generations(Vec<String>),
+}
+
+/// The parts of each item that a request asks for.
+pub struct Selection {
+    payload: PayloadSelector,
+    vectors: VectorSelector,
+}
+
+impl Selection {
+    pub fn new(
+        with_payload: Option<PayloadSelector>,
+        with_vector: Option<VectorSelector>,
+        has_payload_by_default: bool,
+    ) -> Self {
+        Self {
+            payload: with_payload.unwrap_or(PayloadSelector::All(has_payload_by_default)),
+            vectors: with_vector.unwrap_or(VectorSelector::All(false)),
+        }
+    }
+
+    pub fn to_projection(&self) -> Projection {
+        Projection {
+            payload: !matches!(self.payload, PayloadSelector::All(false)),
+            vectors: !matches!(self.vectors, VectorSelector::All(false)),
+        }
+    }
+
+    pub fn format_item(&self, mut item: Item) -> Record<'_> {
+        if let VectorSelector::Generations(names) = &self.vectors {
+            item.vectors
+                .retain(|vector| names.contains(&vector.generation));
+        }
+        let projection = self.to_projection();
+        Record {
+            id: item.id.map(PointId),
+            version: item.version,
+            score: None,
+            payload: projection.payload.then_some(SelectedPayload {
+                json: item.payload,
+                selector: &self.payload,
+            }),
+            vector: projection.vectors.then_some(ItemVectors(item.vectors)),
+        }
+    }
+
+    pub fn format_hit(&self, hit: Hit) -> Record<'_> {
+        Record {
+            score: Some(hit.score),
+            ..self.format_item(hit.item.unwrap_or_default())
+        }
+    }
+
+    pub fn format_page(&self, page: ItemPage) -> RecordPage<'_> {
+        RecordPage {
+            points: page
+                .items
+                .into_iter()
+                .map(|item| self.format_item(item))
+                .collect(),
+            next_page_offset: page.next_id.map(PointId),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Record<'a> {
+    id: Option<PointId>,
+    version: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    score: Option<f32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload: Option<SelectedPayload<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    vector: Option<ItemVectors>,
+}
+
+#[derive(Serialize)]
+pub struct RecordPage<'a> {
+    points: Vec<Record<'a>>,
+    next_page_offset: Option<PointId>,
+}
+
+struct SelectedPayload<'a> {
+    json: bytes::Bytes,
+    selector: &'a PayloadSelector,
+}
+
+impl Serialize for SelectedPayload<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::ser::Error;
+        let json: &[u8] = if self.json.is_empty() {
+            b"{}"
+        } else {
+            &self.json
+        };
+        let (keys, keeps_listed_keys) = match self.selector {
+            PayloadSelector::All(_) => {
+                let payload: &RawValue = serde_json::from_slice(json).map_err(S::Error::custom)?;
+                return payload.serialize(serializer);
+            }
+            PayloadSelector::Keys(keys) | PayloadSelector::Include { include: keys } => {
+                (keys, true)
+            }
+            PayloadSelector::Exclude { exclude: keys } => (keys, false),
+        };
+        let mut payload: Value = serde_json::from_slice(json).map_err(S::Error::custom)?;
+        prune_payload(
+            &mut payload,
+            &Vec::from_iter(keys.iter().map(String::as_str)),
+            keeps_listed_keys,
+        );
+        payload.serialize(serializer)
+    }
+}
+
+/// Keeps only, or removes, the values at the dotted `paths`.
+fn prune_payload(value: &mut Value, paths: &[&str], keeps_listed_keys: bool) {
+    match value {
+        Value::Array(elements) => elements
+            .iter_mut()
+            .for_each(|element| prune_payload(element, paths, keeps_listed_keys)),
+        Value::Object(fields) => fields.retain(|name, field| {
+            let suffixes = paths
+                .iter()
+                .filter_map(|path| path.strip_prefix(name.as_str()))
+                .map(|suffix| suffix.trim_start_matches("[]"));
+            if suffixes.clone().any(str::is_empty) {
+                return keeps_listed_keys;
+            }
+            let nested_paths =
+                Vec::from_iter(suffixes.filter_map(|suffix| suffix.strip_prefix('.')));
+            if nested_paths.is_empty() || !(field.is_object() || field.is_array()) {
+                return !keeps_listed_keys;
+            }
+            prune_payload(field, &nested_paths, keeps_listed_keys);
+            true
+        }),
+        _ => {}
+    }
+}
+
+/// A bare list for the unnamed generation, and otherwise an object keyed by generation.
+struct ItemVectors(Vec<Vector>);
+
+impl Serialize for ItemVectors {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0[..] {
+            [vector] if vector.generation.is_empty() => {
+                serializer.collect_seq(vector.iter_floats())
+            }
+            vectors => serializer.collect_map(
+                vectors
+                    .iter()
+                    .map(|vector| (&vector.generation, vector.to_floats())),
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn payload_paths_select_nested_fields() {
+        let payload = json!({"a": {"b": 1, "c": 2}, "ab": 3, "list": [{"x": 1, "y": 2}], "z": 4});
+        let paths = ["a.b", "list[].x", "z"];
+        let (mut included, mut excluded) = (payload.clone(), payload);
+        prune_payload(&mut included, &paths, true);
+        prune_payload(&mut excluded, &paths, false);
+        assert_eq!(included, json!({"a": {"b": 1}, "list": [{"x": 1}], "z": 4}));
+        assert_eq!(
+            excluded,
+            json!({"a": {"c": 2}, "ab": 3, "list": [{"y": 2}]})
+        );
+    }
+}

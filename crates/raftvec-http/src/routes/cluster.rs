@@ -1,0 +1,73 @@
+//! Cluster administration.
+
+use raftvec_api::{DrainNodeRequest, ForceRejoinRequest, RemoveNodeRequest};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::error::HttpResult;
+
+pub async fn init_cluster(context: Context) -> HttpResult {
+    let response = context.get_client().init_cluster().await?;
+    let topology = response.topology.unwrap_or_default();
+    Ok(context.build_response(json!({
+        "cluster_id": topology.cluster_id,
+        "node_count": topology.nodes.len(),
+        "already_initialized": response.already_initialized,
+    })))
+}
+
+pub async fn get_status(context: Context) -> HttpResult {
+    Ok(context.build_response(context.get_client().get_cluster_status().await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct DrainBody {
+    cancel: bool,
+}
+
+pub async fn drain_node(context: Context) -> HttpResult {
+    let DrainBody { cancel } = context.parse_body()?;
+    let request = DrainNodeRequest {
+        name: context.path.name.clone(),
+        cancel,
+    };
+    let replica_count = context
+        .get_client()
+        .drain_node(request)
+        .await?
+        .remaining_replica_count;
+    Ok(context.build_response(json!({"remaining_replica_count": replica_count})))
+}
+
+pub async fn remove_node(context: Context) -> HttpResult {
+    let request = RemoveNodeRequest {
+        name: context.path.name.clone(),
+    };
+    context.get_client().remove_node(request).await?;
+    Ok(context.build_response(true))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ForceRejoinBody {
+    collection: String,
+    shard_index: Option<u32>,
+    accept_data_loss: bool,
+}
+
+pub async fn force_rejoin(context: Context) -> HttpResult {
+    let ForceRejoinBody {
+        collection,
+        shard_index,
+        accept_data_loss,
+    } = context.parse_body()?;
+    let request = ForceRejoinRequest {
+        collection,
+        shard_index,
+        accept_data_loss,
+    };
+    let response = context.get_client().force_rejoin(request).await?;
+    Ok(context.build_response(json!({"replica_count": response.replica_count})))
+}

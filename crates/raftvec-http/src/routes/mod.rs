@@ -1,0 +1,134 @@
+//! The route table. docs/http-api.md describes each route.
+
+mod cluster;
+mod collections;
+mod generations;
+mod query;
+mod reads;
+mod tenants;
+mod writes;
+
+use std::sync::Arc;
+
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router};
+use raftvec_api::Error;
+use raftvec_client::Client;
+use serde_json::{Value, json};
+
+use crate::HttpError;
+use crate::context::RouterState;
+
+/// The release of Qdrant's REST API that the routes follow. Qdrant's clients compare it with theirs.
+const QDRANT_API_VERSION: &str = "1.21.0";
+
+/// Builds the HTTP API over `client`. `get_node_id` returns this node's id once it has joined a
+/// cluster, for `x-raftvec-routing: local`.
+pub fn build_router(
+    client: Client,
+    get_node_id: impl Fn() -> Option<u64> + Send + Sync + 'static,
+) -> Router {
+    Router::new()
+        .route("/", get(get_version))
+        .route("/collections", get(collections::list_collections))
+        .nest("/collections/{collection}", build_qdrant_routes())
+        .nest(
+            "/raftvec/collections/{collection}",
+            build_extension_routes(),
+        )
+        .nest("/raftvec/cluster", build_cluster_routes())
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(async |method, uri| {
+            (
+                StatusCode::METHOD_NOT_ALLOWED,
+                refuse_route(method, uri).await,
+            )
+        })
+        .with_state(Arc::new(RouterState {
+            client,
+            get_node_id: Box::new(get_node_id),
+        }))
+}
+
+fn build_qdrant_routes() -> Router<Arc<RouterState>> {
+    Router::new()
+        .route(
+            "/",
+            get(collections::get_collection)
+                .put(collections::create_collection)
+                .delete(collections::delete_collection),
+        )
+        .route("/exists", get(collections::check_existence))
+        .route("/index", put(collections::accept_payload_index))
+        .route(
+            "/shards",
+            get(tenants::list_shard_keys).put(tenants::create_shard_key),
+        )
+        .route("/shards/delete", post(tenants::delete_shard_key))
+        .route(
+            "/vectors/{name}",
+            put(generations::add_named_vector).delete(generations::drop_generation),
+        )
+        .route(
+            "/points",
+            put(writes::upsert_points).post(reads::retrieve_points),
+        )
+        .route("/points/{name}", get(reads::get_point))
+        .route("/points/vectors", put(writes::backfill_vectors))
+        .route("/points/delete", post(writes::delete_points))
+        .route("/points/scroll", post(reads::scroll_points))
+        .route("/points/count", post(reads::count_points))
+        .route("/points/query", post(query::query_points))
+        .route("/points/query/batch", post(query::query_batch))
+}
+
+fn build_extension_routes() -> Router<Arc<RouterState>> {
+    Router::new()
+        .route("/tenants", get(tenants::list_tenants))
+        .route(
+            "/tenants/{name}",
+            put(tenants::declare_tenant).delete(tenants::delete_tenant),
+        )
+        .route("/generations", get(generations::get_coverage))
+        .route(
+            "/generations/{name}",
+            put(generations::add_generation).delete(generations::drop_generation),
+        )
+        .route(
+            "/generations/{name}/activate",
+            post(generations::activate_generation),
+        )
+        .route(
+            "/generations/{name}/deactivate",
+            post(generations::deactivate_generation),
+        )
+        .route(
+            "/generations/{name}/missing",
+            post(generations::list_missing_points),
+        )
+        .route("/rename-generation", post(generations::rename_generation))
+        .route("/backfill", post(writes::backfill_vectors))
+}
+
+fn build_cluster_routes() -> Router<Arc<RouterState>> {
+    Router::new()
+        .route("/", get(cluster::get_status))
+        .route("/init", post(cluster::init_cluster))
+        .route("/force-rejoin", post(cluster::force_rejoin))
+        .route("/nodes/{name}", delete(cluster::remove_node))
+        .route("/nodes/{name}/drain", post(cluster::drain_node))
+}
+
+async fn get_version() -> Json<Value> {
+    Json(
+        json!({"title": "raftvec", "version": QDRANT_API_VERSION, "raftvec_version": env!("CARGO_PKG_VERSION")}),
+    )
+}
+
+async fn refuse_route(method: Method, uri: Uri) -> HttpError {
+    HttpError(Error::not_found(format!(
+        "route {method} {} is not supported",
+        uri.path()
+    )))
+}

@@ -1,0 +1,107 @@
+//! Retrieve, scroll and count.
+
+use std::collections::HashSet;
+
+use raftvec_api::{Error, ItemId, Scroll};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::error::{HttpError, HttpResult};
+use crate::json::filter::JsonFilter;
+use crate::json::record::{PayloadSelector, Selection, VectorSelector};
+use crate::json::{Ignored, PointId, ShardKey, Unsupported};
+
+const DEFAULT_SCROLL_LIMIT: u32 = 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RetrieveBody {
+    ids: Vec<PointId>,
+    shard_key: Option<ShardKey>,
+    with_payload: Option<PayloadSelector>,
+    #[serde(alias = "with_vectors")]
+    with_vector: Option<VectorSelector>,
+}
+
+pub async fn retrieve_points(context: Context) -> HttpResult {
+    let body: RetrieveBody = context.parse_body()?;
+    let selection = Selection::new(body.with_payload, body.with_vector, true);
+    let mut seen_ids = HashSet::new();
+    let distinct_ids = body
+        .ids
+        .into_iter()
+        .map(ItemId::from)
+        .filter(|id| seen_ids.insert(id.clone()))
+        .collect();
+    let items = context
+        .get_session(body.shard_key)?
+        .get(distinct_ids, selection.to_projection())
+        .await?;
+    let records = Vec::from_iter(items.into_iter().map(|item| selection.format_item(item)));
+    Ok(context.build_response(records))
+}
+
+pub async fn get_point(context: Context) -> HttpResult {
+    let text = context.path.name.as_str();
+    let id = text
+        .parse::<u64>()
+        .map_or_else(|_| text.into(), ItemId::from);
+    let selection = Selection::new(None, Some(VectorSelector::All(true)), true);
+    let mut items = context
+        .get_session(None)?
+        .get(vec![id.clone()], selection.to_projection())
+        .await?;
+    match items.pop() {
+        Some(item) => Ok(context.build_response(selection.format_item(item))),
+        // The absence is a read result, so it advances the session too.
+        None => Ok(context.attach_token(HttpError(Error::not_found(format!(
+            "id {id} does not exist"
+        ))))),
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "some fields are only accepted or refused")]
+struct ScrollBody {
+    shard_key: Option<ShardKey>,
+    offset: Option<PointId>,
+    limit: Option<u32>,
+    filter: Option<JsonFilter>,
+    with_payload: Option<PayloadSelector>,
+    #[serde(alias = "with_vectors")]
+    with_vector: Option<VectorSelector>,
+    order_by: Unsupported,
+}
+
+pub async fn scroll_points(context: Context) -> HttpResult {
+    let body: ScrollBody = context.parse_body()?;
+    let selection = Selection::new(body.with_payload, body.with_vector, true);
+    let scroll = Scroll {
+        start_id: body.offset.map(Into::into),
+        limit: body.limit.unwrap_or(DEFAULT_SCROLL_LIMIT),
+        filter: body.filter.map(Into::into),
+        projection: Some(selection.to_projection()),
+    };
+    let page = context.get_session(body.shard_key)?.scroll(scroll).await?;
+    Ok(context.build_response(selection.format_page(page)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "counts are always exact")]
+struct CountBody {
+    shard_key: Option<ShardKey>,
+    filter: Option<JsonFilter>,
+    exact: Ignored,
+}
+
+pub async fn count_points(context: Context) -> HttpResult {
+    let body: CountBody = context.parse_body()?;
+    let count = context
+        .get_session(body.shard_key)?
+        .count(body.filter.map(Into::into))
+        .await?;
+    Ok(context.build_response(json!({"count": count})))
+}

@@ -1,0 +1,113 @@
+//! Tenants, which Qdrant calls shard keys.
+
+use raftvec_api::write_request::Operation;
+use raftvec_api::{DeleteTenant, Describe, Error, Result, TenantStatus};
+use raftvec_client::DECLARED_ITEMS_PER_SHARD;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::collections::get_spec;
+use super::writes::execute_write;
+use crate::context::Context;
+use crate::error::HttpResult;
+use crate::json::generation::format_coverage;
+use crate::json::{ShardKey, Unsupported};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "some fields are only accepted or refused")]
+struct ShardKeyBody {
+    shard_key: ShardKey,
+    shards_number: Option<u32>,
+    replication_factor: Unsupported,
+    placement: Unsupported,
+}
+
+/// A tenant exists from its first write, so this stores nothing unless it asks for several shards.
+pub async fn create_shard_key(context: Context) -> HttpResult {
+    let body: ShardKeyBody = context.parse_body()?;
+    let spec = get_spec(&context).await?;
+    if !spec.multi_tenant {
+        let message = format!(
+            "collection {:?} has no shard keys: its sharding_method is not \"custom\"",
+            spec.name
+        );
+        return Err(Error::invalid_argument(message).into());
+    }
+    let session = context.get_session(Some(body.shard_key))?;
+    if let Some(shard_count @ 2..) = body.shards_number {
+        session
+            .declare_tenant(u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD)
+            .await?;
+    }
+    Ok(context.build_response(true))
+}
+
+pub async fn delete_shard_key(context: Context) -> HttpResult {
+    let body: ShardKeyBody = context.parse_body()?;
+    context
+        .write(
+            Some(body.shard_key),
+            Operation::DeleteTenant(DeleteTenant {}),
+        )
+        .await?;
+    Ok(context.build_response(true))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeclarationBody {
+    expected_item_count: u64,
+}
+
+pub async fn declare_tenant(context: Context) -> HttpResult {
+    let DeclarationBody {
+        expected_item_count,
+    } = context.parse_body()?;
+    let session = context.get_session(Some(ShardKey(context.path.name.clone())))?;
+    let layout = session.declare_tenant(expected_item_count).await?;
+    Ok(context.build_response(json!({"shard_indexes": layout.shard_indexes})))
+}
+
+pub async fn delete_tenant(context: Context) -> HttpResult {
+    let shard_key = ShardKey(context.path.name.clone());
+    execute_write(
+        &context,
+        Some(shard_key),
+        Operation::DeleteTenant(DeleteTenant {}),
+    )
+    .await
+}
+
+async fn describe_tenants(context: &Context) -> Result<Vec<TenantStatus>> {
+    let session = context.get_session(None)?;
+    Ok(session
+        .describe(Describe { list_tenants: true })
+        .await?
+        .tenants)
+}
+
+pub async fn list_shard_keys(context: Context) -> HttpResult {
+    let tenants = describe_tenants(&context).await?;
+    let shard_keys: Value = tenants
+        .iter()
+        .map(|tenant| json!({"key": tenant.name}))
+        .collect();
+    Ok(context.build_response(json!({"shard_keys": shard_keys})))
+}
+
+pub async fn list_tenants(context: Context) -> HttpResult {
+    let format_tenant = |tenant: &TenantStatus| {
+        json!({
+            "name": tenant.name,
+            "item_count": tenant.item_count,
+            "generations": format_coverage(&tenant.generations),
+        })
+    };
+    let tenants: Value = describe_tenants(&context)
+        .await?
+        .iter()
+        .map(format_tenant)
+        .collect();
+    Ok(context.build_response(json!({"tenants": tenants})))
+}
