@@ -1,0 +1,175 @@
+//! What the marker and the recovery code make of old, empty, corrupt and inaccessible disks.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use raftvec_log::{DiskState, GroupIdentity, LogError, LogStore};
+
+use crate::support::{
+    TestMachine, append_entries, assert_entries, create_identity, list_files, replace_directory,
+};
+
+/// Returns a stopped machine with a confirmed log of entries `0..20`, in three files.
+async fn create_confirmed_machine() -> TestMachine {
+    let mut machine = TestMachine::new();
+    machine.config.purge_interval = Duration::from_secs(3600);
+    let log = machine.open_group();
+    assert_eq!(log.get_disk_state(), DiskState::Unconfirmed);
+    log.confirm().await.unwrap();
+    append_entries(&log, 0..20).await;
+    machine
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut contents = fs::read(path).unwrap();
+    contents[offset] ^= 1;
+    fs::write(path, contents).unwrap();
+}
+
+#[tokio::test]
+async fn confirmation_survives_a_restart_but_not_a_reboot() {
+    let machine = create_confirmed_machine().await;
+    assert_eq!(machine.open_group().get_disk_state(), DiskState::Confirmed);
+    machine.reboot();
+    let log = machine.open_group();
+    assert_eq!(log.get_disk_state(), DiskState::Unconfirmed);
+    assert_entries(&log, 0..20).await;
+}
+
+#[tokio::test]
+async fn corrupt_marker_confirms_nothing() {
+    let machine = create_confirmed_machine().await;
+    flip_bit(&list_files(&machine.config.runtime_directory)[0], 100);
+    assert_eq!(
+        machine.open_group().get_disk_state(),
+        DiskState::Unconfirmed
+    );
+}
+
+#[tokio::test]
+async fn old_disk_stays_marked_until_it_is_confirmed() {
+    let (machine, backup) = (create_confirmed_machine().await, TestMachine::new());
+    replace_directory(
+        &machine.get_engine_directory(),
+        &backup.get_engine_directory(),
+    );
+    append_entries(&machine.open_group(), 20..21).await;
+    replace_directory(
+        &backup.get_engine_directory(),
+        &machine.get_engine_directory(),
+    );
+
+    // These batches take the disk's counter past the marker's.
+    append_entries(&machine.open_group(), 20..30).await;
+    assert_eq!(machine.open_group().get_disk_state(), DiskState::DataLost);
+    machine.reboot();
+    assert_eq!(machine.open_group().get_disk_state(), DiskState::DataLost);
+    machine.open_group().confirm().await.unwrap();
+    assert_eq!(machine.open_group().get_disk_state(), DiskState::Confirmed);
+}
+
+#[tokio::test]
+async fn original_disk_is_not_confirmed_after_a_run_on_an_empty_one() {
+    let (machine, backup) = (create_confirmed_machine().await, TestMachine::new());
+    replace_directory(
+        &machine.get_engine_directory(),
+        &backup.get_engine_directory(),
+    );
+    fs::remove_dir_all(&machine.config.directory).unwrap();
+    assert_eq!(machine.open_group().get_disk_state(), DiskState::DataLost);
+    replace_directory(
+        &backup.get_engine_directory(),
+        &machine.get_engine_directory(),
+    );
+    assert_eq!(machine.open_group().get_disk_state(), DiskState::DataLost);
+}
+
+/// The log must open, and either report the damage or return exactly what was written.
+async fn assert_damage_is_not_silent(file_index: usize, damage_file: impl Fn(&Path)) {
+    let machine = create_confirmed_machine().await;
+    damage_file(&machine.list_log_files()[file_index]);
+    let log = machine.open_group();
+    let is_reported = log.get_disk_state() == DiskState::DataLost
+        || matches!(
+            log.read_entries(0..20, u64::MAX).await,
+            Err(LogError::Corrupt { .. })
+        );
+    if !is_reported {
+        assert_entries(&log, 0..20).await;
+    }
+    log.reset().unwrap();
+    append_entries(&log, 5..7).await;
+    drop(log);
+    assert_entries(&machine.open_group(), 5..7).await;
+}
+
+#[tokio::test]
+async fn damage_to_any_part_of_any_file_is_detected() {
+    for file_index in 0..3 {
+        assert_damage_is_not_silent(file_index, |path| fs::remove_file(path).unwrap()).await;
+        for percent in (0..=100).step_by(2) {
+            let get_offset = |path: &Path| (fs::read(path).unwrap().len() - 1) * percent / 100;
+            assert_damage_is_not_silent(file_index, |path| flip_bit(path, get_offset(path))).await;
+            assert_damage_is_not_silent(file_index, |path| {
+                fs::write(path, &fs::read(path).unwrap()[..get_offset(path)]).unwrap();
+            })
+            .await;
+            assert_damage_is_not_silent(file_index, |path| {
+                let mut contents = fs::read(path).unwrap();
+                contents
+                    .iter_mut()
+                    .skip(get_offset(path))
+                    .take(512)
+                    .for_each(|byte| *byte = 0);
+                fs::write(path, contents).unwrap();
+            })
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn second_store_on_a_directory_is_refused() {
+    let machine = create_confirmed_machine().await;
+    let log = machine.open_group();
+    assert!(matches!(
+        LogStore::open(&machine.config),
+        Err(LogError::Locked { .. })
+    ));
+    append_entries(&log, 20..22).await;
+    drop(log);
+    let log = machine.open_group();
+    assert_eq!(log.get_disk_state(), DiskState::Confirmed);
+    assert_entries(&log, 0..22).await;
+}
+
+#[tokio::test]
+async fn inaccessible_log_is_an_error_and_stays_intact() {
+    let machine = create_confirmed_machine().await;
+    // Unlike a permission bit, a directory in place of a file also stops root from opening it.
+    let lock_path = machine.get_engine_directory().join("LOCK");
+    fs::remove_file(&lock_path).unwrap();
+    fs::create_dir(&lock_path).unwrap();
+    assert!(matches!(
+        LogStore::open(&machine.config),
+        Err(LogError::Io { .. })
+    ));
+    fs::remove_dir(&lock_path).unwrap();
+    let log = machine.open_group();
+    assert_eq!(log.get_disk_state(), DiskState::Confirmed);
+    assert_entries(&log, 0..20).await;
+}
+
+#[tokio::test]
+async fn group_of_another_cluster_is_refused() {
+    let machine = create_confirmed_machine().await;
+    let identity = GroupIdentity {
+        cluster_id: 7,
+        ..create_identity(1)
+    };
+    let result = LogStore::open(&machine.config)
+        .unwrap()
+        .open_group(identity);
+    assert!(matches!(result, Err(LogError::IdentityMismatch { .. })));
+}

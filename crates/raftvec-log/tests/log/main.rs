@@ -1,0 +1,8 @@
+//! Tests of the log store on real files.
+
+mod crash;
+mod damage;
+mod faulty_file_system;
+mod operations;
+mod support;
+mod workload;
