@@ -1,0 +1,279 @@
+//! One replica of the model: abstract Raft state around the real rejoin logic.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrayvec::ArrayVec;
+use raftvec_rejoin::{DiskState, Membership, NodeId, Rejoin, ReplicaReport, Step};
+
+use super::{Scenario, Weakening};
+
+pub const MAX_NODES: usize = 5;
+pub const INITIAL_ENTRY: Entry = Entry { term: 0, stage: 0 };
+
+/// Term and index.
+pub type LogId = (u8, u8);
+pub type Report = ReplicaReport<LogId>;
+pub type Log<T = Entry> = ArrayVec<T, 6>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Entry {
+    pub term: u8,
+    /// The configuration in effect from this entry on, as an index into `Scenario::stages`.
+    pub stage: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    /// Raft has not been started.
+    Stopped,
+    Follower,
+    Candidate {
+        votes: [bool; MAX_NODES],
+    },
+    Leader {
+        matched_lengths: [u8; MAX_NODES],
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    pub rejoin: Rejoin<LogId>,
+    pub replies: BTreeMap<NodeId, Report>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub term: u8,
+    pub has_voted: bool,
+    /// Includes the entries that the snapshot has replaced.
+    pub log: Log,
+    pub unsynced_count: u8,
+    pub snapshot_length: u8,
+    pub committed_stage: Option<u8>,
+    pub disk_state: DiskState,
+    pub role: Role,
+    /// Absent once the rejoin logic has confirmed the replica.
+    pub recovery: Option<Arc<Recovery>>,
+}
+
+fn get_last_log_id(log: &[Entry]) -> Option<LogId> {
+    log.last().map(|entry| (entry.term, log.len() as u8 - 1))
+}
+
+impl Node {
+    pub fn new(is_initialized: bool) -> Self {
+        Self {
+            term: 0,
+            has_voted: false,
+            log: is_initialized
+                .then_some(INITIAL_ENTRY)
+                .into_iter()
+                .collect(),
+            unsynced_count: 0,
+            snapshot_length: 0,
+            committed_stage: is_initialized.then_some(0),
+            disk_state: if is_initialized {
+                DiskState::Confirmed
+            } else {
+                DiskState::Unconfirmed
+            },
+            role: Role::Stopped,
+            recovery: None,
+        }
+    }
+
+    pub fn get_stage(&self) -> Option<u8> {
+        self.log.last().map(|entry| entry.stage)
+    }
+
+    pub fn get_synced_log(&self) -> &[Entry] {
+        &self.log[..self.log.len() - usize::from(self.unsynced_count)]
+    }
+
+    pub fn create_report(&self, scenario: &Scenario) -> Report {
+        let reported_log = match scenario.weakening {
+            Some(Weakening::ReportSyncedPosition) => self.get_synced_log(),
+            Some(Weakening::OmitSnapshotPosition)
+                if self.log.len() == usize::from(self.snapshot_length) =>
+            {
+                &[]
+            }
+            _ => &self.log,
+        };
+        Report {
+            disk_state: self.disk_state,
+            term: self.term.into(),
+            last_log_id: get_last_log_id(reported_log),
+            committed_membership: self.find_membership(scenario, self.committed_stage),
+            effective_membership: self.find_membership(scenario, self.get_stage()),
+        }
+    }
+
+    fn find_membership(&self, scenario: &Scenario, stage: Option<u8>) -> Option<Membership<LogId>> {
+        let stage = if scenario.is_weakened(Weakening::ReportInitialMembership) {
+            0
+        } else {
+            stage?
+        };
+        let index = self.log.iter().position(|entry| entry.stage == stage)?;
+        let Membership {
+            voter_sets,
+            mut learners,
+            ..
+        } = scenario.stages[usize::from(stage)].clone();
+        if scenario.is_weakened(Weakening::OmitLearners) {
+            learners.clear();
+        }
+        Some(Membership {
+            log_id: get_last_log_id(&self.log[..=index])?,
+            voter_sets,
+            learners,
+        })
+    }
+
+    /// Even `kill -9` loses unsynced entries, since they may not have been written yet.
+    pub fn restart_process(&mut self, scenario: &Scenario, node_index: usize) {
+        self.truncate_log(self.get_synced_log().len());
+        if scenario.is_weakened(Weakening::InitializeWithoutPoll) && self.log.is_empty() {
+            *self = Self::new(true);
+        }
+        let local = self.create_report(scenario);
+        let mut rejoin = Rejoin::new(scenario.create_rejoin_config(node_index), &local);
+        self.role = if rejoin.is_confirmed() {
+            Role::Follower
+        } else {
+            Role::Stopped
+        };
+        if rejoin.get_poll_targets(&local).is_empty()
+            && let Step::Start {
+                term,
+                should_initialize,
+            } = rejoin.finish_round(&local, BTreeMap::new())
+        {
+            self.start_raft(scenario, term as u8, should_initialize);
+        }
+        self.recovery = (!rejoin.is_confirmed()).then(|| {
+            Arc::new(Recovery {
+                rejoin,
+                replies: BTreeMap::new(),
+            })
+        });
+    }
+
+    pub fn truncate_log(&mut self, length: usize) {
+        self.log.truncate(length);
+        self.unsynced_count = 0;
+        self.snapshot_length = self.snapshot_length.min(length as u8);
+        self.committed_stage = self.committed_stage.min(self.get_stage());
+    }
+
+    /// Returns the nodes that have not replied in the current round.
+    pub fn list_pending_targets(&self, scenario: &Scenario) -> Vec<usize> {
+        let Some(recovery) = &self.recovery else {
+            return Vec::new();
+        };
+        if scenario.is_weakened(Weakening::KeepFirstFloor) && self.role != Role::Stopped {
+            return Vec::new();
+        }
+        let targets = recovery
+            .rejoin
+            .get_poll_targets(&self.create_report(scenario))
+            .into_iter();
+        targets
+            .filter(|node_id| !recovery.replies.contains_key(node_id))
+            .map(|node_id| node_id as usize)
+            .collect()
+    }
+
+    /// Records a reply, and ends the round at the earliest permitted moment.
+    pub fn receive_reply(&mut self, scenario: &Scenario, peer_index: usize, report: Report) {
+        let local = self.create_report(scenario);
+        let pending_count = self.list_pending_targets(scenario).len() - 1;
+        let Recovery { rejoin, replies } = Arc::make_mut(self.recovery.as_mut().unwrap());
+        replies.insert(peer_index as NodeId, report);
+        if scenario.is_weakened(Weakening::SkipOneMember) && pending_count == 1 {
+            rejoin.force();
+        } else if pending_count > 0 && !rejoin.is_round_complete(&local, replies) {
+            return;
+        }
+        let replies = std::mem::take(replies);
+        let round_count = if scenario.is_weakened(Weakening::PollOneRound) {
+            2
+        } else {
+            1
+        };
+        for replies in std::iter::repeat_n(replies, round_count) {
+            if let Step::Start {
+                term,
+                should_initialize,
+            } = rejoin.finish_round(&local, replies)
+            {
+                return self.start_raft(scenario, term as u8, should_initialize);
+            }
+        }
+    }
+
+    fn start_raft(&mut self, scenario: &Scenario, term: u8, should_initialize: bool) {
+        self.role = Role::Follower;
+        if term > self.term {
+            (self.term, self.has_voted) = (term, true);
+        }
+        if should_initialize {
+            self.log.push(INITIAL_ENTRY);
+        }
+        if scenario.is_weakened(Weakening::WriteMarkerBeforeFloor) {
+            self.disk_state = DiskState::Confirmed;
+        }
+    }
+
+    pub fn confirm_if_floor_reached(&mut self) {
+        let durable_log_id = get_last_log_id(self.get_synced_log());
+        if self
+            .recovery
+            .take_if(|recovery| recovery.rejoin.is_floor_reached(durable_log_id.as_ref()))
+            .is_some()
+        {
+            self.disk_state = DiskState::Confirmed;
+        }
+    }
+
+    pub fn may_campaign(&self, scenario: &Scenario, node_index: usize) -> bool {
+        self.recovery.is_none()
+            && self
+                .get_stage()
+                .is_some_and(|stage| scenario.is_voter(stage, node_index))
+    }
+
+    /// Returns whether the logs permit a vote for `candidate`, whatever the term.
+    pub fn may_vote_for(&self, candidate: &Self) -> bool {
+        let log_id = get_last_log_id(&candidate.log);
+        self.role != Role::Stopped
+            && log_id >= get_last_log_id(&self.log)
+            && self
+                .recovery
+                .as_ref()
+                .is_none_or(|recovery| recovery.rejoin.may_vote(log_id.as_ref()))
+    }
+
+    /// Stores a vote, which also syncs the log.
+    pub fn save_vote(&mut self, term: u8, role: Role) {
+        (self.term, self.has_voted, self.role, self.unsynced_count) = (term, true, role, 0);
+    }
+
+    /// Handles an append request that ends with `log`, and returns whether it is acknowledged.
+    pub fn accept_entries(&mut self, term: u8, log: &[Entry], committed_stage: Option<u8>) -> bool {
+        if self.role == Role::Stopped || term < self.term {
+            return false;
+        }
+        self.save_vote(term, Role::Follower);
+        if !self.log.starts_with(log) {
+            self.log = log.iter().copied().collect();
+        }
+        let received_stage = log.last().map(|entry| entry.stage);
+        self.committed_stage = self
+            .committed_stage
+            .max(committed_stage.min(received_stage));
+        true
+    }
+}

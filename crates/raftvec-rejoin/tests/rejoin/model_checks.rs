@@ -1,0 +1,340 @@
+//! Exhaustive checks of the rule within small bounds, and counterexamples to weaker rules.
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
+
+use crate::model::{
+    LEADER_IS_ELECTABLE, NO_COMMITTED_ENTRY_LOST, ONE_LEADER_PER_TERM, Scenario, Weakening,
+    create_stage,
+};
+
+fn create_static_scenario() -> Scenario {
+    Scenario {
+        stages: vec![create_stage(&[&[0, 1, 2]], &[])],
+        is_bootstrap: false,
+        initial_leader: Some(2),
+        max_term: 2,
+        max_proposals: 1,
+        max_rollbacks: 1,
+        max_reboots: 0,
+        rollback_node: None,
+        reboot_node: None,
+        has_snapshots: false,
+        has_delayed_append: false,
+        weakening: None,
+    }
+}
+
+fn create_reboot_scenario() -> Scenario {
+    Scenario {
+        max_reboots: 1,
+        rollback_node: Some(0),
+        reboot_node: Some(2),
+        ..create_static_scenario()
+    }
+}
+
+fn create_snapshot_scenario() -> Scenario {
+    Scenario {
+        has_snapshots: true,
+        rollback_node: Some(0),
+        ..create_static_scenario()
+    }
+}
+
+fn create_bootstrap_scenario() -> Scenario {
+    Scenario {
+        is_bootstrap: true,
+        initial_leader: None,
+        max_term: 1,
+        rollback_node: Some(0),
+        max_proposals: 0,
+        ..create_static_scenario()
+    }
+}
+
+/// Learner 3 replaces voter 2.
+fn create_replacement_scenario() -> Scenario {
+    let stages = vec![
+        create_stage(&[&[0, 1, 2]], &[3]),
+        create_stage(&[&[0, 1, 2], &[0, 1, 3]], &[]),
+        create_stage(&[&[0, 1, 3]], &[]),
+    ];
+    Scenario {
+        stages,
+        initial_leader: Some(0),
+        rollback_node: Some(0),
+        ..create_static_scenario()
+    }
+}
+
+/// A single voter adds an empty node as a learner and promotes it.
+fn create_growth_scenario() -> Scenario {
+    let stages = vec![
+        create_stage(&[&[0]], &[]),
+        create_stage(&[&[0]], &[1]),
+        create_stage(&[&[0], &[0, 1]], &[]),
+        create_stage(&[&[0, 1]], &[]),
+    ];
+    Scenario {
+        stages,
+        initial_leader: Some(0),
+        max_proposals: 4,
+        max_rollbacks: 0,
+        max_reboots: 2,
+        ..create_static_scenario()
+    }
+}
+
+/// Two voters promote a learner.
+fn create_addition_scenario() -> Scenario {
+    let stages = vec![
+        create_stage(&[&[0, 1]], &[2]),
+        create_stage(&[&[0, 1], &[0, 1, 2]], &[]),
+        create_stage(&[&[0, 1, 2]], &[]),
+    ];
+    Scenario {
+        stages,
+        initial_leader: Some(0),
+        rollback_node: Some(0),
+        max_proposals: 2,
+        ..create_static_scenario()
+    }
+}
+
+fn create_checker(scenario: Scenario) -> CheckerBuilder<Scenario> {
+    scenario
+        .checker()
+        .threads(std::thread::available_parallelism().map_or(1, usize::from))
+}
+
+/// Searches depth first, which needs far less memory.
+fn assert_properties_hold(scenario: Scenario) {
+    let checker = create_checker(scenario)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
+    println!("state_count={}", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+/// Searches breadth first, which gives a short counterexample.
+fn assert_violation_found(scenario: Scenario, weakening: Weakening, property: &'static str) {
+    let checker = create_checker(Scenario {
+        weakening: Some(weakening),
+        ..scenario
+    })
+    .finish_when(HasDiscoveries::AnyOf(BTreeSet::from([property])))
+    .spawn_bfs()
+    .join();
+    let actions = checker.assert_any_discovery(property).into_actions();
+    println!("{weakening:?} violates {property:?}: {actions:?}");
+}
+
+#[test]
+fn rule_holds_with_a_rollback_of_any_node() {
+    assert_properties_hold(create_static_scenario());
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_a_rollback_and_a_reboot() {
+    assert_properties_hold(Scenario {
+        max_reboots: 1,
+        ..create_static_scenario()
+    });
+}
+
+#[test]
+fn rule_holds_with_snapshots() {
+    assert_properties_hold(create_snapshot_scenario());
+}
+
+#[test]
+fn rule_holds_with_bootstrap() {
+    assert_properties_hold(create_bootstrap_scenario());
+}
+
+#[test]
+fn rule_holds_with_a_voter_replacement_in_one_term() {
+    assert_properties_hold(Scenario {
+        max_term: 1,
+        max_proposals: 2,
+        ..create_replacement_scenario()
+    });
+}
+
+#[test]
+fn rule_holds_with_growth_from_one_voter() {
+    assert_properties_hold(create_growth_scenario());
+}
+
+#[test]
+fn rule_holds_with_a_voter_addition() {
+    assert_properties_hold(create_addition_scenario());
+}
+
+#[test]
+fn trusting_an_old_disk_loses_an_entry() {
+    assert_violation_found(
+        create_static_scenario(),
+        Weakening::TrustOldDisk,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+fn skipping_a_member_elects_two_leaders() {
+    assert_violation_found(
+        create_static_scenario(),
+        Weakening::SkipOneMember,
+        ONE_LEADER_PER_TERM,
+    );
+}
+
+#[test]
+fn reporting_the_synced_position_loses_an_entry() {
+    assert_violation_found(
+        create_static_scenario(),
+        Weakening::ReportSyncedPosition,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+fn polling_one_round_loses_an_entry() {
+    assert_violation_found(
+        create_static_scenario(),
+        Weakening::PollOneRound,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+fn writing_the_marker_before_the_floor_loses_an_entry() {
+    assert_violation_found(
+        create_static_scenario(),
+        Weakening::WriteMarkerBeforeFloor,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+fn keeping_the_first_floor_deadlocks() {
+    assert_violation_found(
+        create_reboot_scenario(),
+        Weakening::KeepFirstFloor,
+        LEADER_IS_ELECTABLE,
+    );
+}
+
+#[test]
+fn polling_a_stale_membership_loses_an_entry() {
+    assert_violation_found(
+        create_addition_scenario(),
+        Weakening::ReportInitialMembership,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+fn not_polling_learners_elects_two_leaders() {
+    assert_violation_found(
+        create_replacement_scenario(),
+        Weakening::OmitLearners,
+        ONE_LEADER_PER_TERM,
+    );
+}
+
+#[test]
+fn initializing_without_a_poll_elects_two_leaders() {
+    assert_violation_found(
+        create_bootstrap_scenario(),
+        Weakening::InitializeWithoutPoll,
+        ONE_LEADER_PER_TERM,
+    );
+}
+
+#[test]
+fn omitting_the_snapshot_position_loses_an_entry() {
+    assert_violation_found(
+        create_snapshot_scenario(),
+        Weakening::OmitSnapshotPosition,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+#[ignore = "large state space"]
+fn leader_that_removes_itself_loses_an_entry() {
+    let scenario = Scenario {
+        initial_leader: Some(2),
+        max_proposals: 3,
+        ..create_replacement_scenario()
+    };
+    assert_violation_found(
+        scenario,
+        Weakening::LeaderRemovesItself,
+        NO_COMMITTED_ENTRY_LOST,
+    );
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_three_terms() {
+    assert_properties_hold(Scenario {
+        max_term: 3,
+        max_proposals: 2,
+        ..create_static_scenario()
+    });
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_two_rollbacks_and_a_delayed_append() {
+    assert_properties_hold(Scenario {
+        max_rollbacks: 2,
+        max_proposals: 2,
+        has_delayed_append: true,
+        ..create_static_scenario()
+    });
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_snapshots_and_a_reboot() {
+    assert_properties_hold(Scenario {
+        max_proposals: 2,
+        max_reboots: 1,
+        ..create_snapshot_scenario()
+    });
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_bootstrap_and_two_terms() {
+    assert_properties_hold(Scenario {
+        max_term: 2,
+        max_proposals: 1,
+        ..create_bootstrap_scenario()
+    });
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_a_complete_voter_replacement() {
+    assert_properties_hold(Scenario {
+        max_proposals: 2,
+        ..create_replacement_scenario()
+    });
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_five_voters() {
+    assert_properties_hold(Scenario {
+        stages: vec![create_stage(&[&[0, 1, 2, 3, 4]], &[])],
+        ..create_static_scenario()
+    });
+}
