@@ -274,23 +274,27 @@ impl<'a> ShardCall<'a> {
         self.failed_node_ids.push(replica.get_node_id());
         self.last_error = Some(error);
         self.next_attempt_time = Instant::now();
-        if code == NotLeader {
-            *self.shard.leader_node_id.lock() = leader_hint;
-        } else {
-            replica.record_failure();
+        match code {
+            NotLeader => {
+                *self.shard.leader_node_id.lock() = leader_hint;
+                if leader_hint.is_some_and(|node_id| self.is_pending(node_id)) {
+                    return self.end_round();
+                }
+            }
+            // The other replicas would only receive the whole write to point back at this one.
+            Overloaded if self.destination.is_write => {
+                *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
+                return self.end_round();
+            }
+            StaleTopology => {
+                replica.record_failure();
+                self.route
+                    .topology
+                    .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
+            }
+            _ => replica.record_failure(),
         }
-        if code == StaleTopology {
-            self.route
-                .topology
-                .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
-        }
-        let has_reached_leader = self.destination.is_write
-            && (code == Overloaded || leader_hint.is_some_and(|node_id| self.is_pending(node_id)));
-        if has_reached_leader {
-            self.end_round()
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
 
     fn is_overloaded(&self) -> bool {

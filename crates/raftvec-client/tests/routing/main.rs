@@ -1,0 +1,5 @@
+//! Routing, retries and merging, against scripted nodes in virtual time.
+
+mod mock;
+mod reads;
+mod writes;

@@ -1,0 +1,229 @@
+//! A three-node cluster whose replies a test scripts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use raftvec_api::admin_client::AdminClient;
+use raftvec_api::*;
+use raftvec_client::{Client, GrpcChannel, NodeConnector, Session};
+
+pub const UUID: &str = "first";
+pub const LOG_INDEX: u64 = 40;
+
+type Script<Request, Response> = Box<dyn Fn(&Call<Request>) -> Result<Response> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Call<Request> {
+    /// Counts the earlier calls of the same kind.
+    pub index: usize,
+    pub node_id: u64,
+    pub route: ShardRoute,
+    pub request: Request,
+}
+
+pub struct MockCluster {
+    pub topology: Mutex<Topology>,
+    /// These nodes receive requests and never answer.
+    pub silent_node_ids: Mutex<Vec<u64>>,
+    pub writes: Mutex<Vec<Call<WriteRequest>>>,
+    pub reads: Mutex<Vec<Call<ReadRequest>>>,
+    pub has_catalog: bool,
+    pub is_forwarding: bool,
+    write_script: Script<WriteRequest, ()>,
+    read_script: Script<ReadRequest, read_response::Result>,
+}
+
+impl MockCluster {
+    pub fn new(shard_count: u32) -> Self {
+        let collection = Collection {
+            uuid: UUID.into(),
+            spec: Some(CollectionSpec {
+                name: "items".into(),
+                shard_count,
+                ..Default::default()
+            }),
+            shards: vec![
+                ShardPlacement {
+                    node_ids: vec![1, 2, 3]
+                };
+                shard_count as usize
+            ],
+        };
+        let topology = Topology {
+            cluster_id: "cluster".into(),
+            version: 1,
+            nodes: (1..=4)
+                .map(|id| Node {
+                    id,
+                    ..Default::default()
+                })
+                .collect(),
+            collections: vec![collection],
+        };
+        Self {
+            topology: topology.into(),
+            silent_node_ids: Mutex::default(),
+            writes: Mutex::default(),
+            reads: Mutex::default(),
+            has_catalog: true,
+            is_forwarding: false,
+            write_script: Box::new(|_| Ok(())),
+            read_script: Box::new(|_| Ok(read_response::Result::Count(1))),
+        }
+    }
+
+    pub fn with_tenants(self) -> Self {
+        self.topology.lock().collections[0]
+            .spec
+            .as_mut()
+            .unwrap()
+            .multi_tenant = true;
+        self
+    }
+
+    pub fn script_writes(
+        mut self,
+        script: impl Fn(&Call<WriteRequest>) -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        self.write_script = Box::new(script);
+        self
+    }
+
+    pub fn script_reads(
+        mut self,
+        script: impl Fn(&Call<ReadRequest>) -> Result<read_response::Result> + Send + Sync + 'static,
+    ) -> Self {
+        self.read_script = Box::new(script);
+        self
+    }
+
+    pub fn open_session(self) -> (Arc<Self>, Session) {
+        let cluster = Arc::new(self);
+        let session = Client::with_connector(["seed"], cluster.clone()).open_session("items");
+        (cluster, session)
+    }
+
+    pub fn list_write_ids(&self) -> Vec<WriteId> {
+        self.writes
+            .lock()
+            .iter()
+            .map(|call| call.request.write_id.clone().unwrap())
+            .collect()
+    }
+
+    async fn receive_call<R: Clone>(
+        &self,
+        calls: &Mutex<Vec<Call<R>>>,
+        node: &Node,
+        target: Option<Target>,
+        request: R,
+    ) -> (Call<R>, Option<SessionToken>) {
+        let route = target.unwrap().route.unwrap();
+        let token = SessionToken::new(&route.collection_uuid, route.shard_index, LOG_INDEX);
+        let call = Call {
+            index: calls.lock().len(),
+            node_id: node.id,
+            route,
+            request,
+        };
+        calls.lock().push(call.clone());
+        self.delay_response(node).await;
+        (call, Some(token))
+    }
+
+    async fn delay_response(&self, node: &Node) {
+        if self.silent_node_ids.lock().contains(&node.id) {
+            std::future::pending::<()>().await;
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[async_trait]
+impl NodeConnector for MockCluster {
+    async fn write(&self, node: &Node, request: WriteRequest) -> Result<WriteResponse> {
+        let (call, token) = self
+            .receive_call(&self.writes, node, request.target.clone(), request)
+            .await;
+        (self.write_script)(&call)?;
+        let layout = match call.request.operation {
+            Some(write_request::Operation::DeclareTenant(DeclareTenant {
+                shard_indexes, ..
+            })) => Some(TenantLayout {
+                version: LOG_INDEX,
+                shard_indexes,
+            }),
+            _ => None,
+        };
+        Ok(WriteResponse {
+            token,
+            affected_count: 1,
+            layout,
+        })
+    }
+
+    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
+        let (call, token) = self
+            .receive_call(&self.reads, node, request.target.clone(), request)
+            .await;
+        Ok(ReadResponse {
+            token,
+            result: Some((self.read_script)(&call)?),
+        })
+    }
+
+    async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology> {
+        self.delay_response(node).await;
+        if request.linearizable && !self.has_catalog {
+            return Err(Error::unavailable("the catalog has no leader"));
+        }
+        Ok(self.topology.lock().clone())
+    }
+
+    fn get_admin_client(&self, _: &Node) -> Result<AdminClient<GrpcChannel>> {
+        Err(Error::unavailable("the mock has no Admin service"))
+    }
+
+    async fn ping(&self, node: &Node) -> Result<()> {
+        self.delay_response(node).await;
+        Ok(())
+    }
+
+    fn is_local(&self, node: &Node) -> bool {
+        self.is_forwarding && node.id <= 1
+    }
+}
+
+pub fn build_ids(numbers: impl IntoIterator<Item = u64>) -> Vec<ItemId> {
+    numbers.into_iter().map(ItemId::from).collect()
+}
+
+pub fn build_item(id: u64, dimension: usize) -> Item {
+    Item {
+        id: Some(id.into()),
+        vectors: vec![Vector::new("v1", &vec![1.0; dimension])],
+        ..Default::default()
+    }
+}
+
+/// Describes a shard whose one generation, `v1`, has two dimensions.
+pub fn build_description(item_count: u64, active: bool, missing_count: u64) -> Description {
+    let spec = GenerationSpec {
+        name: "v1".into(),
+        dimension: 2,
+        ..Default::default()
+    };
+    let status = GenerationStatus {
+        spec: Some(spec),
+        active,
+        missing_count,
+        ..Default::default()
+    };
+    Description {
+        item_count,
+        generations: vec![status],
+        ..Default::default()
+    }
+}

@@ -1,0 +1,257 @@
+//! Replica choice, topology changes, tokens and merging of reads.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use raftvec_api::read_request::Operation;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::*;
+
+use crate::mock::*;
+
+fn count_reads(cluster: &MockCluster, node_id: u64) -> usize {
+    cluster
+        .reads
+        .lock()
+        .iter()
+        .filter(|call| call.node_id == node_id)
+        .count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_reads_spread_evenly() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    try_join_all((0..30).map(|_| session.count(None)))
+        .await
+        .unwrap();
+    assert_eq!(
+        [1, 2, 3].map(|node_id| count_reads(&cluster, node_id)),
+        [10; 3]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_and_recovering_replicas_are_hidden_and_avoided() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_reads(|call| match call.node_id {
+            2 => Err(Error::unavailable("catching up")),
+            _ => Ok(ReadResult::Page(ItemPage::default())),
+        })
+        .open_session();
+    *cluster.silent_node_ids.lock() = vec![1];
+    let session = session.with_timeout(Duration::from_millis(50));
+    for _ in 0..1_000 {
+        session
+            .get(build_ids([1]), Projection::default())
+            .await
+            .unwrap();
+    }
+    assert!(count_reads(&cluster, 1) + count_reads(&cluster, 2) < 30);
+
+    cluster.silent_node_ids.lock().clear();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    try_join_all((0..100).map(|_| session.get(build_ids([1]), Projection::default())))
+        .await
+        .unwrap();
+    assert!(count_reads(&cluster, 1) > 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_fails_if_one_shard_does_not_answer() {
+    let (_, session) = MockCluster::new(3)
+        .script_reads(|call| match call.route.shard_index {
+            2 => Err(Error::outcome_unknown("connection reset")),
+            _ => Ok(ReadResult::Count(1)),
+        })
+        .open_session();
+    assert_eq!(
+        session.count(None).await.unwrap_err().code(),
+        ErrorCode::Unavailable
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_restricted_to_a_node_makes_at_most_one_attempt() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_reads(|_| Err(Error::unavailable("catching up")))
+        .open_session();
+    for node_id in [2, 4] {
+        let error = session
+            .with_read_node(node_id)
+            .count(None)
+            .await
+            .unwrap_err();
+        assert_eq!(error.code(), ErrorCode::Unavailable);
+    }
+    assert_eq!(
+        (count_reads(&cluster, 2), cluster.reads.lock().len()),
+        (1, 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_advances_the_token_and_a_foreign_token_does_not_displace_it() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    session.count(None).await.unwrap();
+    session.merge_token(&SessionToken::new("other", 0, 999));
+    session.count(None).await.unwrap();
+    let positions = Vec::from_iter(
+        cluster
+            .reads
+            .lock()
+            .iter()
+            .map(|call| call.request.get_token_position(UUID, 0)),
+    );
+    assert_eq!(positions, [None, Some(LOG_INDEX)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recreated_collection_on_other_nodes_is_found() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_reads(|call| match (call.index, call.node_id) {
+            (0, _) | (_, 4) => Ok(ReadResult::Count(call.node_id)),
+            _ => Err(Error::new(ErrorCode::StaleTopology, "no such replica")),
+        })
+        .open_session();
+    session.count(None).await.unwrap();
+    {
+        let mut topology = cluster.topology.lock();
+        topology.version += 1;
+        topology.collections[0].uuid = "second".into();
+        topology.collections[0].shards[0].node_ids = vec![4];
+    }
+    assert_eq!(session.count(None).await, Ok(4));
+    assert_eq!(session.get_token().unwrap().collection_uuid, "second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_absence_of_a_collection_needs_the_catalog() {
+    for (has_catalog, expected_code) in
+        [(true, ErrorCode::NotFound), (false, ErrorCode::Unavailable)]
+    {
+        let mut cluster = MockCluster::new(1);
+        cluster.has_catalog = has_catalog;
+        let (cluster, session) = cluster.open_session();
+        assert_eq!(session.count(None).await, Ok(1));
+        let other_session =
+            raftvec_client::Client::with_connector(["seed"], cluster).open_session("other");
+        assert_eq!(
+            other_session.count(None).await.unwrap_err().code(),
+            expected_code
+        );
+    }
+}
+
+fn build_query(k: u32) -> Query {
+    Query {
+        vector: Some(Vector::new("v1", &[1.0])),
+        k,
+        ..Default::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hits_are_merged_in_the_order_of_the_metric() {
+    for (metric, expected_scores) in [(Metric::Dot, [2.0, 1.0]), (Metric::Euclidean, [0.0, 1.0])] {
+        let (_, session) = MockCluster::new(3)
+            .script_reads(move |call| {
+                let hits = vec![Hit {
+                    item: None,
+                    score: call.route.shard_index as f32,
+                }];
+                Ok(ReadResult::Query(QueryResult {
+                    generation: "v1".into(),
+                    metric: metric.into(),
+                    hits,
+                }))
+            })
+            .open_session();
+        let hits = session.query(build_query(2)).await.unwrap().hits;
+        assert_eq!(
+            Vec::from_iter(hits.iter().map(|hit| hit.score)),
+            expected_scores
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_counts_of_shards_are_summed() {
+    let (_, session) = MockCluster::new(3)
+        .script_reads(|_| {
+            Err(Error {
+                missing_count: 2,
+                ..Error::new(ErrorCode::GenerationIncomplete, "incomplete")
+            })
+        })
+        .open_session();
+    assert_eq!(
+        session
+            .query(build_query(2))
+            .await
+            .unwrap_err()
+            .missing_count,
+        6
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn scroll_skips_nothing_when_a_shard_ends_its_page_early() {
+    let (_, session) = MockCluster::new(3)
+        .script_reads(|call| {
+            let Some(Operation::Scroll(scroll)) = &call.request.operation else {
+                panic!("expected a scroll")
+            };
+            let shard_index = u64::from(call.route.shard_index);
+            let start_id = scroll.start_id.as_ref().unwrap().as_number().unwrap();
+            let mut ids = (start_id..100).filter(|id| id % 3 == shard_index);
+            let item_count = if shard_index == 1 {
+                2.min(scroll.limit)
+            } else {
+                scroll.limit
+            };
+            let items = ids
+                .by_ref()
+                .take(item_count as usize)
+                .map(|id| build_item(id, 1))
+                .collect();
+            Ok(ReadResult::Page(ItemPage {
+                items,
+                next_id: ids.next().map(ItemId::from),
+            }))
+        })
+        .open_session();
+    for limit in [1, 4, 10, 1_000] {
+        let (mut ids, mut start_id) = (Vec::new(), Some(ItemId::from(0)));
+        while start_id.is_some() {
+            let page = session
+                .scroll(Scroll {
+                    start_id,
+                    limit,
+                    ..Default::default()
+                })
+                .await
+                .unwrap();
+            assert!((1..=limit as usize).contains(&page.items.len()));
+            ids.extend(page.items.into_iter().filter_map(|item| item.id));
+            start_id = page.next_id;
+        }
+        assert_eq!(ids, build_ids(0..100));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_that_one_shard_lacks_is_described_as_incomplete() {
+    let (_, session) = MockCluster::new(2)
+        .script_reads(|call| {
+            let mut description = build_description(10, true, 1);
+            description
+                .generations
+                .truncate(call.route.shard_index as usize);
+            Ok(ReadResult::Description(description))
+        })
+        .open_session();
+    assert_eq!(
+        session.describe(Describe::default()).await,
+        Ok(build_description(20, false, 11))
+    );
+}

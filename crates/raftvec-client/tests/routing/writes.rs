@@ -1,0 +1,309 @@
+//! Outcomes, ids and ordering of writes.
+
+use std::time::Duration;
+
+use raftvec_api::generation_change::Kind;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::write_request::Operation;
+use raftvec_api::*;
+use raftvec_client::{GrpcConfig, GrpcConnector, NodeConnector, Session};
+use tokio::time::Instant;
+
+use crate::mock::*;
+
+async fn delete_item(session: &Session) -> Result<(), ErrorCode> {
+    session
+        .delete(build_ids([1]))
+        .await
+        .map(drop)
+        .map_err(|error| error.code())
+}
+
+fn refuse_as_follower(leader_node_id: Option<u64>) -> Result<()> {
+    Err(Error {
+        leader_node_id,
+        ..Error::new(ErrorCode::NotLeader, "not the leader")
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_hint_is_followed_and_remembered() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_writes(|call| {
+            if call.node_id == 3 {
+                Ok(())
+            } else {
+                refuse_as_follower(Some(3))
+            }
+        })
+        .open_session();
+    delete_item(&session).await.unwrap();
+    delete_item(&session).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(cluster.writes.lock().iter().map(|call| call.node_id)),
+        [1, 3, 3]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_without_a_leader_is_refused() {
+    let (_, session) = MockCluster::new(1)
+        .script_writes(|_| refuse_as_follower(None))
+        .open_session();
+    for timeout_ms in 20..200 {
+        let session = session.with_timeout(Duration::from_millis(timeout_ms));
+        assert_eq!(delete_item(&session).await, Err(ErrorCode::Unavailable));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_is_not_sent_to_nodes_that_fail_a_ping() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_writes(|_| refuse_as_follower(Some(1)))
+        .open_session();
+    *cluster.silent_node_ids.lock() = vec![1, 2];
+    assert_eq!(delete_item(&session).await, Err(ErrorCode::Unavailable));
+    assert!(cluster.writes.lock().iter().all(|call| call.node_id == 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_after_an_unknown_attempt_stays_unknown() {
+    for code in [
+        ErrorCode::NotLeader,
+        ErrorCode::Overloaded,
+        ErrorCode::InvalidArgument,
+        ErrorCode::DiskFull,
+        ErrorCode::ClientExpired,
+    ] {
+        let (cluster, session) = MockCluster::new(1)
+            .script_writes(move |call| match call.index {
+                0 => Err(Error::outcome_unknown("connection reset")),
+                _ => Err(Error {
+                    applied_index: 9,
+                    ..Error::new(code, "refused")
+                }),
+            })
+            .open_session();
+        assert_eq!(
+            delete_item(&session).await,
+            Err(ErrorCode::OutcomeUnknown),
+            "{code:?}"
+        );
+        let write_ids = cluster.list_write_ids();
+        assert!(write_ids.len() > 1 && write_ids.iter().all(|id| *id == write_ids[0]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_of_a_silent_leader_receives_the_same_write_id() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    delete_item(&session).await.unwrap();
+    *cluster.silent_node_ids.lock() = vec![1];
+    delete_item(&session.with_timeout(Duration::from_secs(1)))
+        .await
+        .unwrap();
+    let write_ids = cluster.list_write_ids();
+    assert_eq!((write_ids.len(), &write_ids[1]), (3, &write_ids[2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lowest_outstanding_sequence_passes_only_finished_writes() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    tokio::try_join!(delete_item(&session), delete_item(&session)).unwrap();
+    delete_item(&session).await.unwrap();
+    let mut sequences = Vec::from_iter(
+        cluster
+            .list_write_ids()
+            .iter()
+            .map(|id| (id.sequence, id.lowest_outstanding_sequence)),
+    );
+    sequences.sort_unstable();
+    assert_eq!(sequences, [(1, 1), (2, 1), (3, 3)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_client_starts_again_from_the_applied_index() {
+    let (_, session) = MockCluster::new(1)
+        .script_writes(
+            |call| match call.request.write_id.as_ref().unwrap().observed_index {
+                30 => Ok(()),
+                _ => Err(Error {
+                    applied_index: 30,
+                    ..Error::new(ErrorCode::ClientExpired, "expired")
+                }),
+            },
+        )
+        .open_session();
+    delete_item(&session).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarding_node_passes_overload_on_before_the_timeout() {
+    let mut cluster =
+        MockCluster::new(1).script_writes(|_| Err(Error::overloaded("the queue is full")));
+    cluster.is_forwarding = true;
+    let (cluster, session) = cluster.open_session();
+    let start_time = Instant::now();
+    assert_eq!(delete_item(&session).await, Err(ErrorCode::Overloaded));
+    assert!(start_time.elapsed() < Duration::from_secs(2));
+    assert!(cluster.writes.lock().iter().all(|call| call.node_id == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn partly_applied_write_is_unknown_and_names_unfinished_shards() {
+    let (_, session) = MockCluster::new(3)
+        .script_writes(|call| {
+            if call.route.shard_index == 1 {
+                refuse_as_follower(None)
+            } else {
+                Ok(())
+            }
+        })
+        .open_session();
+    let error = session.delete(build_ids(0..100)).await.unwrap_err();
+    assert_eq!(
+        (error.code(), error.unfinished_shard_indexes),
+        (ErrorCode::OutcomeUnknown, vec![1])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrected_layout_reroutes_a_write_under_another_id() {
+    let layout = TenantLayout {
+        version: 5,
+        shard_indexes: vec![0, 1],
+    };
+    let (cluster, session) = MockCluster::new(2)
+        .with_tenants()
+        .script_writes(move |call| match call.route.layout_version {
+            5 => Ok(()),
+            _ => Err(Error {
+                layout: Some(layout.clone().into()),
+                ..Error::new(ErrorCode::StaleLayout, "declared")
+            }),
+        })
+        .open_session();
+    let session = session.with_tenant("large");
+    let write_id = WriteId {
+        client_id: vec![7; 16].into(),
+        sequence: 1,
+        ..Default::default()
+    };
+    for _ in 0..2 {
+        session
+            .write(
+                Operation::Delete((0..100).collect()),
+                Some(write_id.clone()),
+            )
+            .await
+            .unwrap();
+    }
+    let write_ids = cluster.list_write_ids();
+    assert_eq!(
+        write_ids.len(),
+        5,
+        "only the first write needs the correction"
+    );
+    assert_ne!(write_ids[0].client_id, write_ids[1].client_id);
+    assert!(
+        write_ids[2..]
+            .iter()
+            .all(|id| id.client_id == write_ids[1].client_id)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn declaration_chooses_the_least_loaded_shards() {
+    let (_, session) = MockCluster::new(4)
+        .with_tenants()
+        .script_reads(|call| {
+            let mut description =
+                build_description([900, 10, 0, 20][call.route.shard_index as usize], true, 0);
+            description.declared_item_counts.insert(2, 1_000);
+            Ok(ReadResult::Description(description))
+        })
+        .open_session();
+    let layout = session
+        .with_tenant("large")
+        .declare_tenant(1_500_000)
+        .await
+        .unwrap();
+    assert_eq!(layout.shard_indexes, [1, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_one_shard_would_refuse_is_sent_to_none() {
+    let (cluster, session) = MockCluster::new(3)
+        .script_reads(|call| {
+            let shard_index = call.route.shard_index;
+            Ok(ReadResult::Description(build_description(
+                10,
+                shard_index == 2,
+                shard_index.into(),
+            )))
+        })
+        .open_session();
+    let items = (0..50).map(|id| build_item(id, if id == 17 { 3 } else { 2 }));
+    let error = session.upsert(items.collect()).await.unwrap_err();
+    assert!(
+        error.is_refusal() && error.message.contains("id 17"),
+        "{error}"
+    );
+    let error = session
+        .change_generation(Kind::Activate("v1".into()))
+        .await
+        .unwrap_err();
+    assert_eq!(
+        (error.code(), error.missing_count),
+        (ErrorCode::GenerationIncomplete, 3)
+    );
+    let error = session
+        .change_generation(Kind::Drop("v1".into()))
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+    assert!(cluster.writes.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn rename_that_shard_zero_refuses_reaches_no_other_shard() {
+    let (cluster, session) = MockCluster::new(3)
+        .script_writes(|_| Err(Error::already_exists("named")))
+        .open_session();
+    let error = session
+        .change_generation(Kind::Rename("v1".into()))
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), ErrorCode::AlreadyExists);
+    assert!(
+        cluster
+            .writes
+            .lock()
+            .iter()
+            .all(|call| call.route.shard_index == 0)
+    );
+}
+
+#[tokio::test]
+async fn only_a_connection_that_was_never_established_is_a_refusal() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let node = Node {
+        grpc_address: socket.local_addr().unwrap().to_string(),
+        ..Default::default()
+    };
+    let connector = GrpcConnector::new(GrpcConfig::default()).unwrap();
+    let error = connector
+        .write(&node, WriteRequest::default())
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unavailable, "{error}");
+
+    let listener = socket.listen(1).unwrap();
+    let close_connection = async { listener.accept().await.unwrap().0.readable().await };
+    let (result, _) = tokio::join!(
+        connector.write(&node, WriteRequest::default()),
+        close_connection
+    );
+    assert_eq!(result.unwrap_err().code(), ErrorCode::OutcomeUnknown);
+}
