@@ -1,18 +1,18 @@
 //! The search effort that measurements showed to be sufficient, and the queries sampled for them.
 //! `maintenance::measurement` takes the measurements.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
+
+use crate::workload::Workload;
 
 /// The values of k that are measured. Others are interpolated.
 pub(crate) const CALIBRATED_KS: [usize; 4] = [1, 10, 100, 1000];
 /// Queries per measurement.
 pub(crate) const SAMPLE_SIZE: usize = 200;
-/// Once the sample is full, one query in this many replaces its oldest.
-const SAMPLING_INTERVAL: usize = 16;
 /// Sampled queries are measured again once serving has cost this many times a measurement's scans.
 const SERVING_COST_RATIO: usize = 30;
+/// Replaces `SERVING_COST_RATIO` while the workload is shifted, when queries cost several times more.
+const SHIFTED_SERVING_COST_RATIO: usize = 3;
 /// A calibration is repeated once the changes since reach this fraction of its node count.
 const MAX_AGE: f32 = 0.5;
 
@@ -21,8 +21,10 @@ const MAX_AGE: f32 = 0.5;
 pub(crate) struct SearchEffort {
     /// The number of matching nodes that the beam must hold.
     pub beam_width: f32,
-    /// A query with lower contrast is harder than those measured, so its beam is widened.
-    pub min_contrast: f32,
+    /// A query with lower contrast at `beam_width` is hard, and its beam is widened.
+    pub low_contrast: f32,
+    /// The contrast at which the widening stops.
+    pub high_contrast: f32,
 }
 
 /// The result of measuring one set of queries.
@@ -53,7 +55,8 @@ impl Calibration {
             let lower = self.efforts[index.checked_sub(1)?]?;
             let weight = (CALIBRATED_KS[index] as f32 / k as f32).log10();
             effort.beam_width *= (lower.beam_width / effort.beam_width).powf(weight);
-            effort.min_contrast = effort.min_contrast.min(lower.min_contrast);
+            effort.low_contrast += (lower.low_contrast - effort.low_contrast) * weight;
+            effort.high_contrast += (lower.high_contrast - effort.high_contrast) * weight;
         }
         // Even on isotropic data, the required width grows no faster than the graph.
         effort.beam_width *= 1.0 + self.get_age(change_count);
@@ -84,10 +87,9 @@ impl Calibrations {
         };
         // A period of easy queries must not lower the effort for the queries that follow it.
         let sampled = calibration.get_effort(k, change_count)?;
-        Some(if sampled.beam_width > stored.beam_width {
-            sampled
-        } else {
-            stored
+        Some(SearchEffort {
+            beam_width: sampled.beam_width.max(stored.beam_width),
+            ..sampled
         })
     }
 
@@ -99,16 +101,21 @@ impl Calibrations {
     }
 
     /// Returns the source that needs a new measurement, if any.
-    pub fn find_due_source(&self, change_count: u64, sample: &QuerySample) -> Option<QuerySource> {
+    pub fn find_due_source(&self, change_count: u64, workload: &Workload) -> Option<QuerySource> {
         let is_old = |calibration: &Calibration| calibration.get_age(change_count) >= MAX_AGE;
         if self.stored_rows.as_deref().is_none_or(is_old) {
             return Some(QuerySource::StoredRows);
         }
         let is_due = self.sampled_queries.as_deref().is_none_or(|calibration| {
-            let serving_cost = sample.serving_cost / (SERVING_COST_RATIO * SAMPLE_SIZE) as u64;
+            let ratio = if workload.is_shifted(false) {
+                SHIFTED_SERVING_COST_RATIO
+            } else {
+                SERVING_COST_RATIO
+            };
+            let serving_cost = workload.serving_cost / (ratio * SAMPLE_SIZE) as u64;
             is_old(calibration) || serving_cost > calibration.node_count
         });
-        (is_due && sample.is_full()).then_some(QuerySource::SampledQueries)
+        (is_due && workload.is_sample_full()).then_some(QuerySource::SampledQueries)
     }
 
     pub fn set_calibration(&mut self, source: QuerySource, calibration: Calibration) {
@@ -121,38 +128,5 @@ impl Calibrations {
             }
             QuerySource::SampledQueries => self.sampled_queries = Some(Box::new(calibration)),
         }
-    }
-}
-
-/// Recent queries of one table.
-#[derive(Default)]
-pub(crate) struct QuerySample {
-    queries: Vec<Arc<[f32]>>,
-    query_count: usize,
-    /// Cost of the queries since the sample was last measured, in the planner's unit.
-    pub serving_cost: u64,
-}
-
-impl QuerySample {
-    pub fn record_query(&mut self, query: &[f32], cost: usize) {
-        self.serving_cost += cost as u64;
-        self.query_count += 1;
-        if !self.is_full() {
-            self.queries.push(query.into());
-        } else if self.query_count.is_multiple_of(SAMPLING_INTERVAL) {
-            self.queries[self.query_count / SAMPLING_INTERVAL % SAMPLE_SIZE] = query.into();
-        }
-    }
-
-    fn is_full(&self) -> bool {
-        self.queries.len() == SAMPLE_SIZE
-    }
-
-    pub fn get_query(&self, index: usize) -> Option<Arc<[f32]>> {
-        self.queries.get(index).cloned()
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        self.queries.iter().map(|query| size_of_val(&**query)).sum()
     }
 }

@@ -162,14 +162,14 @@ impl GenerationIndex {
             filter,
         };
         let tables = tenant.get_tables();
-        let mut outcome = request.search_table(&tables.current);
-        if let Some(previous) = &tables.previous {
-            outcome.rows.extend(request.search_table(previous).rows);
+        let mut candidates = Vec::new();
+        for table in tables.iter() {
+            let report = request.search_table(table, &mut candidates);
+            if table.record_query(query, &report) {
+                self.schedule_tenant(&tenant);
+            }
         }
-        if tables.current.record_query(query, outcome.cost) {
-            self.schedule_tenant(&tenant);
-        }
-        rerank_rows(self.context.config.metric, query, k, outcome.rows, rows)
+        rerank_rows(self.context.config.metric, query, k, candidates, rows)
     }
 
     /// Does a few milliseconds of linking, delete repair or calibration with any recent `rows`.

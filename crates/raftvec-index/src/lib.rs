@@ -22,6 +22,9 @@ mod search;
 mod slots;
 mod table;
 mod tenant;
+#[cfg(test)]
+mod tests;
+mod workload;
 
 pub use file::{IndexCapture, LoadError};
 pub use generation::{GenerationIndex, IndexStatistics};

@@ -5,15 +5,12 @@ use crate::collector::Collector;
 use crate::graph::{BeamSearch, Candidate, Graph};
 use crate::kernels::prefetch_slice;
 use crate::quantizer::EncodedQuery;
-use crate::table::Table;
+use crate::table::{Table, TableState};
+use crate::workload::QueryReport;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
 
-/// Fraction of the calibrated beam width that must match. The remainder tolerates the dead nodes
-/// that accumulate between sweeps.
-const MIN_MATCH_FRACTION: f64 = 0.875;
-const MIN_BEAM_GROWTH: f64 = 1.3;
-/// Limits the effect of a selectivity that was estimated from few matches.
-const MAX_BEAM_GROWTH: f64 = 6.0;
+/// The beam capacity for queries that the calibration does not describe, in calibrated widths.
+const CONSERVATIVE_FACTOR: usize = 12;
 const RERANK_PREFETCH_COUNT: usize = 16;
 
 pub(crate) struct SearchRequest<'a, R> {
@@ -24,35 +21,52 @@ pub(crate) struct SearchRequest<'a, R> {
     pub filter: Option<RowFilter<'a>>,
 }
 
-/// The rows to rerank, and what finding them cost in the planner's unit.
-pub(crate) struct SearchOutcome {
-    pub rows: Vec<u64>,
-    pub cost: usize,
+/// A graph search that a calibration allows.
+#[derive(Clone, Copy)]
+struct GraphPlan {
+    effort: SearchEffort,
+    /// Whether recent queries were harder than the calibrated ones.
+    is_workload_shifted: bool,
+    linked_count: usize,
+}
+
+impl GraphPlan {
+    /// Returns whether a search may stop. `is_hard` describes the query at the calibrated width.
+    fn is_satisfied(&self, is_hard: bool, contrast: f32, capacity: usize) -> bool {
+        let is_wide = (capacity / CONSERVATIVE_FACTOR) as f32 >= self.effort.beam_width;
+        let has_high_contrast = contrast >= self.effort.high_contrast;
+        if self.is_workload_shifted {
+            is_wide && has_high_contrast
+        } else {
+            !is_hard || has_high_contrast || (is_wide && contrast >= self.effort.low_contrast)
+        }
+    }
 }
 
 impl<R: RowSource> SearchRequest<'_, R> {
-    pub fn search_table(&self, table: &Table) -> SearchOutcome {
+    /// Adds the rows to rerank to `candidates`.
+    pub fn search_table(&self, table: &Table, candidates: &mut Vec<u64>) -> QueryReport {
         let query = table.quantizer.encode_query(self.query);
         // The unlinked slots are listed before the graph is searched, so a row that is linked in
         // between is in at least one of the two.
         let state = table.state.lock();
         let graph = Graph::new(table, &state);
         let slot_count = state.slot_count;
-        let effort = state
-            .calibrations
-            .get_effort(self.k, state.change_count)
-            .filter(|_| state.is_graph_usable());
+        let plan = self.plan_graph_search(&state);
         let (front, back) = state.link_queue.as_slices();
-        let unlinked =
-            effort.map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
+        let unlinked = plan.map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
         drop(state);
 
         let accepts = |slot| self.accepts_slot(table, slot);
+        let mut report = QueryReport {
+            is_filtered: self.filter.is_some(),
+            is_hard: None,
+            cost: 0,
+        };
         let mut collector = Collector::new(&table.slots, &query, self.k);
-        let linked_count = (slot_count as usize).saturating_sub(unlinked.len());
-        let result = effort
-            .and_then(|effort| self.search_graph(table, &graph, &query, effort, linked_count));
-        let cost = if let Some((mut matches, capacity)) = result {
+        if let Some(mut matches) =
+            plan.and_then(|plan| self.search_graph(table, &graph, &query, plan, &mut report))
+        {
             collector.add_matches(&matches);
             if !unlinked.is_empty() {
                 matches.sort_unstable_by_key(|candidate| candidate.slot);
@@ -63,15 +77,22 @@ impl<R: RowSource> SearchRequest<'_, R> {
                 };
                 collector.scan_list(&unlinked, &|slot| is_new(slot) && accepts(slot));
             }
-            capacity * table.context.cost_model.expansion_cost + unlinked.len()
+            report.cost += unlinked.len();
         } else {
             collector.scan_table(slot_count, &accepts);
-            slot_count as usize
-        };
-        SearchOutcome {
-            rows: collector.list_rows(),
-            cost,
+            report.cost += slot_count as usize;
         }
+        candidates.extend(collector.list_rows());
+        report
+    }
+
+    fn plan_graph_search(&self, state: &TableState) -> Option<GraphPlan> {
+        let effort = state.calibrations.get_effort(self.k, state.change_count)?;
+        state.is_graph_usable().then(|| GraphPlan {
+            effort,
+            is_workload_shifted: state.workload.is_shifted(self.filter.is_some()),
+            linked_count: state.slot_count as usize - state.get_unlinked_count(),
+        })
     }
 
     fn accepts_slot(&self, table: &Table, slot: u32) -> bool {
@@ -81,51 +102,51 @@ impl<R: RowSource> SearchRequest<'_, R> {
             && self.filter.is_none_or(|filter| filter(row))
     }
 
-    /// Widens the beam until it satisfies `effort`, and returns its matches and capacity. Returns
-    /// `None` as soon as a scan is estimated to be cheaper.
-    ///
-    /// Selectivity is measured on the beam, not on a sample of the table, because a filter or a
-    /// deletion may be correlated with the query.
+    /// Widens the beam until it satisfies `plan`, and returns its matches. Returns `None` as soon as
+    /// a scan is estimated to be cheaper.
     fn search_graph(
         &self,
         table: &Table,
         graph: &Graph,
         query: &EncodedQuery,
-        effort: SearchEffort,
-        linked_count: usize,
-    ) -> Option<(Vec<Candidate>, usize)> {
+        plan: GraphPlan,
+        report: &mut QueryReport,
+    ) -> Option<Vec<Candidate>> {
         let mut cost_model = table.context.cost_model;
         if self.filter.is_none() {
             cost_model = cost_model.without_filter();
         }
+        let accepts = |slot| self.accepts_slot(table, slot);
+        let is_affordable = |capacity, selectivity| {
+            cost_model.is_graph_cheaper(capacity, plan.linked_count, self.k, selectivity)
+        };
         let mut search = BeamSearch::new(graph, query, None);
-        let mut capacity = (effort.beam_width.ceil() as usize).max(self.k);
-        let beam_width = capacity as f64;
-        let mut selectivity = 1.0;
+        let mut beam_width = (plan.effort.beam_width.ceil() as usize).max(self.k);
         loop {
-            let expected_capacity = capacity.max((beam_width / selectivity) as usize);
-            if !cost_model.is_graph_cheaper(expected_capacity, linked_count, self.k, selectivity) {
-                return None;
-            }
-            search.expand_beam(capacity);
-            let matches = search.list_matches(|slot| self.accepts_slot(table, slot));
-            // Copies of one vector count once, because they explore only one point of the space.
-            let match_count = matches.chunk_by(|a, b| a.distance == b.distance).count() as f64;
-            if match_count >= MIN_MATCH_FRACTION * beam_width
-                && matches
-                    .get(self.k - 1)
-                    .is_some_and(|&last| search.compute_contrast(last) >= effort.min_contrast)
+            let matches = search.find_matches(beam_width, self.k, accepts, is_affordable)?;
+            report.cost = search.get_capacity() * cost_model.expansion_cost;
+            let contrast = search.compute_contrast(&matches, self.k);
+            let is_hard = *report
+                .is_hard
+                .get_or_insert(contrast < plan.effort.low_contrast);
+            if plan.is_satisfied(is_hard, contrast, search.get_capacity())
+                && is_order_reliable(table, query, &matches)
             {
-                return Some((matches, capacity));
+                return Some(matches);
             }
-            if search.is_exhausted() {
-                return None;
-            }
-            selectivity = match_count.max(1.0) / capacity as f64;
-            let growth = (beam_width / match_count).clamp(MIN_BEAM_GROWTH, MAX_BEAM_GROWTH);
-            capacity = (capacity as f64 * growth).ceil() as usize;
+            beam_width += beam_width.div_ceil(2);
         }
     }
+}
+
+/// Returns false if the quantization error exceeds the range of distances in the beam, as it does
+/// for rows that are far from the table's center.
+fn is_order_reliable(table: &Table, query: &EncodedQuery, matches: &[Candidate]) -> bool {
+    let [first, .., last] = matches else {
+        return false;
+    };
+    last.distance - first.distance
+        >= 2.0 * query.compute_error_bound(table.slots.get_record(last.slot), last.distance)
 }
 
 /// Returns the `k` nearest distinct `candidates` by their original vectors.

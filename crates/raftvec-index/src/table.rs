@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 
 use crate::RowSource;
-use crate::calibration::{Calibrations, QuerySample, QuerySource};
+use crate::calibration::{Calibrations, QuerySource};
 use crate::context::Context;
 use crate::graph::{Adjacency, Graph};
 use crate::quantizer::{Quantizer, Record};
 use crate::slots::{SlotState, Slots};
+use crate::workload::{QueryReport, Workload};
 
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
 
@@ -63,7 +64,7 @@ pub(crate) struct TableState {
     /// `change_count` at the start of the last reachability check.
     pub checked_change_count: u64,
     pub calibrations: Calibrations,
-    pub query_sample: QuerySample,
+    pub workload: Workload,
 }
 
 impl TableState {
@@ -93,7 +94,7 @@ impl TableState {
     pub fn find_due_measurement(&self) -> Option<QuerySource> {
         let source = self
             .calibrations
-            .find_due_source(self.change_count, &self.query_sample);
+            .find_due_source(self.change_count, &self.workload);
         source.filter(|_| self.is_graph_usable())
     }
 
@@ -150,10 +151,10 @@ impl Table {
     }
 
     /// Offers a query to the sample. Returns whether a measurement is due.
-    pub fn record_query(&self, query: &[f32], cost: usize) -> bool {
+    pub fn record_query(&self, query: &[f32], report: &QueryReport) -> bool {
         let mut state = self.state.lock();
         if state.has_graph {
-            state.query_sample.record_query(query, cost);
+            state.workload.record_query(query, report);
         }
         state.find_due_measurement().is_some()
     }
@@ -185,6 +186,6 @@ impl Table {
             + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
             + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
             + state.removed_rows.allocation_size()
-            + state.query_sample.get_memory_bytes()
+            + state.workload.get_memory_bytes()
     }
 }

@@ -5,6 +5,14 @@ use std::cell::Cell;
 use super::{Graph, MAX_DEGREE, SlotSet};
 use crate::quantizer::EncodedQuery;
 
+/// Fraction of the beam width that must match. The remainder tolerates the dead nodes that
+/// accumulate between sweeps.
+const MIN_MATCH_FRACTION: f64 = 0.875;
+/// Limits the effect of a selectivity that was estimated from few matches.
+const MAX_CAPACITY_GROWTH: usize = 6;
+/// The mean of fewer distances is too noisy to tell hard queries from easy ones.
+const MIN_CONTRAST_MATCH_COUNT: usize = 10;
+
 /// A slot and its estimated distance from a query or node.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Candidate {
@@ -83,6 +91,9 @@ pub(crate) struct BeamSearch<'a> {
     excluded_slot: Option<u32>,
     skips_duplicates: bool,
     buffers: Buffers,
+    capacity: usize,
+    /// The fraction of the beam that matched in the last round of `find_matches`.
+    selectivity: f64,
     /// All beam entries before this index are expanded.
     cursor: usize,
 }
@@ -100,6 +111,8 @@ impl<'a> BeamSearch<'a> {
             excluded_slot,
             skips_duplicates: false,
             buffers,
+            capacity: 0,
+            selectivity: 1.0,
             cursor: 0,
         }
     }
@@ -109,9 +122,53 @@ impl<'a> BeamSearch<'a> {
         self.skips_duplicates = true;
     }
 
+    /// Continues until about `beam_width` entries, and at least `min_count`, satisfy `accepts`, and
+    /// returns them nearest first. Returns `None` if the reachable nodes run out, or as soon as
+    /// `is_affordable(expected_capacity, selectivity)` is false.
+    ///
+    /// Selectivity is measured on the beam, not on a sample of the table, because a filter or a
+    /// deletion may be correlated with the query.
+    pub fn find_matches(
+        &mut self,
+        beam_width: usize,
+        min_count: usize,
+        accepts: impl Fn(u32) -> bool,
+        is_affordable: impl Fn(usize, f64) -> bool,
+    ) -> Option<Vec<Candidate>> {
+        loop {
+            let expected_capacity = (beam_width as f64 / self.selectivity).ceil() as usize;
+            if !is_affordable(expected_capacity, self.selectivity) {
+                return None;
+            }
+            let min_capacity = beam_width.max(self.capacity + self.capacity.div_ceil(8));
+            self.expand_beam(
+                expected_capacity
+                    .min(self.capacity * MAX_CAPACITY_GROWTH)
+                    .max(min_capacity),
+            );
+            let matches = self.list_matches(&accepts);
+            // Copies of one vector count once, because they explore only one point of the space.
+            let distinct_count = matches.chunk_by(|a, b| a.distance == b.distance).count() as f64;
+            self.selectivity = distinct_count.max(1.0) / self.capacity as f64;
+            if distinct_count >= MIN_MATCH_FRACTION * beam_width as f64
+                && matches.len() >= min_count
+            {
+                return Some(matches);
+            }
+            if self.buffers.overflow.is_empty() {
+                return None;
+            }
+        }
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// Continues until the nearest `capacity` visited nodes are expanded. `capacity` is positive
     /// and does not decrease between calls.
     pub fn expand_beam(&mut self, capacity: usize) {
+        self.capacity = capacity;
         let graph = self.graph;
         if self.buffers.beam.is_empty() {
             for slots in graph.entry_points.chunks(MAX_DEGREE) {
@@ -209,7 +266,7 @@ impl<'a> BeamSearch<'a> {
 
     /// Returns the beam's entries that satisfy `accepts`, nearest first. Over all calls, `accepts`
     /// is evaluated once per slot.
-    pub fn list_matches(&mut self, accepts: impl Fn(u32) -> bool) -> Vec<Candidate> {
+    fn list_matches(&mut self, accepts: impl Fn(u32) -> bool) -> Vec<Candidate> {
         let mut matches = Vec::with_capacity(self.buffers.beam.len());
         for entry in &self.buffers.beam {
             self.graph.slots.prefetch_row(entry.get_slot());
@@ -238,22 +295,21 @@ impl<'a> BeamSearch<'a> {
             .map(|entry| entry.to_candidate())
     }
 
-    /// Returns whether the beam holds every reachable node.
-    pub fn is_exhausted(&self) -> bool {
-        self.buffers.overflow.is_empty()
-    }
-
-    /// Returns how much farther the end of the beam is than `candidate`, relative to the distance
-    /// of `candidate`. A low value means that many nodes are about as near, so the search is hard.
-    pub fn compute_contrast(&self, candidate: Candidate) -> f32 {
-        let last = self
-            .buffers
-            .beam
-            .last()
-            .map_or(candidate, |entry| entry.to_candidate());
-        let record = self.graph.slots.get_record(candidate.slot);
-        let excess = candidate.distance - self.query.compute_ideal_distance(record);
-        (last.distance - candidate.distance) / excess.max(f32::MIN_POSITIVE)
+    /// Returns how much nearer the first `k` of `matches` are than the last, on a scale from 0 to 1.
+    /// A low value means that many nodes are about as near, so the search is hard.
+    pub fn compute_contrast(&self, matches: &[Candidate], k: usize) -> f32 {
+        let Some(last) = matches.last() else {
+            return 0.0;
+        };
+        let nearest = &matches[..k.max(MIN_CONTRAST_MATCH_COUNT).min(matches.len())];
+        let mean = nearest
+            .iter()
+            .map(|node| node.distance / nearest.len() as f32)
+            .sum::<f32>();
+        let ideal = self
+            .query
+            .compute_ideal_distance(self.graph.slots.get_record(last.slot));
+        (last.distance - mean) / (last.distance - ideal).max(f32::MIN_POSITIVE)
     }
 }
 

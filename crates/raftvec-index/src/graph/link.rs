@@ -11,6 +11,8 @@ const LINK_BEAM_WIDTH: usize = 96;
 /// Leaves most of a list to the edges that pruning selects.
 const MAX_ANCHOR_COUNT: usize = 8;
 const MAX_ANCHOR_DEPTH: usize = 64;
+/// A node at this multiple of the squared distance to near neighbors is in another cluster.
+const CLUSTER_DISTANCE_RATIO: f32 = 1.5;
 
 impl Graph<'_> {
     /// Adds edges from and to `slot`. Returns false if no node can anchor it, in which case the
@@ -35,14 +37,26 @@ impl Graph<'_> {
     }
 
     /// Adds an anchor to `slot` if the narrowest search for its own vector does not reach it.
-    pub fn ensure_findable(&self, slot: u32) {
+    /// Returns false if that search ends in another cluster, so that `slot` should be an entry point.
+    pub fn ensure_findable(&self, slot: u32) -> bool {
         let nearest = self.find_nearest_nodes(slot, MIN_BEAM_WIDTH);
         let mut edges = nearest
             .iter()
             .flat_map(|node| self.adjacency.iter_edges(node.slot));
-        if !has_duplicate(&nearest) && !edges.any(|edge| edge.get_target() == slot) {
-            self.add_anchor(slot, &nearest);
+        if has_duplicate(&nearest) || edges.any(|edge| edge.get_target() == slot) {
+            return true;
         }
+        self.add_anchor(slot, &nearest);
+        let targets: Vec<u32> = self
+            .adjacency
+            .iter_edges(slot)
+            .map(Edge::get_target)
+            .collect();
+        let neighbors = self.sort_by_distance(slot, &targets);
+        let pair = nearest.first().zip(neighbors.get(neighbors.len() / 4));
+        pair.is_none_or(|(found, neighbor)| {
+            found.distance <= CLUSTER_DISTANCE_RATIO * neighbor.distance
+        })
     }
 
     /// Returns the linked nodes that a search for `slot` expands without passing through it,

@@ -1,5 +1,7 @@
 //! Measures recall against a scan for a series of beam widths, one query per step.
 
+use std::sync::Arc;
+
 use hashbrown::HashMap;
 use rand::prelude::*;
 
@@ -17,14 +19,14 @@ const TARGET_RECALL: f32 = 0.96;
 const STANDARD_ERROR_COUNT: f32 = 2.0;
 /// A query that reaches this recall for every k is not measured with wider beams.
 const SATURATED_RECALL: f32 = 0.99;
-/// The quantile of the measured contrasts below which a query's beam is widened.
-const CONTRAST_QUANTILE: f32 = 0.1;
+const LOW_CONTRAST_QUANTILE: f32 = 0.15;
+const HIGH_CONTRAST_QUANTILE: f32 = 0.7;
 
-#[derive(Clone, Copy, Default)]
+/// One query's result for one k at one beam width.
+#[derive(Clone, Copy)]
 struct Observation {
     recall: f32,
-    /// `None` if the beam holds fewer than k matches.
-    contrast: Option<f32>,
+    contrast: f32,
 }
 
 /// One query's observations, by beam width and then by k. It may end before the widest beam.
@@ -32,6 +34,7 @@ type Curve = Vec<[Observation; CALIBRATED_KS.len()]>;
 
 pub(super) struct Measurement {
     source: QuerySource,
+    sampled_queries: Vec<Arc<[f32]>>,
     node_count: usize,
     change_count: u64,
     /// Ascending, and all cheaper than a scan.
@@ -47,14 +50,16 @@ impl Measurement {
     pub fn start_if_due(table: &Table) -> Option<Self> {
         let mut state = table.state.lock();
         let source = state.find_due_measurement()?;
-        if matches!(source, QuerySource::SampledQueries) {
-            state.query_sample.serving_cost = 0;
-        }
+        let sampled_queries = match source {
+            QuerySource::StoredRows => Vec::new(),
+            QuerySource::SampledQueries => state.workload.copy_sample(),
+        };
         let node_count = state.get_node_count();
         let max_width = node_count / table.context.cost_model.expansion_cost;
         let widths = std::iter::successors(Some(MIN_BEAM_WIDTH), |width| Some(width + width / 6));
         Some(Self {
             source,
+            sampled_queries,
             node_count,
             change_count: state.change_count,
             beam_widths: widths.take_while(|&width| width <= max_width).collect(),
@@ -71,10 +76,10 @@ impl Measurement {
             QuerySource::StoredRows => table
                 .sample_row(rows, &mut self.rng)
                 .map(|(slot, vector)| self.measure_query(table, rows, vector, Some(slot))),
-            QuerySource::SampledQueries => {
-                let query = table.state.lock().query_sample.get_query(self.step_count);
-                query.map(|query| self.measure_query(table, rows, &query, None))
-            }
+            QuerySource::SampledQueries => self
+                .sampled_queries
+                .pop()
+                .map(|query| self.measure_query(table, rows, &query, None)),
         };
         self.curves.extend(curve);
         self.step_count += 1;
@@ -120,19 +125,20 @@ impl Measurement {
         ));
 
         let mut search = BeamSearch::new(&graph, &query, excluded_slot);
+        let expansion_cost = table.context.cost_model.expansion_cost;
+        let is_affordable = |capacity, _| capacity <= slot_count as usize / expansion_cost;
         let mut curve = Curve::new();
         for &width in &self.beam_widths {
-            search.expand_beam(width);
-            let matches = search.list_matches(accepts);
+            let Some(matches) = search.find_matches(width, 1, accepts, is_affordable) else {
+                break;
+            };
             let found: Vec<usize> = matches
                 .iter()
                 .filter_map(|node| ranks.get(&slots.get_row(node.slot)).copied())
                 .collect();
             let observations = CALIBRATED_KS.map(|k| Observation {
                 recall: found.iter().filter(|&&rank| rank < k).count().min(k) as f32 / k as f32,
-                contrast: matches
-                    .get(k - 1)
-                    .map(|&last| search.compute_contrast(last)),
+                contrast: search.compute_contrast(&matches, k),
             });
             curve.push(observations);
             if observations[..self.k_count]
@@ -166,11 +172,12 @@ impl Measurement {
 
     /// Returns the effort and the mean recall of a beam width, if it is sufficient.
     fn evaluate_width(&self, width_index: usize, k_index: usize) -> Option<(SearchEffort, f32)> {
-        let observations = self
+        let (recalls, mut contrasts): (Vec<f32>, Vec<f32>) = self
             .curves
             .iter()
-            .filter_map(|curve| curve.get(width_index).or(curve.last()));
-        let recalls: Vec<f32> = observations.map(|by_k| by_k[k_index].recall).collect();
+            .filter_map(|curve| curve.get(width_index).or(curve.last()))
+            .map(|by_k| (by_k[k_index].recall, by_k[k_index].contrast))
+            .unzip();
         let count = recalls.len() as f32;
         let mean = recalls.iter().sum::<f32>() / count;
         let variance = recalls
@@ -181,18 +188,11 @@ impl Measurement {
         // The last term allows for one query with recall 0 that the sample happened not to contain.
         let lower_bound = mean - STANDARD_ERROR_COUNT * (variance / count).sqrt() - 1.0 / count;
 
-        // Curves that ended earlier belong to easy queries, which count as having high contrast.
-        let mut contrasts: Vec<f32> = self
-            .curves
-            .iter()
-            .filter_map(|curve| curve.get(width_index)?[k_index].contrast)
-            .collect();
         contrasts.sort_unstable_by(f32::total_cmp);
         let effort = SearchEffort {
             beam_width: self.beam_widths[width_index] as f32,
-            min_contrast: *contrasts
-                .get((count * CONTRAST_QUANTILE) as usize)
-                .or(contrasts.last())?,
+            low_contrast: *contrasts.get((count * LOW_CONTRAST_QUANTILE) as usize)?,
+            high_contrast: *contrasts.get((count * HIGH_CONTRAST_QUANTILE) as usize)?,
         };
         (lower_bound >= TARGET_RECALL).then_some((effort, mean))
     }

@@ -1,14 +1,19 @@
-//! Verifies that nodes with few incoming edges are found by a search for their own vectors.
+//! Verifies that nodes are found by a search for their own vectors.
 //!
 //! An outlier's anchor comes from the node that was nearest when it was linked. As the graph
 //! changes, searches for the outlier end at other nodes, and it needs an anchor from one of those.
+//! Likewise, a search cannot find its way into a well separated cluster without an entry point.
 
 use std::ops::Range;
 
+use super::linking::add_entry_point;
 use super::{LIST_COST, Progress, SEARCH_COST, process_within_budget};
 use crate::table::Table;
 
+/// All nodes with at most this many incoming edges are checked.
 const MAX_CHECKED_IN_DEGREE: u8 = 4;
+/// Of the other nodes, one in this many is checked.
+const SAMPLING_INTERVAL: u32 = 32;
 
 pub(super) struct ReachabilityCheck {
     in_degrees: Vec<u8>,
@@ -54,14 +59,19 @@ impl ReachabilityCheck {
     }
 
     fn check_nodes(&mut self, table: &Table) -> bool {
-        let graph = table.pin_graph();
+        let max_entry_point_count = 2 * self.in_degrees.len().isqrt();
         process_within_budget(&mut self.unchecked_slots, |slot| {
-            if self.in_degrees[slot as usize] > MAX_CHECKED_IN_DEGREE
-                || !table.slots.is_linked(slot)
-            {
+            let is_checked = self.in_degrees[slot as usize] <= MAX_CHECKED_IN_DEGREE
+                || slot.is_multiple_of(SAMPLING_INTERVAL);
+            if !is_checked || !table.slots.is_linked(slot) {
                 return 1;
             }
-            graph.ensure_findable(slot);
+            if !table.pin_graph().ensure_findable(slot) {
+                let mut state = table.state.lock();
+                if state.entry_points.len() < max_entry_point_count {
+                    add_entry_point(table, &mut state, slot);
+                }
+            }
             SEARCH_COST
         })
     }

@@ -1,0 +1,107 @@
+//! Recall and memory under deletion and replacement.
+
+use super::data::Generator;
+use super::fixture::*;
+use crate::*;
+
+const DIMENSION: usize = 64;
+
+#[test]
+fn recall_holds_after_deleting_the_nearest_rows() {
+    let mut generator = Generator::new(DIMENSION, 1);
+    let original = Fixture::build(Metric::Cosine, generator.sample_clustered(20_000));
+    let queries = generator.sample_clustered(20);
+    let (mut recall_before_repair, mut recall_after_repair) = (0.0, 0.0);
+    for query in queries.chunks(1) {
+        let mut fixture = original.reload();
+        fixture.remove_rows(
+            fixture
+                .search_exact(&query[0], 2000, None)
+                .iter()
+                .map(|neighbor| neighbor.row),
+        );
+        recall_before_repair += fixture.measure_recall(query, 10, None) / queries.len() as f64;
+        fixture.finish_maintenance();
+        recall_after_repair += fixture.measure_recall(query, 10, None) / queries.len() as f64;
+    }
+    println!("recall before repair {recall_before_repair:.4}, after {recall_after_repair:.4}");
+    assert!(recall_before_repair.min(recall_after_repair) >= MIN_RECALL);
+}
+
+#[test]
+fn deleting_most_rows_keeps_recall_and_releases_memory() {
+    let mut generator = Generator::new(DIMENSION, 2);
+    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(20_000));
+    let initial_bytes = fixture.get_memory_bytes();
+    fixture.remove_random_rows(18_000, &mut generator.rng);
+    let queries = generator.sample_clustered(100);
+    loop {
+        fixture.assert_recall(&queries, 10, None);
+        if !(0..20).all(|_| fixture.run_maintenance()) {
+            break;
+        }
+    }
+    fixture.assert_recall(&generator.sample_clustered(300), 10, None);
+    assert!(fixture.get_memory_bytes() < initial_bytes / 6);
+}
+
+#[test]
+fn recall_and_memory_hold_through_200_rounds_of_churn() {
+    let mut generator = Generator::new(DIMENSION, 3);
+    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(5000));
+    let (initial_bytes, initial_width) = (
+        fixture.get_memory_bytes(),
+        fixture.get_beam_width(10).unwrap(),
+    );
+    for _ in 0..200 {
+        fixture.remove_random_rows(50, &mut generator.rng);
+        fixture.append_vectors(generator.sample_clustered(50));
+        fixture.finish_maintenance();
+        fixture.assert_recall(&generator.sample_clustered(60), 10, None);
+        assert!(fixture.get_memory_bytes() < initial_bytes * 12 / 10);
+    }
+    assert!(fixture.get_beam_width(10).unwrap() < 2.0 * initial_width);
+    fixture
+        .reload()
+        .assert_recall(&generator.sample_clustered(300), 10, None);
+}
+
+#[test]
+fn tenant_is_usable_after_all_rows_are_deleted() {
+    let mut generator = Generator::new(DIMENSION, 4);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(1000));
+    for round in 0..10 {
+        fixture.remove_rows(round * 100..(round + 1) * 100);
+        fixture.finish_maintenance();
+        fixture.assert_recall(&generator.sample_clustered(50), 10, None);
+    }
+    fixture.append_vectors(generator.sample_clustered(1000));
+    fixture.finish_maintenance();
+    assert_eq!(fixture.list_unfindable_rows(1000..2000), [0; 0]);
+}
+
+#[test]
+fn rows_that_are_replaced_while_queued_are_not_linked() {
+    let mut generator = Generator::new(DIMENSION, 5);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(1000));
+    fixture.save();
+    fixture.append_vectors(generator.sample_clustered(30));
+    fixture.remove_rows(1000..1029);
+    fixture.finish_maintenance();
+    assert_eq!(fixture.index.get_statistics().linked_since_save_count, 1);
+}
+
+#[test]
+fn migration_keeps_rows_that_its_row_source_does_not_see() {
+    let mut generator = Generator::new(DIMENSION, 6);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(2000));
+    fixture.remove_rows(0..1500);
+    let mut other_rows = fixture.rows.clone();
+    other_rows.0[1500..1600].fill(None);
+    while fixture.index.run_maintenance(&other_rows) {}
+    assert_eq!(fixture.list_unfindable_rows(1500..2000), [0; 0]);
+    let migrating_bytes = fixture.get_memory_bytes();
+    fixture.finish_maintenance();
+    assert_eq!(fixture.list_unfindable_rows(1500..2000), [0; 0]);
+    assert!(fixture.get_memory_bytes() < migrating_bytes / 2);
+}

@@ -1,0 +1,251 @@
+//! An index together with the rows that it is derived from.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rand::prelude::*;
+
+use crate::planner::CostModel;
+use crate::*;
+
+pub const TENANT: u32 = 7;
+pub const POSITION: u64 = 42;
+pub const MIN_RECALL: f64 = 0.95;
+pub const METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::Euclidean];
+
+/// Indexed by row. Dead rows are `None`.
+#[derive(Clone, Default)]
+pub struct Rows(pub Vec<Option<Arc<[f32]>>>);
+
+impl Rows {
+    pub fn iter_live(&self) -> impl Iterator<Item = (u64, &[f32])> {
+        (0..)
+            .zip(&self.0)
+            .filter_map(|(row, vector)| Some((row, vector.as_deref()?)))
+    }
+}
+
+impl RowSource for Rows {
+    fn is_live(&self, row: u64) -> bool {
+        self.get_vector(row).is_some()
+    }
+
+    fn get_vector(&self, row: u64) -> Option<&[f32]> {
+        self.0.get(row as usize)?.as_deref()
+    }
+}
+
+/// Counts the original vectors that are read.
+struct CountingRows<'a>(&'a Rows, AtomicUsize);
+
+impl RowSource for CountingRows<'_> {
+    fn is_live(&self, row: u64) -> bool {
+        self.0.is_live(row)
+    }
+
+    fn get_vector(&self, row: u64) -> Option<&[f32]> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.get_vector(row)
+    }
+}
+
+/// Creates an index that plans as if its tenants were 32 times as large.
+pub fn create_index(config: IndexConfig) -> GenerationIndex {
+    let default = CostModel::new(config.dimension);
+    let cost_model = CostModel {
+        expansion_cost: default.expansion_cost / 32,
+        filter_cost: default.filter_cost / 32.0,
+    };
+    GenerationIndex::with_cost_model(config, cost_model)
+}
+
+pub fn save_capture(capture: &IndexCapture) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    capture.save(&mut bytes).unwrap();
+    bytes
+}
+
+#[derive(Clone)]
+pub struct Fixture {
+    pub config: IndexConfig,
+    pub index: Arc<GenerationIndex>,
+    pub rows: Rows,
+}
+
+impl Fixture {
+    pub fn new(dimension: usize, metric: Metric) -> Self {
+        let config = IndexConfig { dimension, metric };
+        Self {
+            config,
+            index: create_index(config).into(),
+            rows: Rows::default(),
+        }
+    }
+
+    pub fn build(metric: Metric, vectors: Vec<Vec<f32>>) -> Self {
+        let mut fixture = Self::new(vectors[0].len(), metric);
+        fixture.append_vectors(vectors);
+        fixture.finish_maintenance();
+        fixture
+    }
+
+    pub fn load(config: IndexConfig, bytes: &[u8], rows: Rows) -> Result<Self, LoadError> {
+        let index = create_index(config)
+            .load_file(POSITION, bytes, &rows)?
+            .into();
+        Ok(Self {
+            config,
+            index,
+            rows,
+        })
+    }
+
+    pub fn save(&self) -> Vec<u8> {
+        save_capture(&self.index.capture(POSITION))
+    }
+
+    pub fn reload(&self) -> Self {
+        Self::load(self.config, &self.save(), self.rows.clone()).unwrap()
+    }
+
+    fn prepare_vector(&self, vector: &[f32]) -> Vec<f32> {
+        let mut vector = vector.to_vec();
+        if self.config.metric == Metric::Cosine {
+            normalize_vector(&mut vector);
+        }
+        vector
+    }
+
+    pub fn append_vectors(&mut self, vectors: Vec<Vec<f32>>) {
+        for vector in vectors {
+            let vector = self.prepare_vector(&vector);
+            self.index.append(TENANT, self.rows.0.len() as u64, &vector);
+            self.rows.0.push(Some(vector.into()));
+        }
+    }
+
+    pub fn remove_rows(&mut self, rows: impl IntoIterator<Item = u64>) {
+        for row in rows {
+            self.rows.0[row as usize].take().unwrap();
+            self.index.remove(TENANT, row);
+        }
+    }
+
+    pub fn remove_random_rows(&mut self, count: usize, rng: &mut SmallRng) {
+        self.remove_rows(self.rows.iter_live().map(|(row, _)| row).sample(rng, count));
+    }
+
+    pub fn run_maintenance(&self) -> bool {
+        self.index.run_maintenance(&self.rows)
+    }
+
+    pub fn finish_maintenance(&self) {
+        while self.run_maintenance() {}
+        assert_eq!(self.index.get_unlinked_count(), 0);
+    }
+
+    /// Returns `None` if a query for `k` rows scans.
+    pub fn get_beam_width(&self, k: usize) -> Option<f32> {
+        let table = self.index.get_tenant(TENANT)?.get_tables().current;
+        let state = table.state.lock();
+        Some(
+            state
+                .calibrations
+                .get_effort(k, state.change_count)?
+                .beam_width,
+        )
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.index.get_statistics().memory_bytes
+    }
+
+    pub fn search(&self, query: &[f32], k: usize, filter: Option<RowFilter>) -> Vec<Neighbor> {
+        self.index
+            .search(TENANT, &self.prepare_vector(query), k, &self.rows, filter)
+    }
+
+    pub fn search_exact(
+        &self,
+        query: &[f32],
+        k: usize,
+        filter: Option<RowFilter>,
+    ) -> Vec<Neighbor> {
+        let matching = self
+            .rows
+            .iter_live()
+            .filter(|&(row, _)| filter.is_none_or(|filter| filter(row)));
+        search_exact(self.config.metric, &self.prepare_vector(query), k, matching)
+    }
+
+    pub fn measure_rerank_depth(&self, queries: &[Vec<f32>], k: usize) -> usize {
+        let rows = CountingRows(&self.rows, AtomicUsize::new(0));
+        for query in queries {
+            self.index
+                .search(TENANT, &self.prepare_vector(query), k, &rows, None);
+        }
+        rows.1.into_inner() / queries.len()
+    }
+
+    /// Returns the mean recall, and asserts that each result is complete, distinct and matching.
+    pub fn measure_recall(&self, queries: &[Vec<f32>], k: usize, filter: Option<RowFilter>) -> f64 {
+        let (mut found_count, mut expected_count) = (0, 0);
+        for query in queries {
+            let expected = self.search_exact(query, k, filter);
+            let actual = self.search(query, k, filter);
+            let rows: HashSet<u64> = actual.iter().map(|neighbor| neighbor.row).collect();
+            assert_eq!((actual.len(), rows.len()), (expected.len(), expected.len()));
+            assert!(
+                rows.iter()
+                    .all(|&row| self.rows.is_live(row) && filter.is_none_or(|filter| filter(row)))
+            );
+            // Scores are compared because rows at equal distances are interchangeable.
+            let scores: HashSet<u32> = expected
+                .iter()
+                .map(|neighbor| neighbor.score.to_bits())
+                .collect();
+            found_count += actual
+                .iter()
+                .filter(|neighbor| scores.contains(&neighbor.score.to_bits()))
+                .count();
+            expected_count += expected.len();
+        }
+        if expected_count == 0 {
+            1.0
+        } else {
+            found_count as f64 / expected_count as f64
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_recall(&self, queries: &[Vec<f32>], k: usize, filter: Option<RowFilter>) {
+        let recall = self.measure_recall(queries, k, filter);
+        println!(
+            "{}: {:?}, k={k}, beam_width={:?}, recall={recall:.4}",
+            std::panic::Location::caller(),
+            self.config.metric,
+            self.get_beam_width(k)
+        );
+        assert!(
+            recall >= MIN_RECALL,
+            "recall={recall} is less than {MIN_RECALL}"
+        );
+    }
+
+    /// Returns those of `rows` that a search for their own vector does not return.
+    pub fn list_unfindable_rows(&self, rows: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        let is_found = |row, vector| {
+            self.search(vector, 10, None)
+                .iter()
+                .any(|neighbor| neighbor.row == row)
+        };
+        rows.into_iter()
+            .filter(|&row| {
+                self.rows
+                    .get_vector(row)
+                    .is_some_and(|vector| !is_found(row, vector))
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,11 @@
+//! Tests of the whole index against brute force.
+//!
+//! They are inside the crate because most use a cost model under which small tables get a graph.
+
+mod churn;
+mod concurrency;
+mod data;
+mod file;
+mod fixture;
+mod recall;
+mod scan;

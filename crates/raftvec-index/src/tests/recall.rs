@@ -1,0 +1,164 @@
+//! The recall promise on hard data, queries and filters.
+
+use rand::prelude::*;
+
+use super::data::{Generator, map_components};
+use super::fixture::*;
+use crate::*;
+
+const DIMENSION: usize = 64;
+const ROW_COUNT: usize = 10_000;
+
+#[test]
+fn recall_holds_for_every_k() {
+    let mut generator = Generator::new(DIMENSION, 1);
+    let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(ROW_COUNT));
+    for k in [1, 3, 10, 40, 100, 300, 1000] {
+        assert!(
+            fixture.get_beam_width(k).is_some(),
+            "k={k} does not use the graph"
+        );
+        fixture.assert_recall(&generator.sample_clustered(30 + 1000 / k), k, None);
+    }
+    assert!(fixture.index.get_statistics().measured_recall.unwrap() >= MIN_RECALL as f32);
+}
+
+#[test]
+fn recall_holds_from_the_first_query_while_isotropic_data_grows() {
+    let mut generator = Generator::new(DIMENSION, 2);
+    let mut fixture = Fixture::new(DIMENSION, Metric::Euclidean);
+    for round in 0..20 {
+        fixture.append_vectors(generator.sample_gaussian(ROW_COUNT / 20));
+        // Stopping as soon as the rows are linked leaves the calibration missing or out of date.
+        while (round == 3 || fixture.index.get_unlinked_count() > 0) && fixture.run_maintenance() {}
+        assert_eq!(fixture.get_beam_width(10).is_some(), round >= 3);
+        fixture.assert_recall(&generator.sample_gaussian(100), 10, None);
+    }
+    fixture.finish_maintenance();
+    assert!(fixture.get_beam_width(10).is_some());
+    fixture.assert_recall(&generator.sample_gaussian(300), 10, None);
+}
+
+#[test]
+fn recall_holds_for_queries_from_another_distribution() {
+    for metric in METRICS {
+        let mut generator = Generator::new(DIMENSION, 3);
+        let fixture = Fixture::build(metric, generator.sample_clustered(ROW_COUNT));
+        let initial_width = fixture.get_beam_width(10).unwrap();
+        // The queries vary most along the axes where the rows vary least.
+        let queries = map_components(generator.sample_gaussian(600), |axis, value| {
+            value / ((DIMENSION - axis) as f32).sqrt()
+        });
+        fixture.assert_recall(&queries[..300], 10, None);
+        fixture.finish_maintenance();
+        assert!(fixture.get_beam_width(10).unwrap() > initial_width);
+        fixture.assert_recall(&queries[300..], 10, None);
+    }
+}
+
+#[test]
+fn recall_holds_when_queries_change_after_their_calibration() {
+    let mut generator = Generator::new(DIMENSION, 9);
+    let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(ROW_COUNT));
+    let other_topics = Generator::new(DIMENSION, 10).sample_clustered(200);
+    for shifted_queries in [other_topics, generator.sample_gaussian(200)] {
+        let fixture = fixture.reload();
+        fixture.assert_recall(&generator.sample_clustered(300), 10, None);
+        fixture.finish_maintenance();
+        fixture.assert_recall(&shifted_queries, 10, None);
+    }
+}
+
+#[test]
+fn duplicates_and_outliers_are_found_and_do_not_hide_other_rows() {
+    let mut generator = Generator::new(DIMENSION, 4);
+    // At the origin, the repeated vector lies on the path of most searches.
+    let repeated = vec![0.0; DIMENSION];
+    let mut fixture = Fixture::build(Metric::Euclidean, vec![repeated.clone(); 2000]);
+    let mut outlier_rows = Vec::new();
+    for ordinary_count in [500, 49_500] {
+        fixture.append_vectors(generator.sample_clustered(ordinary_count));
+        outlier_rows.extend((fixture.rows.0.len() as u64..).take(20));
+        fixture.append_vectors(map_components(generator.sample_gaussian(20), |_, value| {
+            value * 20.0
+        }));
+    }
+    fixture.finish_maintenance();
+    assert!(fixture.get_beam_width(10).is_some());
+    assert_eq!(fixture.list_unfindable_rows(outlier_rows), [0; 0]);
+    fixture.assert_recall(&generator.sample_clustered(200), 10, None);
+    for k in [10, 1000] {
+        assert_eq!(
+            fixture.measure_recall(std::slice::from_ref(&repeated), k, None),
+            1.0
+        );
+    }
+}
+
+#[test]
+fn recall_holds_for_dot_product_with_varied_norms() {
+    let mut generator = Generator::new(DIMENSION, 5);
+    let mut vectors = generator.sample_clustered(ROW_COUNT + 300);
+    for vector in &mut vectors {
+        let factor = generator
+            .rng
+            .sample(rand_distr::LogNormal::new(0.0f32, 1.0).unwrap());
+        vector.iter_mut().for_each(|value| *value *= factor);
+    }
+    let queries = vectors.split_off(ROW_COUNT);
+    let fixture = Fixture::build(Metric::Dot, vectors);
+    for k in [1, 10, 100] {
+        fixture.assert_recall(&queries, k, None);
+    }
+}
+
+#[test]
+fn recall_holds_for_separated_clusters_that_arrive_in_order() {
+    let mut generator = Generator::new(DIMENSION, 6);
+    let (mut vectors, mut queries) = (Vec::new(), Vec::new());
+    for center in generator.sample_gaussian(100) {
+        let mut cluster = map_components(generator.sample_gaussian(103), |axis, value| {
+            value + 10.0 * center[axis]
+        });
+        queries.extend(cluster.split_off(100));
+        vectors.extend(cluster);
+    }
+    Fixture::build(Metric::Euclidean, vectors).assert_recall(&queries, 10, None);
+}
+
+#[test]
+fn recall_holds_with_selective_and_correlated_filters() {
+    let mut generator = Generator::new(DIMENSION, 7);
+    let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(2 * ROW_COUNT));
+    let queries = generator.sample_clustered(100);
+    for k in [10, 100] {
+        for modulus in [2, 10, 100, 1000, 5000] {
+            fixture.assert_recall(&queries, k, Some(&|row| row % modulus == 0));
+        }
+        for threshold in [-0.5, 0.0, 0.3, 0.6] {
+            fixture.assert_recall(
+                &queries,
+                k,
+                Some(&|row| fixture.rows.get_vector(row).unwrap()[0] > threshold),
+            );
+        }
+    }
+    assert_eq!(fixture.search(&queries[0], 10, Some(&|_| false)), []);
+}
+
+#[test]
+fn recall_holds_while_the_data_moves_to_a_large_offset() {
+    let mut generator = Generator::new(DIMENSION, 8);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(3000));
+    let mut sample_shifted =
+        |count| map_components(generator.sample_clustered(count), |_, value| value + 100.0);
+    for round in 0..10 {
+        fixture.append_vectors(sample_shifted(300));
+        fixture.remove_rows(round * 300..(round + 1) * 300);
+        fixture.finish_maintenance();
+        fixture.assert_recall(&sample_shifted(100), 10, None);
+    }
+    fixture.append_vectors(sample_shifted(500));
+    fixture.finish_maintenance();
+    assert!(fixture.measure_rerank_depth(&sample_shifted(20), 10) < 30);
+}

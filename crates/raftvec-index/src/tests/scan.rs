@@ -1,0 +1,157 @@
+//! Quantization, scans and tenants, without a graph.
+
+use super::data::{Generator, map_components};
+use super::fixture::*;
+use crate::*;
+
+#[test]
+fn scores_and_order_follow_the_metric() {
+    let vectors: [(u64, &[f32]); 3] = [(0, &[3.0, 4.0]), (1, &[0.0, 1.0]), (2, &[0.0, 1.0])];
+    let search = |metric, query: &[f32]| -> Vec<(u64, f32)> {
+        search_exact(metric, query, 3, vectors)
+            .iter()
+            .map(|neighbor| (neighbor.row, neighbor.score))
+            .collect()
+    };
+    assert_eq!(
+        search(Metric::Dot, &[1.0, 2.0]),
+        [(0, 11.0), (1, 2.0), (2, 2.0)]
+    );
+    assert_eq!(
+        search(Metric::Euclidean, &[0.0, 0.0]),
+        [(1, 1.0), (2, 1.0), (0, 5.0)]
+    );
+    assert_eq!(search_exact(Metric::Dot, &[1.0, 2.0], 0, vectors), []);
+}
+
+#[test]
+fn normalization_handles_any_magnitude() {
+    for scale in [1e-38, 1.0, 1e37] {
+        let mut vector = [3.0 * scale, 4.0 * scale];
+        normalize_vector(&mut vector);
+        assert!(Metric::Euclidean.compute_score(&vector, &[0.6, 0.8]) < 1e-6);
+    }
+    let mut zero = [0.0; 3];
+    normalize_vector(&mut zero);
+    assert_eq!(zero, [0.0; 3]);
+}
+
+#[test]
+fn scan_matches_brute_force_in_any_dimension() {
+    for metric in METRICS {
+        for dimension in [1, 2, 3, 63, 64, 65, 128, 384, 1000, 4096] {
+            let mut generator = Generator::new(dimension, 1);
+            let mut fixture = Fixture::new(dimension, metric);
+            fixture.append_vectors(generator.sample_gaussian(300));
+            fixture.append_vectors(vec![vec![0.0; dimension]; 20]);
+            let mut queries = generator.sample_gaussian(20);
+            queries.push(vec![0.0; dimension]);
+            for k in [1, 10, 1000] {
+                assert_eq!(
+                    fixture.measure_recall(&queries, k, None),
+                    1.0,
+                    "{metric:?}, {dimension}, {k}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn scan_survives_any_scale_offset_and_outlier_dimension() {
+    // Each transform comes with the greatest acceptable rerank depth for 10 of 2,000 rows.
+    type Transform = fn(usize, f32) -> f32;
+    let cases: [(Transform, usize); 8] = [
+        (|_, value| value * 1e-12, 30),
+        (|_, value| value * 1e15, 30),
+        (|_, value| value + 50.0, 30),
+        (
+            |axis, value| if axis == 5 { value + 200.0 } else { value },
+            30,
+        ),
+        (
+            |axis, value| if axis == 5 { value * 30.0 } else { value },
+            200,
+        ),
+        (
+            |axis, value| if axis == 5 { value * 1e4 } else { value },
+            2000,
+        ),
+        (|_, value| value * 1e-30, 2000),
+        (|_, value| value * 1e30, 2000),
+    ];
+    for metric in METRICS {
+        for (index, (transform, max_depth)) in cases.into_iter().enumerate() {
+            let mut generator = Generator::new(96, 2);
+            let mut fixture = Fixture::new(96, metric);
+            fixture.index = GenerationIndex::new(fixture.config).into();
+            fixture.append_vectors(map_components(generator.sample_gaussian(2000), transform));
+            let queries = map_components(generator.sample_gaussian(30), transform);
+            assert!(
+                fixture.measure_recall(&queries, 10, None) > 0.99,
+                "{metric:?}, case {index}"
+            );
+            fixture.finish_maintenance();
+            assert!(
+                fixture.measure_recall(&queries, 10, None) > 0.99,
+                "{metric:?}, case {index}"
+            );
+            let depth = fixture.measure_rerank_depth(&queries, 10);
+            assert!(
+                depth <= max_depth,
+                "{metric:?}, case {index}: rerank depth {depth}"
+            );
+        }
+    }
+}
+
+#[test]
+fn tiny_tenants_are_separate_and_use_little_memory() {
+    const TENANT_COUNT: u64 = 9000;
+    let index = GenerationIndex::new(IndexConfig {
+        dimension: 128,
+        metric: Metric::Euclidean,
+    });
+    let vectors = Generator::new(128, 3).sample_gaussian(3 * TENANT_COUNT as usize);
+    let rows = Rows(
+        vectors
+            .into_iter()
+            .map(|vector| Some(vector.into()))
+            .collect(),
+    );
+    for (row, vector) in rows.iter_live() {
+        index.append((row % TENANT_COUNT) as u32, row, vector);
+    }
+    assert!(!index.run_maintenance(&rows));
+    let statistics = index.get_statistics();
+    assert_eq!(
+        (statistics.row_count, statistics.unlinked_count),
+        (3 * TENANT_COUNT, 0)
+    );
+    assert!(
+        statistics.memory_bytes / TENANT_COUNT < 2500,
+        "{statistics:?}"
+    );
+
+    let search = |tenant| index.search(tenant, &[0.0; 128], 10, &rows, None);
+    assert_eq!(
+        search(5)
+            .iter()
+            .map(|neighbor| neighbor.row % TENANT_COUNT)
+            .collect::<Vec<_>>(),
+        [5; 3]
+    );
+    index.remove_tenant(5);
+    assert_eq!((search(5).len(), index.get_row_count(5)), (0, 0));
+    assert_eq!((search(6).len(), index.get_row_count(6)), (3, 3));
+}
+
+#[test]
+fn removed_tenant_leaves_no_unlinked_rows() {
+    let mut fixture = Fixture::new(8, Metric::Dot);
+    fixture.append_vectors(Generator::new(8, 4).sample_gaussian(1000));
+    assert_eq!(fixture.index.get_unlinked_count(), 1000);
+    fixture.index.remove_tenant(TENANT);
+    assert!(!fixture.run_maintenance());
+    assert_eq!(fixture.index.get_statistics(), IndexStatistics::default());
+}
