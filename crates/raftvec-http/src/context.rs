@@ -49,6 +49,7 @@ pub(crate) struct PathParameters {
 struct QueryParameters {
     /// In seconds.
     timeout: Option<NonZeroU64>,
+    max_staleness_ms: Option<u64>,
 }
 
 /// One HTTP request.
@@ -78,9 +79,9 @@ impl FromRequest<Arc<RouterState>> for Context {
                     "cannot read a body of at most {MAX_MESSAGE_BYTES} bytes: {error}"
                 ))
             })?;
+        let session = open_session(state, &path.collection, &parts.headers)?;
         Ok(Self {
-            session: open_session(state, &path.collection, &parts.headers)?
-                .with_timeout(get_timeout(&parts, &body)?),
+            session: apply_query_parameters(&session, &parts, body.len())?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             write_id: derive_write_id(&parts, &body)?,
             state: state.clone(),
@@ -179,14 +180,18 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>>
     }
 }
 
-fn get_timeout(parts: &Parts, body: &[u8]) -> Result<Duration> {
+fn apply_query_parameters(session: &Session, parts: &Parts, body_bytes: usize) -> Result<Session> {
     let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
         .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
-    Ok(match parameters.timeout {
+    let session = session.with_timeout(match parameters.timeout {
         Some(seconds) => Duration::from_secs(seconds.get()),
         None => {
-            DEFAULT_TIMEOUT + Duration::from_secs((body.len() / BODY_BYTES_PER_EXTRA_SECOND) as u64)
+            DEFAULT_TIMEOUT + Duration::from_secs((body_bytes / BODY_BYTES_PER_EXTRA_SECOND) as u64)
         }
+    });
+    Ok(match parameters.max_staleness_ms {
+        Some(staleness_ms) => session.with_max_staleness(Duration::from_millis(staleness_ms)),
+        None => session,
     })
 }
 
