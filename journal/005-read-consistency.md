@@ -40,7 +40,7 @@ replica and then the item again on a slower one.
   therefore always linearizable. For the same reason a tenant cannot be declared after its first
   write, even once its items are deleted: a lagging replica would know it, with the wrong layout.
 - **Repair during a read.** A read passes the gate, waits for a thread, and meanwhile a repair
-  replaces the state with an older snapshot. The server counts state replacements and refuses a
-  read if the count changed between the gate and the end of its evaluation.
+  replaces the state with an older snapshot. The gate therefore returns a permit, and a repair
+  waits for all permits.
 - **A truncated token** is still valid protobuf and could name a lower position. The text form
   has a 32-bit checksum.

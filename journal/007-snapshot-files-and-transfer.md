@@ -87,3 +87,10 @@ Bytes sent, relative to the snapshot's size, on the simulated disk and network:
   files into anonymous memory would prevent that, at the cost of a copy during recovery.
 - Pacing belongs in `DonorPool::acquire_permit`. The request window there only prevents timeouts.
 - The choice of offer ignores how much of each donor's index is linked.
+
+## Revision: files are read, not mapped
+
+The limit above contradicts the rule that a bad block is never served: the kernel may evict a
+verified page and read it again from a damaged disk, and nothing verifies it the second time.
+Loading now copies each file into anonymous memory and verifies the copy. The load timings above
+are for mapping. What the copy costs in time to serve is a question for the recovery work.

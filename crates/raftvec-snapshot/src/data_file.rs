@@ -1,7 +1,7 @@
 //! The format of data files.
 //!
 //! Layout: content, one little-endian u64 checksum per block, trailer. The content starts at
-//! offset 0, so a mapping of the file is aligned. A checksum covers the block's bytes, its index
+//! offset 0, so it is aligned when the file is loaded. A checksum covers the block's bytes, its index
 //! and the file's identity. A block can therefore be verified without any other part of the file,
 //! and a block of another file or offset is rejected.
 

@@ -12,8 +12,8 @@ use bytes::Bytes;
 pub use os::OsFileSystem;
 pub use simulated::{CrashMode, SimulatedFileSystem};
 
-/// Minimum alignment of the bytes that [`FileSystem::map_file`] returns for a non-empty file.
-pub const MAPPING_ALIGNMENT: usize = 64;
+/// Minimum alignment of the bytes that [`FileSystem::read_file`] returns for a non-empty file.
+pub const BUFFER_ALIGNMENT: usize = 64;
 
 /// File operations with POSIX durability.
 ///
@@ -38,11 +38,10 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_at(&self, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Returns a whole file, aligned to [`MAPPING_ALIGNMENT`].
+    /// Returns a whole file, aligned to [`BUFFER_ALIGNMENT`].
     ///
-    /// The bytes stay valid after the file is renamed or removed. While they are in use, the
-    /// caller must not write anything to the file but the bytes that were mapped.
-    fn map_file(&self, path: &Path) -> io::Result<Bytes>;
+    /// The bytes are a copy, so later changes to the file do not affect them.
+    fn read_file(&self, path: &Path) -> io::Result<Bytes>;
 
     /// Atomically renames a file within its directory, replacing `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;

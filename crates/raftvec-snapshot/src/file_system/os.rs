@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{self, Path};
 
 use bytes::Bytes;
-use memmap2::Mmap;
+use memmap2::{Advice, MmapMut};
 
 use super::{FileSystem, WritableFile};
 
@@ -71,15 +71,14 @@ impl FileSystem for OsFileSystem {
         Ok(bytes)
     }
 
-    fn map_file(&self, path: &Path) -> io::Result<Bytes> {
-        let file = File::open(path)?;
-        // SAFETY: The trait requires that the content of a mapped file is not changed, it has no
-        // truncation, and the data directory belongs to this process alone. Rename and removal do
-        // not affect a mapping.
-        let mapping = unsafe { Mmap::map(&file)? };
-        #[cfg(target_os = "linux")]
-        populate_mapping(&mapping)?;
-        Ok(Bytes::from_owner(mapping))
+    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        // A mapping of the file would show damage that happens after verification.
+        let mut file = File::open(path)?;
+        let mut buffer = MmapMut::map_anon(file.metadata()?.len() as usize)?;
+        // The advice fails only where the kernel has no transparent huge pages.
+        let _ = buffer.advise(Advice::HugePage);
+        file.read_exact(&mut buffer)?;
+        Ok(Bytes::from_owner(buffer))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -94,31 +93,6 @@ impl FileSystem for OsFileSystem {
         let statistics = rustix::fs::statvfs(path)?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
-}
-
-/// Reads all pages in parallel, so that an unreadable sector is an `EIO` here instead of a
-/// `SIGBUS` at the first access.
-#[cfg(target_os = "linux")]
-fn populate_mapping(mapping: &Mmap) -> io::Result<()> {
-    use rayon::prelude::*;
-    use rustix::io::Errno;
-
-    const RANGE_BYTES: usize = 32 << 20;
-
-    (0..mapping.len())
-        .into_par_iter()
-        .step_by(RANGE_BYTES)
-        .try_for_each(|offset| {
-            let length = RANGE_BYTES.min(mapping.len() - offset);
-            mapping
-                .advise_range(memmap2::Advice::PopulateRead, offset, length)
-                .or_else(|error| match Errno::from_io_error(&error) {
-                    // Kernels before 5.14 lack this advice and read each page on access.
-                    Some(Errno::INVAL) => Ok(()),
-                    Some(Errno::FAULT) => Err(Errno::IO.into()),
-                    _ => Err(error),
-                })
-        })
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

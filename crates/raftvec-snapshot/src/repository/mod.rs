@@ -86,7 +86,7 @@ impl Repository {
     }
 
     /// Returns the number of files that any operation has quarantined since the repository was
-    /// opened. When it rises, files loaded earlier may show the damage through their mappings.
+    /// opened. When it rises, a snapshot may need repair.
     pub fn get_quarantine_count(&self) -> u64 {
         self.lock_state().quarantine_count
     }

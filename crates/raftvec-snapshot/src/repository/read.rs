@@ -14,7 +14,7 @@ use crate::{Block, Error, FileRef, Result};
 /// The verified content of a data file.
 #[derive(Clone, Debug)]
 pub struct LoadedFile {
-    /// A mapping of the content, aligned to [`crate::MAPPING_ALIGNMENT`].
+    /// A copy of the content, aligned to [`crate::BUFFER_ALIGNMENT`].
     pub bytes: Bytes,
     /// Keeps the file in the repository.
     pub handle: FileHandle,
@@ -41,10 +41,10 @@ enum ReadFailure {
 }
 
 impl Repository {
-    /// Maps `file` and verifies its blocks in parallel. A damaged file is quarantined.
+    /// Reads `file` and verifies its blocks in parallel. A damaged file is quarantined.
     pub fn load_file(&self, file: &FileRef) -> Result<LoadedFile> {
         let (bytes, handle) = self.read_or_quarantine(file, |path| {
-            let mut bytes = self.file_system().map_file(path)?;
+            let mut bytes = self.file_system().read_file(path)?;
             file.verify_stored_bytes(&bytes)?;
             bytes.truncate(file.length as usize);
             Ok(bytes)

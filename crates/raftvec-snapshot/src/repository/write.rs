@@ -93,7 +93,6 @@ impl FileWriter {
             Identity::Known(file) => *file,
             Identity::Streaming(hasher) => FileRef::from_hasher(hasher),
         };
-        // Replacing a valid copy would detach its mappings from the file that scrubbing reads.
         if let Ok(handle) = self.repository.verify_file(&file) {
             return Ok(handle);
         }

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use raftvec_snapshot::{Error, MAPPING_ALIGNMENT, read_record, write_record};
+use raftvec_snapshot::{BUFFER_ALIGNMENT, Error, read_record, write_record};
 
 use crate::fixture::*;
 
@@ -31,10 +31,10 @@ fn mapping_is_aligned_and_outlives_its_file() {
         for length in [0, 1, 63, 5000] {
             let expected = generate_content(1, length);
             write_bytes(&*file_system, &path, &expected);
-            let bytes = file_system.map_file(&path).unwrap();
+            let bytes = file_system.read_file(&path).unwrap();
             file_system.remove_file(&path).unwrap();
             assert_eq!(bytes, expected);
-            assert!(length == 0 || bytes.as_ptr().addr().is_multiple_of(MAPPING_ALIGNMENT));
+            assert!(length == 0 || bytes.as_ptr().addr().is_multiple_of(BUFFER_ALIGNMENT));
         }
     });
 }
@@ -83,7 +83,7 @@ fn missing_paths_are_not_found_except_by_removal() {
         let path = directory.join("missing");
         let errors = [
             file_system.read_at(&path, 0, 1).err(),
-            file_system.map_file(&path).err(),
+            file_system.read_file(&path).err(),
             file_system.list_directory(&path).err(),
             file_system.sync_directory(&path).err(),
             file_system.rename(&path, &directory.join("other")).err(),

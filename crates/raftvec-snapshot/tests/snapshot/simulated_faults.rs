@@ -81,7 +81,7 @@ fn halt_counts_only_mutating_operations() {
     assert!(!disk.is_halted());
     file.sync().unwrap_err();
     assert!(disk.is_halted());
-    disk.map_file(Path::new(FILE_PATH)).unwrap_err();
+    disk.read_file(Path::new(FILE_PATH)).unwrap_err();
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::disk::{Disk, InodeId};
-use super::{FileSystem, MAPPING_ALIGNMENT, WritableFile};
+use super::{BUFFER_ALIGNMENT, FileSystem, WritableFile};
 
 /// What happens to unsynced writes and directory changes in a crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,11 +244,11 @@ impl FileSystem for SimulatedFileSystem {
         Ok(suffix[..length.min(suffix.len())].to_vec())
     }
 
-    fn map_file(&self, path: &Path) -> io::Result<Bytes> {
+    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
         let mut state = begin_read(&self.state)?;
         let content = &state.disk.get_file(path)?.visible;
-        let mut buffer: Vec<u8> = Vec::with_capacity(content.len() + MAPPING_ALIGNMENT);
-        let padding = buffer.as_ptr().align_offset(MAPPING_ALIGNMENT);
+        let mut buffer: Vec<u8> = Vec::with_capacity(content.len() + BUFFER_ALIGNMENT);
+        let padding = buffer.as_ptr().align_offset(BUFFER_ALIGNMENT);
         buffer.resize(padding, 0);
         buffer.extend_from_slice(content);
         Ok(Bytes::from_owner(buffer).split_off(padding))
