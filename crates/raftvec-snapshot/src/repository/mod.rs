@@ -62,6 +62,7 @@ struct State {
     snapshots: BTreeMap<ManifestId, Snapshot>,
     download: Option<Snapshot>,
     quarantine_count: u64,
+    manifest_damage: Vec<String>,
 }
 
 impl Repository {
@@ -89,6 +90,11 @@ impl Repository {
     /// opened. When it rises, a snapshot may need repair.
     pub fn get_quarantine_count(&self) -> u64 {
         self.lock_state().quarantine_count
+    }
+
+    /// Returns, once, a description of each damaged manifest that [`Repository::open`] removed.
+    pub fn take_manifest_damage(&self) -> Vec<String> {
+        std::mem::take(&mut self.lock_state().manifest_damage)
     }
 
     /// Lists the published snapshots, newest first, including incomplete ones.

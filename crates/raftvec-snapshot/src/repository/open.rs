@@ -75,6 +75,7 @@ impl Repository {
             Err(error @ Error::Damaged { .. }) => {
                 tracing::warn!(%name, %error, "removing a damaged snapshot manifest");
                 self.remove_file(name)?;
+                self.lock_state().manifest_damage.push(error.to_string());
                 Ok(None)
             }
             other => other,

@@ -103,9 +103,9 @@ impl Repository {
         Ok(report)
     }
 
-    /// Returns the number of rewritten manifests. A failure, such as a full disk, is only logged
-    /// so that the data files are still verified.
-    fn scrub_manifests(&self) -> usize {
+    /// Rewrites the damaged manifests from memory and returns their number. A failure, such as a
+    /// full disk, is only logged so that the data files are still verified.
+    pub fn scrub_manifests(&self) -> usize {
         let _directory = self.lock_directory();
         let snapshots = self.lock_state().snapshots.clone();
         let mut rewritten_count = 0;
