@@ -1,0 +1,91 @@
+//! The settings and dependencies of a [`crate::ReplicaHost`].
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_log::LogStore;
+use raftvec_snapshot::FileSystem;
+use raftvec_transfer::BlockingExecutor;
+use raftvec_transport::Transport;
+
+use crate::{ClusterId, NodeId};
+
+/// Settings shared by all replicas of a node.
+#[derive(Clone, Debug)]
+pub struct ReplicationConfig {
+    /// Interval between a leader's heartbeats. It must be less than `election_timeout`.
+    pub heartbeat_interval: Duration,
+    /// A leader's lease is twice this value. A follower campaigns after the lease plus a random
+    /// delay of one to two times this value.
+    pub election_timeout: Duration,
+    /// Limit of the estimated replay and relinking time of a restart. A replica saves a snapshot
+    /// before it reaches the limit.
+    pub recovery_budget: Duration,
+    /// Limit of the bytes that are proposed or logged but not yet applied, per group.
+    pub max_unapplied_bytes: u64,
+    /// Free space below which the disk counts as full. The rest is for deletes, votes and trimming.
+    pub disk_reserve_bytes: u64,
+    /// Time without a response after which the leader keeps no log for a follower.
+    pub log_pin_timeout: Duration,
+    /// Delay before each pass that verifies a group's snapshot files.
+    pub scrub_interval: Duration,
+    /// Seed of the election timeouts. It is combined with the node id and the group id.
+    pub random_seed: u64,
+}
+
+impl Default for ReplicationConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(100),
+            election_timeout: Duration::from_millis(400),
+            recovery_budget: Duration::from_secs(10),
+            max_unapplied_bytes: 128 << 20,
+            disk_reserve_bytes: 64 << 20,
+            log_pin_timeout: Duration::from_secs(600),
+            scrub_interval: Duration::from_secs(60),
+            random_seed: 0,
+        }
+    }
+}
+
+impl ReplicationConfig {
+    /// Returns the timeout of a small peer request.
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        self.election_timeout * 3
+    }
+}
+
+/// Maps node ids to peer addresses.
+pub trait AddressResolver: Send + Sync + 'static {
+    /// Returns the peer address of `node_id`, or `None` if it is unknown.
+    fn resolve_address(&self, node_id: NodeId) -> Option<String>;
+}
+
+impl<F: Fn(NodeId) -> Option<String> + Send + Sync + 'static> AddressResolver for F {
+    fn resolve_address(&self, node_id: NodeId) -> Option<String> {
+        self(node_id)
+    }
+}
+
+/// The identity, storage and network of a node.
+pub struct HostOptions {
+    /// Messages and files of any other cluster are rejected.
+    pub cluster_id: ClusterId,
+    /// The id of this node.
+    pub node_id: NodeId,
+    /// Holds the logs of all groups.
+    pub log_store: LogStore,
+    /// Holds `snapshot_directory`.
+    pub file_system: Arc<dyn FileSystem>,
+    /// The parent of each group's snapshot repository.
+    pub snapshot_directory: PathBuf,
+    /// Carries requests to peers.
+    pub transport: Arc<dyn Transport>,
+    /// Provides the addresses for `transport`.
+    pub address_resolver: Arc<dyn AddressResolver>,
+    /// Runs file operations and state machine calls.
+    pub executor: BlockingExecutor,
+    /// Timeouts and limits.
+    pub config: ReplicationConfig,
+}

@@ -1,0 +1,94 @@
+//! Elections that start before the election timeout.
+//!
+//! Each follower keeps a request open on the leader. When the leader's process exits, the
+//! connection is reset, and the followers release their leases and campaign one after the other. A
+//! false alarm is harmless, because a pre-vote needs a majority that has released its leases.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::raft::TransferLeaderRequest;
+use raftvec_transport::TransportError;
+use tokio::time::sleep;
+
+use crate::NodeId;
+use crate::instance::Instance;
+use crate::protocol::{LONG_POLL_DURATION, RaftRequest};
+use crate::raft::Vote;
+
+/// Lets the other followers release their leases before the first pre-vote arrives.
+const FIRST_CAMPAIGN_DELAY: Duration = Duration::from_millis(5);
+/// The delay between the campaigns of successive voters, which prevents split votes.
+const CAMPAIGN_INTERVAL: Duration = Duration::from_millis(30);
+/// After this many campaigns, only the election timeout starts further ones.
+const CAMPAIGN_COUNT: usize = 3;
+
+impl Instance {
+    pub async fn monitor_leader(&self) -> Infallible {
+        loop {
+            let leader_vote = *self.group.leader_vote.borrow();
+            let leader_change = self.group.wait_for_leader_change(leader_vote);
+            match leader_vote.filter(|vote| vote.leader_id.voted_for != self.group.host.node_id) {
+                Some(vote) => tokio::select! {
+                    biased;
+                    () = leader_change => {}
+                    () = self.replace_stopped_leader(vote) => {}
+                },
+                None => leader_change.await,
+            }
+        }
+    }
+
+    async fn replace_stopped_leader(&self, vote: Vote) {
+        // The second request distinguishes a stopped process from one broken connection.
+        while !(self.has_leader_stopped(vote).await && self.has_leader_stopped(vote).await) {}
+        let leader = vote.leader_id.voted_for;
+        tracing::debug!(leader, "the leader has stopped");
+        // A transfer to another node has one local effect: it releases the lease.
+        _ = self
+            .raft
+            .handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None))
+            .await;
+        self.campaign_in_turn(Some(vote), Some(leader)).await;
+        sleep(self.group.host.config.get_request_timeout()).await;
+    }
+
+    async fn has_leader_stopped(&self, vote: Vote) -> bool {
+        let timeout = LONG_POLL_DURATION + self.group.host.config.get_request_timeout();
+        let request = RaftRequest::WatchLeader(vote);
+        let response = self
+            .group
+            .call_peer(vote.leader_id.voted_for, request, timeout)
+            .await;
+        !matches!(response, Ok(true) | Err(TransportError::Timeout))
+    }
+
+    pub fn is_leading_with(&self, vote: Vote) -> bool {
+        self.raft.is_leader() && self.log.get_vote() == Some(vote)
+    }
+
+    /// Elects the first leader of a new or completely restarted group.
+    pub async fn campaign_after_start(&self) {
+        if self.group.get_leader().is_none() {
+            self.campaign_in_turn(self.log.get_vote(), None).await;
+        }
+    }
+
+    /// Sends pre-votes in this voter's time slots while the local vote is `initial_vote`.
+    async fn campaign_in_turn(&self, initial_vote: Option<Vote>, stopped_leader: Option<NodeId>) {
+        let mut candidates = self.list_voters();
+        candidates.retain(|&voter| Some(voter) != stopped_leader);
+        let Some(rank) = self.get_rank(&candidates) else {
+            return;
+        };
+        sleep(FIRST_CAMPAIGN_DELAY + CAMPAIGN_INTERVAL * rank).await;
+        for _ in 0..CAMPAIGN_COUNT {
+            // The trigger starts an election even while elections are disabled.
+            if self.log.get_vote() != initial_vote || !self.is_confirmed() {
+                return;
+            }
+            _ = self.raft.trigger().elect(true).await;
+            sleep(CAMPAIGN_INTERVAL * candidates.len() as u32).await;
+        }
+    }
+}

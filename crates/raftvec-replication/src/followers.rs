@@ -1,0 +1,78 @@
+//! What a leader has learned from its followers' responses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::NodeId;
+
+/// A follower's need for the log.
+#[derive(Clone, Copy)]
+pub(crate) struct LogPin {
+    /// The first entry that the follower lacks, once its snapshot transfer has finished.
+    pub next_index: u64,
+    pub renewed_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Followers {
+    pins: Mutex<BTreeMap<NodeId, LogPin>>,
+    full_disks: Mutex<BTreeSet<NodeId>>,
+    first_retained_index: AtomicU64,
+}
+
+impl Followers {
+    /// The pin never moves back: heartbeats report the old position during a snapshot transfer.
+    pub fn renew_pin(&self, node_id: NodeId, next_index: u64) {
+        let mut pins = self.pins.lock();
+        let next_index = pins
+            .get(&node_id)
+            .map_or(0, |pin| pin.next_index)
+            .max(next_index);
+        pins.insert(
+            node_id,
+            LogPin {
+                next_index,
+                renewed_at: Instant::now(),
+            },
+        );
+    }
+
+    pub fn remove_pin(&self, node_id: NodeId) {
+        self.pins.lock().remove(&node_id);
+    }
+
+    /// Lists the pins whose entries have not been released for trimming.
+    pub fn list_pins(&self) -> Vec<LogPin> {
+        let pins = self.pins.lock();
+        pins.values()
+            .copied()
+            .filter(|pin| self.is_retained(pin.next_index))
+            .collect()
+    }
+
+    /// Records that the entries up to `last_index` are no longer sent to followers.
+    pub fn release_entries(&self, last_index: u64) {
+        self.first_retained_index
+            .fetch_max(last_index + 1, Ordering::Relaxed);
+    }
+
+    pub fn is_retained(&self, index: u64) -> bool {
+        index >= self.first_retained_index.load(Ordering::Relaxed)
+    }
+
+    pub fn set_disk_full(&self, node_id: NodeId, is_disk_full: bool) {
+        let mut full_disks = self.full_disks.lock();
+        if is_disk_full {
+            full_disks.insert(node_id);
+        } else {
+            full_disks.remove(&node_id);
+        }
+    }
+
+    pub fn list_full_disks(&self) -> BTreeSet<NodeId> {
+        self.full_disks.lock().clone()
+    }
+}

@@ -1,0 +1,185 @@
+//! The state of a replica that outlives each [`Instance`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use raftvec_transfer::Progress;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::host::HostServices;
+use crate::instance::Instance;
+use crate::raft::{RaftLog, Vote};
+use crate::read_gate::ReadGate;
+use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, StateMachine};
+
+/// What the catalog says about a group.
+#[derive(Clone)]
+pub(crate) struct Placement {
+    pub known_voters: BTreeSet<NodeId>,
+    pub may_initialize: bool,
+}
+
+/// The parts of [`crate::ReplicaStatus`] that cannot be derived from other state.
+#[derive(Clone, Default)]
+pub(crate) struct Diagnostics {
+    /// The phase while the read gate is closed.
+    pub recovery_phase: ReplicaPhase,
+    /// Describes a wait that the operator override ends.
+    pub overridable_wait: Option<String>,
+    pub snapshots_saved: u64,
+    pub snapshots_installed: u64,
+    pub repair_count: u64,
+    pub last_damage: Option<String>,
+}
+
+/// This node's part of one Raft group.
+pub(crate) struct Group {
+    pub host: Arc<HostOptions>,
+    pub services: Arc<HostServices>,
+    pub group_id: GroupId,
+    pub state_machine: Arc<dyn StateMachine>,
+    pub placement: Mutex<Placement>,
+    /// Present before `instance`, so that polls are answered while Raft is stopped.
+    pub log: ArcSwapOption<RaftLog>,
+    /// Present while Raft runs.
+    pub instance: ArcSwapOption<Instance>,
+    /// The vote of the current leader.
+    pub leader_vote: watch::Sender<Option<Vote>>,
+    pub gate: ReadGate,
+    pub diagnostics: Mutex<Diagnostics>,
+    pub transfer_progress: Progress,
+    /// Set by the operator override, and cleared when the disk is confirmed.
+    pub is_rejoin_forced: AtomicBool,
+    /// Set while the local state is known to be wrong and has not been discarded.
+    pub needs_rebuild: watch::Sender<bool>,
+    pub stop_token: CancellationToken,
+    pub supervisor: TaskTracker,
+    blocking_work: TaskTracker,
+}
+
+impl Group {
+    pub fn new(
+        host: Arc<HostOptions>,
+        services: Arc<HostServices>,
+        group_id: GroupId,
+        placement: Placement,
+        state_machine: Arc<dyn StateMachine>,
+    ) -> Self {
+        Self {
+            host,
+            services,
+            group_id,
+            state_machine,
+            placement: Mutex::new(placement),
+            log: ArcSwapOption::empty(),
+            instance: ArcSwapOption::empty(),
+            leader_vote: watch::Sender::new(None),
+            gate: ReadGate::new(),
+            diagnostics: Mutex::default(),
+            transfer_progress: Progress::default(),
+            is_rejoin_forced: AtomicBool::new(false),
+            needs_rebuild: watch::Sender::new(false),
+            stop_token: CancellationToken::new(),
+            supervisor: create_closed_tracker(),
+            blocking_work: create_closed_tracker(),
+        }
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.leader_vote
+            .borrow()
+            .map(|vote| vote.leader_id.voted_for)
+    }
+
+    pub async fn wait_for_leader_change(&self, previous_vote: Option<Vote>) {
+        wait_for_value(&self.leader_vote, |vote| *vote != previous_vote).await;
+    }
+
+    /// Returns the other members according to the log and the placement.
+    pub fn list_peers(&self) -> BTreeSet<NodeId> {
+        let mut peers = self.placement.lock().known_voters.clone();
+        if let Some(log) = self.log.load_full() {
+            peers.extend(log.get_summary().get_effective_membership().voter_ids());
+        }
+        peers.remove(&self.host.node_id);
+        peers
+    }
+
+    /// Stops serving reads until the replica has caught up again.
+    pub fn enter_recovery_phase(&self, phase: ReplicaPhase) {
+        self.diagnostics.lock().recovery_phase = phase;
+        self.gate.close();
+        tracing::info!(group_id = self.group_id, %phase, "replica changed its phase");
+    }
+
+    pub fn set_overridable_wait(&self, description: Option<String>) {
+        self.diagnostics.lock().overridable_wait = description;
+    }
+
+    /// Reports damage once, however often a repair is attempted.
+    pub fn record_damage(&self, description: String) {
+        let mut diagnostics = self.diagnostics.lock();
+        if diagnostics.last_damage.as_ref() != Some(&description) {
+            tracing::warn!(
+                group_id = self.group_id,
+                damage = description,
+                "repairing the replica"
+            );
+            diagnostics.repair_count += 1;
+            diagnostics.last_damage = Some(description);
+        }
+    }
+
+    pub fn request_rebuild(&self, reason: &str) {
+        self.record_damage(reason.to_owned());
+        self.needs_rebuild.send_replace(true);
+        self.gate.close();
+    }
+
+    /// Runs `work` on the blocking executor. It continues if the future is dropped.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let token = self.blocking_work.token();
+        let tracked_work = move || {
+            let _token = token;
+            work()
+        };
+        self.host.executor.run(tracked_work).await
+    }
+
+    pub async fn wait_for_blocking_work(&self) {
+        self.blocking_work.wait().await;
+    }
+
+    /// Stops the replica and waits until it no longer uses its files or its state machine.
+    pub async fn stop(&self) {
+        self.stop_token.cancel();
+        self.supervisor.wait().await;
+    }
+}
+
+/// Returns a tracker whose `wait` completes whenever it tracks nothing.
+pub(crate) fn create_closed_tracker() -> TaskTracker {
+    let tracker = TaskTracker::new();
+    tracker.close();
+    tracker
+}
+
+/// Returns the first value of `sender` that satisfies `condition`.
+pub(crate) async fn wait_for_value<T: Clone>(
+    sender: &watch::Sender<T>,
+    condition: impl FnMut(&T) -> bool,
+) -> T {
+    let mut receiver = sender.subscribe();
+    let value = receiver.wait_for(condition).await;
+    value
+        .expect("the borrowed sender keeps the channel open")
+        .clone()
+}

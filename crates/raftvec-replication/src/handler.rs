@@ -1,0 +1,192 @@
+//! The receiving side of [`crate::protocol`].
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use raftvec_transport::{Handler, TransportError, decode_message, encode_message};
+
+use crate::group::Group;
+use crate::host::GroupTable;
+use crate::instance::Instance;
+use crate::protocol::{
+    AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
+};
+use crate::raft::{LogId, TypeConfig};
+use crate::{ClusterId, NodeId};
+
+/// An error whose message is returned to the peer.
+pub(crate) type Rejection = Box<dyn std::error::Error + Send + Sync>;
+
+pub(crate) struct RaftHandler {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub groups: GroupTable,
+}
+
+#[async_trait]
+impl Handler for RaftHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let response = self.route_request(decode_message(&request)?).await;
+        response.map_err(|error| TransportError::Rejected(error.to_string()))
+    }
+}
+
+impl RaftHandler {
+    async fn route_request(&self, envelope: Envelope) -> Result<Bytes, Rejection> {
+        let Envelope {
+            cluster_id,
+            group_id,
+            source,
+            target,
+            request,
+        } = envelope;
+        if (cluster_id, target) != (self.cluster_id, self.node_id) {
+            return Err(format!(
+                "request for cluster_id={cluster_id} node_id={target} reached cluster_id={} node_id={}",
+                self.cluster_id, self.node_id
+            )
+            .into());
+        }
+        let group = self.groups.read().get(&group_id).cloned();
+        let group =
+            group.ok_or_else(|| format!("node_id={target} does not host group_id={group_id}"))?;
+        match request {
+            Request::Poll => Ok(encode_message(&group.answer_poll()?)),
+            Request::Raft(request) => group.get_instance()?.handle_request(source, request).await,
+        }
+    }
+}
+
+impl Group {
+    fn answer_poll(&self) -> Result<PollResponse, Rejection> {
+        let log = self
+            .log
+            .load_full()
+            .ok_or("the replica's log is not open")?;
+        Ok(PollResponse {
+            report: log.create_report(),
+            phase: self.get_phase(),
+        })
+    }
+}
+
+impl Instance {
+    async fn handle_request(
+        &self,
+        source: NodeId,
+        request: RaftRequest,
+    ) -> Result<Bytes, Rejection> {
+        Ok(match request {
+            RaftRequest::Append(request) => encode_message(&self.handle_append(request).await?),
+            RaftRequest::Vote(request) => {
+                self.check_may_vote(&request)?;
+                encode_message(&self.raft.vote(request).await?)
+            }
+            RaftRequest::PreVote(request) => {
+                self.check_may_vote(&request)?;
+                encode_message(&self.raft.pre_vote(request).await?)
+            }
+            RaftRequest::TransferLeader(request) => {
+                // A transfer starts an election even while elections are disabled.
+                if *request.to_node_id() == self.group.host.node_id && !self.is_confirmed() {
+                    return Err("a replica with an unconfirmed disk cannot lead".into());
+                }
+                encode_message(&self.raft.handle_transfer_leader(request).await?)
+            }
+            RaftRequest::OfferSnapshot(offer) => {
+                encode_message(&self.handle_snapshot_offer(offer).await?)
+            }
+            RaftRequest::ReadIndex { is_catching_up } => {
+                if is_catching_up {
+                    self.raft.trigger().reset_backoff([source]).await?;
+                }
+                encode_message(&self.confirm_read_index().await?)
+            }
+            RaftRequest::WatchLeader(vote) => {
+                let change = self.group.wait_for_leader_change(Some(vote));
+                let is_leading = self.is_leading_with(vote)
+                    && (tokio::time::timeout(LONG_POLL_DURATION, change)
+                        .await
+                        .is_err()
+                        || self.is_leading_with(vote));
+                encode_message(&is_leading)
+            }
+        })
+    }
+
+    fn check_may_vote(&self, request: &VoteRequest<TypeConfig>) -> Result<(), Rejection> {
+        let candidate_position = request.last_log_id.map(crate::raft::get_log_position);
+        if self.rejoin.lock().may_vote(candidate_position.as_ref()) {
+            return Ok(());
+        }
+        Err(format!("the rejoin rule forbids a vote for last_log_id={candidate_position:?}").into())
+    }
+
+    async fn handle_append(
+        &self,
+        request: AppendEntriesRequest<TypeConfig>,
+    ) -> Result<AppendResponse, Rejection> {
+        if Some(request.vote) >= self.log.get_vote() {
+            let entry_ids = request.entries.iter().map(|entry| entry.log_id);
+            self.check_history(request.prev_log_id.into_iter().chain(entry_ids))?;
+        }
+        let disk_space = &self.group.services.disk_space;
+        if request
+            .entries
+            .iter()
+            .any(|entry| crate::raft::get_command(entry).is_some())
+            && disk_space.is_exhausted()
+        {
+            return Err("the follower's disk is full".into());
+        }
+        if !request.entries.is_empty() {
+            self.wait_for_apply_capacity().await?;
+        }
+        Ok(AppendResponse {
+            result: self
+                .raft
+                .append_entries(request)
+                .await?
+                .map_err(AppendRefusal::from),
+            is_disk_full: disk_space.is_full(),
+        })
+    }
+
+    /// Delays the leader while too much is unapplied, because Raft reads committed entries into
+    /// memory without a byte limit. Uncommitted entries are not awaited: committing them may
+    /// require this request.
+    async fn wait_for_apply_capacity(&self) -> Result<(), Rejection> {
+        if let Some(committed) = self.log.get_committed()
+            && self.is_apply_backlogged()
+        {
+            let applied = self.group.gate.wait_for_applied_index(committed.index);
+            let result = tokio::time::timeout(LONG_POLL_DURATION, applied).await;
+            result.map_err(|_| "the follower's apply queue is full")?;
+        }
+        Ok(())
+    }
+
+    /// Rebuilds the replica if the leader's log contradicts what is committed here. That happens
+    /// only after the operator override, and Raft would skip the differing entries.
+    pub fn check_history(
+        &self,
+        leader_log_ids: impl IntoIterator<Item = LogId>,
+    ) -> Result<(), Rejection> {
+        let Some(committed) = self.log.get_committed() else {
+            return Ok(());
+        };
+        let conflict = leader_log_ids
+            .into_iter()
+            .take_while(|log_id| log_id.index <= committed.index)
+            .find(|&log_id| {
+                log_id > committed || (log_id.index == committed.index && log_id != committed)
+            });
+        let Some(log_id) = conflict else {
+            return Ok(());
+        };
+        let reason =
+            format!("the leader's log id {log_id} contradicts the committed log id {committed}");
+        self.group.request_rebuild(&reason);
+        Err(reason.into())
+    }
+}

@@ -1,0 +1,168 @@
+//! The replicas of one node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::RwLock;
+use raftvec_transfer::{Donor, Fetcher};
+use raftvec_transport::Handler;
+use tokio::sync::SetOnce;
+
+use crate::disk_space::DiskSpace;
+use crate::group::{Group, Placement};
+use crate::handler::RaftHandler;
+use crate::{GroupId, HostOptions, NodeId, Replica, ReplicationError, StateMachine, lifecycle};
+
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) type GroupTable = Arc<RwLock<BTreeMap<GroupId, Arc<Group>>>>;
+
+/// The services that all replicas of a node share.
+pub(crate) struct HostServices {
+    pub donor: Arc<Donor>,
+    pub fetcher: Fetcher,
+    pub disk_space: Arc<DiskSpace>,
+    pub fatal_error: SetOnce<String>,
+}
+
+impl HostOptions {
+    pub(crate) fn get_group_directory(&self, group_id: GroupId) -> PathBuf {
+        self.snapshot_directory.join(format!("group-{group_id}"))
+    }
+}
+
+/// Opens, finds and removes the replicas of a node. Clones share their state.
+#[derive(Clone)]
+pub struct ReplicaHost {
+    options: Arc<HostOptions>,
+    services: Arc<HostServices>,
+    groups: GroupTable,
+}
+
+impl ReplicaHost {
+    /// Creates a host without replicas. It requires a tokio runtime.
+    pub fn new(options: HostOptions) -> Self {
+        let options = Arc::new(options);
+        let services = Arc::new(HostServices {
+            donor: Arc::new(Donor::new(options.executor)),
+            fetcher: Fetcher::new(options.transport.clone(), options.executor),
+            disk_space: DiskSpace::start_monitor(options.clone()),
+            fatal_error: SetOnce::new(),
+        });
+        Self {
+            options,
+            services,
+            groups: GroupTable::default(),
+        }
+    }
+
+    /// Returns the handler for [`raftvec_transport::Service::Raft`].
+    pub fn get_raft_handler(&self) -> Arc<dyn Handler> {
+        Arc::new(RaftHandler {
+            cluster_id: self.options.cluster_id,
+            node_id: self.options.node_id,
+            groups: self.groups.clone(),
+        })
+    }
+
+    /// Returns the handler for [`raftvec_transport::Service::Transfer`].
+    pub fn get_transfer_handler(&self) -> Arc<dyn Handler> {
+        self.services.donor.clone()
+    }
+
+    /// Starts the recovery of a replica in the background, or returns the replica if it is open.
+    ///
+    /// `known_voters` are the voters according to the placement. To create a group, pass the same
+    /// voters and `may_initialize` on each of them.
+    pub fn open_replica(
+        &self,
+        group_id: GroupId,
+        known_voters: BTreeSet<NodeId>,
+        may_initialize: bool,
+        state_machine: Arc<dyn StateMachine>,
+    ) -> Replica {
+        let mut groups = self.groups.write();
+        let group = groups.entry(group_id).or_insert_with(|| {
+            let placement = Placement {
+                known_voters,
+                may_initialize,
+            };
+            let (options, services) = (self.options.clone(), self.services.clone());
+            let group = Arc::new(Group::new(
+                options,
+                services,
+                group_id,
+                placement,
+                state_machine,
+            ));
+            lifecycle::spawn_supervisor(group.clone());
+            group
+        });
+        Replica::new(group.clone())
+    }
+
+    /// Returns the replica of `group_id` if it is open.
+    pub fn get_replica(&self, group_id: GroupId) -> Option<Replica> {
+        self.get_group(group_id).map(Replica::new)
+    }
+
+    /// Stops the replica of `group_id` if it is open, and deletes its snapshots and its log.
+    pub async fn remove_replica(&self, group_id: GroupId) -> Result<(), ReplicationError> {
+        if let Some(group) = self.get_group(group_id) {
+            group.stop().await;
+        }
+        // The stopped replica stays in the table meanwhile, so that its files cannot be reopened.
+        let result = self.remove_files(group_id).await;
+        self.groups.write().remove(&group_id);
+        result
+    }
+
+    async fn remove_files(&self, group_id: GroupId) -> Result<(), ReplicationError> {
+        let file_system = self.options.file_system.clone();
+        let directory = self.options.get_group_directory(group_id);
+        let removal = self
+            .options
+            .executor
+            .run(move || file_system.remove_directory(&directory));
+        removal.await.map_err(ReplicationError::from_storage)?;
+        let removal = self.options.log_store.remove_group(group_id);
+        removal.await.map_err(ReplicationError::from_storage)
+    }
+
+    /// Transfers every leadership, waiting for a bounded time, and then stops all replicas.
+    pub async fn shutdown(&self) {
+        let groups = self.list_groups();
+        let instances = groups.iter().filter_map(|group| group.instance.load_full());
+        let handovers =
+            instances.map(|instance| async move { instance.hand_over_leadership().await });
+        _ = tokio::time::timeout(HANDOVER_TIMEOUT, join_all(handovers)).await;
+        self.abort().await;
+    }
+
+    /// Stops all replicas without transferring leadership.
+    pub async fn abort(&self) {
+        join_all(self.list_groups().iter().map(|group| group.stop())).await;
+    }
+
+    /// Returns whether this node's free space is below the reserve.
+    pub fn is_disk_full(&self) -> bool {
+        self.services.disk_space.is_full()
+    }
+
+    /// Waits for a failure after which the process must exit: the log store has stopped, or the
+    /// disk holds data of another cluster or format version.
+    pub async fn wait_for_fatal_error(&self) -> String {
+        self.services.fatal_error.wait().await.clone()
+    }
+
+    fn get_group(&self, group_id: GroupId) -> Option<Arc<Group>> {
+        self.groups.read().get(&group_id).cloned()
+    }
+
+    fn list_groups(&self) -> Vec<Arc<Group>> {
+        self.groups.read().values().cloned().collect()
+    }
+}

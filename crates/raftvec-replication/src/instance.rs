@@ -1,0 +1,132 @@
+//! One run of Raft for a replica. A repair replaces the instance as a process restart would.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use raftvec_rejoin::Rejoin;
+use tokio::sync::{Semaphore, watch};
+
+use crate::NodeId;
+use crate::error::Failure;
+use crate::followers::Followers;
+use crate::group::Group;
+use crate::raft::{Applier, LogPosition, Raft, RaftLog, start_raft};
+use crate::read_index::ReadRounds;
+use crate::snapshot::{SaveHistory, SnapshotOffer};
+
+pub(crate) struct Instance {
+    pub group: Arc<Group>,
+    pub raft: Raft,
+    pub log: Arc<RaftLog>,
+    pub applier: Arc<Applier>,
+    pub rejoin: Mutex<Rejoin<LogPosition>>,
+    pub followers: Arc<Followers>,
+    pub read_rounds: ReadRounds,
+    /// One permit for each byte that may wait in a proposal.
+    pub proposal_capacity: Semaphore,
+    /// The newest request of a leader to install a snapshot.
+    pub snapshot_offer: watch::Sender<Option<SnapshotOffer>>,
+    /// Locked while a snapshot is saved or the log is trimmed.
+    pub save_history: tokio::sync::Mutex<SaveHistory>,
+}
+
+impl Group {
+    /// Returns the running instance, or a message that says why there is none.
+    pub fn get_instance(&self) -> Result<Arc<Instance>, String> {
+        self.instance.load_full().ok_or_else(|| {
+            format!(
+                "Raft is not running for group_id={}; phase={}",
+                self.group_id,
+                self.get_phase()
+            )
+        })
+    }
+}
+
+impl Instance {
+    /// Starts Raft with elections disabled.
+    pub async fn start(
+        group: Arc<Group>,
+        log: Arc<RaftLog>,
+        applier: Arc<Applier>,
+        rejoin: Mutex<Rejoin<LogPosition>>,
+    ) -> Result<Self, Failure> {
+        let followers = Arc::new(Followers::default());
+        Ok(Self {
+            raft: start_raft(&group, &log, &applier, &followers).await?,
+            proposal_capacity: Semaphore::new(group.host.config.max_unapplied_bytes as usize),
+            group,
+            log,
+            applier,
+            rejoin,
+            followers,
+            read_rounds: ReadRounds::default(),
+            snapshot_offer: watch::Sender::new(None),
+            save_history: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Runs the background work until Raft stops or a file is found damaged.
+    pub async fn run_until_failure(&self) -> Failure {
+        let serve = async {
+            match self.confirm_disk().await {
+                Ok(()) => {
+                    match tokio::join!(self.campaign_after_start(), self.refresh_read_gate()).1 {}
+                }
+                Err(failure) => failure,
+            }
+        };
+        tokio::select! {
+            biased;
+            failure = self.track_leader() => failure,
+            failure = serve => failure,
+            never = self.run_read_rounds() => match never {},
+            never = self.monitor_leader() => match never {},
+            never = self.install_offered_snapshots() => match never {},
+            never = self.maintain_snapshots() => match never {},
+            never = self.scrub_snapshots() => match never {},
+            never = self.repair_quarantined_files() => match never {},
+        }
+    }
+
+    /// Publishes each change of leader until Raft stops.
+    async fn track_leader(&self) -> Failure {
+        let mut receiver = self.raft.server_metrics();
+        loop {
+            let leader_vote = {
+                let metrics = receiver.borrow_and_update();
+                let is_current = metrics.current_leader == Some(metrics.vote.leader_id.voted_for);
+                (is_current && metrics.vote.committed).then_some(metrics.vote)
+            };
+            if *self.group.leader_vote.borrow() != leader_vote {
+                self.group.leader_vote.send_replace(leader_vote);
+                let term = leader_vote.map(|vote| vote.leader_id.term);
+                tracing::info!(leader = self.group.get_leader(), term, "leader changed");
+            }
+            if receiver.changed().await.is_err() {
+                let state = self.raft.metrics().borrow_watched().running_state.clone();
+                let reason = state.map_or_else(|error| error.to_string(), |()| "panic".to_owned());
+                return Failure::Recoverable(format!("Raft stopped: {reason}"));
+            }
+        }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.rejoin.lock().is_confirmed()
+    }
+
+    pub fn list_voters(&self) -> BTreeSet<NodeId> {
+        self.raft.voter_ids().collect()
+    }
+
+    /// Returns this node's index among `voters`. The order depends on the group, so that no node is
+    /// first in all of its groups.
+    pub fn get_rank(&self, voters: &BTreeSet<NodeId>) -> Option<u32> {
+        let index = voters
+            .iter()
+            .position(|&voter| voter == self.group.host.node_id)?;
+        Some((self.group.group_id.wrapping_add(index as u64) % voters.len() as u64) as u32)
+    }
+}

@@ -1,0 +1,47 @@
+//! Raft groups with snapshot recovery, self-repair and consistent reads.
+//!
+//! A node has one [`ReplicaHost`], and one [`Replica`] for each Raft group that it hosts. A replica
+//! feeds committed commands to a [`StateMachine`], saves and loads its snapshots, and decides when
+//! it may be read. `docs/replication.md` describes the protocol.
+//!
+//! The crate uses only tokio's clock, seeded randomness and the caller's blocking executor, so it
+//! runs unchanged in a deterministic simulation.
+
+mod config;
+mod disk_space;
+mod error;
+mod failover;
+mod followers;
+mod group;
+mod handler;
+mod host;
+mod instance;
+mod lifecycle;
+mod membership;
+mod proposal;
+mod protocol;
+mod raft;
+mod read_gate;
+mod read_index;
+mod recovery;
+mod replica;
+mod snapshot;
+mod state_machine;
+mod status;
+
+pub use config::{AddressResolver, HostOptions, ReplicationConfig};
+pub use error::{ProposeError, ReadError, Refusal, ReplicationError};
+pub use host::ReplicaHost;
+pub use proposal::MAX_COMMAND_BYTES;
+pub use read_gate::ReadPermit;
+pub use read_index::ReadConsistency;
+pub use replica::Replica;
+pub use state_machine::{RecoveryWork, SnapshotWriter, StateMachine};
+pub use status::{ReplicaPhase, ReplicaStatus};
+
+/// Identifies a node within its cluster.
+pub type NodeId = u64;
+/// Identifies a Raft group within its cluster.
+pub type GroupId = u64;
+/// Identifies a cluster.
+pub type ClusterId = uuid::Uuid;

@@ -1,0 +1,200 @@
+//! Membership changes and leadership transfer.
+//!
+//! The rejoin rule relies on three properties of these operations: a new voter is a learner first,
+//! a removed voter does not stay as a learner, and a leader never removes itself.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use openraft::ChangeMembers;
+use openraft::errors::{ClientWriteError, RaftError};
+use openraft::impls::EmptyNode;
+
+use crate::group::wait_for_value;
+use crate::instance::Instance;
+use crate::raft::Membership;
+use crate::{NodeId, ReplicaPhase, ReplicationError};
+
+type Result<T> = std::result::Result<T, ReplicationError>;
+
+impl Instance {
+    pub async fn add_learner(&self, node_id: NodeId) -> Result<()> {
+        if self
+            .wait_for_committed_membership()
+            .await?
+            .get_node(&node_id)
+            .is_some()
+        {
+            return Ok(());
+        }
+        self.commit_change(ChangeMembers::AddNodes([(node_id, EmptyNode {})].into()))
+            .await
+    }
+
+    pub async fn change_voters(&self, voters: BTreeSet<NodeId>) -> Result<()> {
+        if voters.is_empty() {
+            return Err(ReplicationError::InvalidArgument(
+                "voters must not be empty".to_owned(),
+            ));
+        }
+        let old_voters = self
+            .wait_for_committed_membership()
+            .await?
+            .voter_ids()
+            .collect();
+        let new_voters = &voters - &old_voters;
+        for &node_id in &new_voters {
+            self.add_learner(node_id).await?;
+        }
+        for &node_id in &new_voters {
+            self.wait_until_peer_serves(node_id).await?;
+        }
+        if !voters.contains(&self.group.host.node_id) {
+            if voters.is_disjoint(&old_voters) {
+                self.commit_change(ChangeMembers::AddVoterIds(new_voters))
+                    .await?;
+            }
+            self.transfer_leadership(&voters).await?;
+            return Err(self.create_not_leader_error());
+        }
+        if *self
+            .wait_for_committed_membership()
+            .await?
+            .get_joint_config()
+            != [voters.clone()]
+        {
+            self.commit_change(ChangeMembers::ReplaceAllVoters(voters))
+                .await?;
+        }
+        let learners: BTreeSet<_> = self
+            .wait_for_committed_membership()
+            .await?
+            .non_write_voter_ids()
+            .collect();
+        if !learners.is_empty() {
+            self.commit_change(ChangeMembers::RemoveNodes(learners))
+                .await?;
+        }
+        // The removed nodes may now delete their replicas. Polls after a power loss would wait for
+        // them unless the disk shows that the change is committed.
+        self.log
+            .sync()
+            .await
+            .map_err(ReplicationError::from_storage)
+    }
+
+    /// On the leader, returns the membership once no change is in progress.
+    async fn wait_for_committed_membership(&self) -> Result<Membership> {
+        loop {
+            self.check_leadership()?;
+            // Unlike the metrics, this reflects every change whose result has been returned.
+            let membership = self.raft.with_raft_state(|state| {
+                let (committed, effective) = (
+                    state.membership_state.committed(),
+                    state.membership_state.effective(),
+                );
+                (committed.log_id() == effective.log_id()).then(|| committed.membership().clone())
+            });
+            if let Ok(Some(membership)) = membership.await {
+                return Ok(membership);
+            }
+            tokio::time::sleep(self.group.host.config.heartbeat_interval).await;
+        }
+    }
+
+    async fn commit_change(&self, change: ChangeMembers<NodeId, EmptyNode>) -> Result<()> {
+        // Raft refuses a change until this leader has a lease and has committed an entry.
+        self.catch_up_with_leader().await;
+        match self.raft.change_membership(change, false).await {
+            Ok(_) => Ok(()),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(forward))) => {
+                Err(ReplicationError::NotLeader {
+                    leader: forward.leader_id,
+                })
+            }
+            Err(error) => Err(ReplicationError::Unavailable(error.to_string())),
+        }
+    }
+
+    async fn wait_until_peer_serves(&self, node_id: NodeId) -> Result<()> {
+        while self
+            .group
+            .poll_peer(node_id)
+            .await
+            .is_none_or(|response| response.phase != ReplicaPhase::Serving)
+        {
+            tokio::time::sleep(self.group.host.config.heartbeat_interval).await;
+            self.check_leadership()?;
+        }
+        Ok(())
+    }
+
+    /// Transfers leadership to one of `candidates`, and waits until another node leads.
+    pub async fn transfer_leadership(&self, candidates: &BTreeSet<NodeId>) -> Result<()> {
+        self.check_leadership()?;
+        let successor = self.select_successor(candidates).await?;
+        let old_vote = self.log.get_vote();
+        let transfer = self.raft.trigger().transfer_leader(successor).await;
+        transfer.map_err(|error| ReplicationError::Unavailable(error.to_string()))?;
+        wait_for_value(&self.group.leader_vote, |vote| *vote > old_vote).await;
+        match self.get_other_leader() {
+            Some(_) => Ok(()),
+            None => Err(ReplicationError::Unavailable(format!(
+                "node_id={successor} did not win the election"
+            ))),
+        }
+    }
+
+    /// Returns the serving voter with the longest log. Writes are refused during a transfer, so it
+    /// must not start toward a node that cannot accept it.
+    async fn select_successor(&self, candidates: &BTreeSet<NodeId>) -> Result<NodeId> {
+        let mut voters = candidates & &self.list_voters();
+        voters.remove(&self.group.host.node_id);
+        if voters.is_empty() {
+            let message = format!("transfer targets {candidates:?} include no other voter");
+            return Err(ReplicationError::InvalidArgument(message));
+        }
+        let responses = self.group.poll_peers(voters);
+        let mut serving = responses
+            .filter(|(_, response)| std::future::ready(response.phase == ReplicaPhase::Serving));
+        let mut successors = Vec::from_iter(serving.next().await);
+        let deadline = tokio::time::Instant::now() + self.group.host.config.heartbeat_interval;
+        while let Ok(Some(successor)) = tokio::time::timeout_at(deadline, serving.next()).await {
+            successors.push(successor);
+        }
+        let best = successors
+            .into_iter()
+            .min_by_key(|(_, response)| Reverse(response.report.last_log_id));
+        best.map(|(node_id, _)| node_id).ok_or_else(|| {
+            ReplicationError::Unavailable(format!("no other voter in {candidates:?} is serving"))
+        })
+    }
+
+    /// Transfers leadership, if this replica has it, and lets the pending proposals finish.
+    pub async fn hand_over_leadership(&self) {
+        if self.transfer_leadership(&self.list_voters()).await.is_ok() {
+            self.catch_up_with_leader().await;
+        }
+    }
+
+    pub fn get_other_leader(&self) -> Option<NodeId> {
+        self.group
+            .get_leader()
+            .filter(|&leader| leader != self.group.host.node_id)
+    }
+
+    fn check_leadership(&self) -> Result<()> {
+        if self.raft.is_leader() {
+            Ok(())
+        } else {
+            Err(self.create_not_leader_error())
+        }
+    }
+
+    fn create_not_leader_error(&self) -> ReplicationError {
+        ReplicationError::NotLeader {
+            leader: self.get_other_leader(),
+        }
+    }
+}

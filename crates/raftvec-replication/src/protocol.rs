@@ -1,0 +1,158 @@
+//! The messages between the replicas of a group.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
+};
+use raftvec_rejoin::ReplicaReport;
+use raftvec_transport::{Service, TransportError, decode_message, encode_message};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::group::Group;
+use crate::raft::{LogId, LogPosition, TypeConfig, Vote};
+use crate::snapshot::SnapshotOffer;
+use crate::{ClusterId, GroupId, NodeId, ReplicaPhase};
+
+/// The longest time that a handler delays its response while it waits for an event.
+pub(crate) const LONG_POLL_DURATION: Duration = Duration::from_secs(1);
+
+/// A request with its destination, which the receiver checks because an address can be reused.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub cluster_id: ClusterId,
+    pub group_id: GroupId,
+    pub source: NodeId,
+    pub target: NodeId,
+    pub request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The response is a [`PollResponse`].
+    Poll,
+    Raft(RaftRequest),
+}
+
+/// A request that requires Raft to be running.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
+    /// The response is an [`AppendResponse`].
+    Append(AppendEntriesRequest<TypeConfig>),
+    /// The response is a `VoteResponse`.
+    Vote(VoteRequest<TypeConfig>),
+    /// The response is a `VoteResponse`.
+    PreVote(VoteRequest<TypeConfig>),
+    /// The response is a `TransferLeaderResponse`.
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// A long poll. The response is an `Option<SnapshotResponse>`, absent during the transfer.
+    OfferSnapshot(SnapshotOffer),
+    /// The response is a `u64`: a commit index, confirmed by a majority after the request arrived.
+    ReadIndex { is_catching_up: bool },
+    /// A long poll. The response is a `bool`: whether the receiver still leads with this vote.
+    WatchLeader(Vote),
+}
+
+impl From<RaftRequest> for Request {
+    fn from(request: RaftRequest) -> Self {
+        Self::Raft(request)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendResponse {
+    pub result: Result<Option<LogId>, AppendRefusal>,
+    pub is_disk_full: bool,
+}
+
+/// The serializable form of [`AppendError`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendRefusal {
+    Conflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+}
+
+impl From<AppendError<TypeConfig>> for AppendRefusal {
+    fn from(error: AppendError<TypeConfig>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => Self::Conflict {
+                log_id,
+                hint: hint.map(|hint| hint.log_ids),
+            },
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendRefusal> for AppendError<TypeConfig> {
+    fn from(refusal: AppendRefusal) -> Self {
+        match refusal {
+            AppendRefusal::Conflict { log_id, hint } => Self::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            },
+            AppendRefusal::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollResponse {
+    pub report: ReplicaReport<LogPosition>,
+    pub phase: ReplicaPhase,
+}
+
+impl Group {
+    pub async fn call_peer<Response: DeserializeOwned>(
+        &self,
+        target: NodeId,
+        request: impl Into<Request>,
+        timeout: Duration,
+    ) -> Result<Response, TransportError> {
+        let host = &self.host;
+        let address = host
+            .address_resolver
+            .resolve_address(target)
+            .ok_or_else(|| {
+                TransportError::Unreachable(format!("node_id={target} has no known address"))
+            })?;
+        let message = encode_message(&Envelope {
+            cluster_id: host.cluster_id,
+            group_id: self.group_id,
+            source: host.node_id,
+            target,
+            request: request.into(),
+        });
+        decode_message(
+            &host
+                .transport
+                .call(&address, Service::Raft, message, timeout)
+                .await?,
+        )
+    }
+
+    pub async fn poll_peer(&self, target: NodeId) -> Option<PollResponse> {
+        let timeout = self.host.config.get_request_timeout();
+        self.call_peer(target, Request::Poll, timeout).await.ok()
+    }
+
+    /// Polls `targets` concurrently and yields the responses as they arrive.
+    pub fn poll_peers(
+        &self,
+        targets: BTreeSet<NodeId>,
+    ) -> impl Stream<Item = (NodeId, PollResponse)> + Unpin {
+        let polls = targets
+            .into_iter()
+            .map(|target| async move { Some((target, self.poll_peer(target).await?)) });
+        polls
+            .collect::<FuturesUnordered<_>>()
+            .filter_map(std::future::ready)
+    }
+}

@@ -1,0 +1,303 @@
+//! The only caller of the state machine's mutating methods, and its adapter for openraft.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use parking_lot::Mutex;
+use raftvec_mutation::{Mutation, is_enabled};
+use raftvec_snapshot::{Manifest, Repository, Snapshot};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::log_codec::{decode_value, encode_value};
+use super::{
+    Entry, LogId, MAX_BATCH_BYTES, RaftLog, RaftSnapshot, SnapshotData, SnapshotMeta,
+    StoredMembership, TypeConfig, get_command, get_command_size,
+};
+use crate::error::Failure;
+use crate::group::Group;
+use crate::{SnapshotWriter, StateMachine};
+
+type Result<T> = std::result::Result<T, Failure>;
+
+pub(crate) struct Applier {
+    pub repository: Repository,
+    group: Arc<Group>,
+    log: Arc<RaftLog>,
+    instance_token: CancellationToken,
+    /// The position of the state machine. It is locked during each call of the state machine, so
+    /// a snapshot captures the two together.
+    position: Mutex<SnapshotMeta>,
+    /// The position of the newest durable snapshot.
+    newest_snapshot: Mutex<SnapshotMeta>,
+    total_apply_duration: Mutex<Duration>,
+}
+
+impl Applier {
+    pub fn new(
+        group: Arc<Group>,
+        log: Arc<RaftLog>,
+        repository: Repository,
+        instance_token: CancellationToken,
+    ) -> Self {
+        Self {
+            repository,
+            group,
+            log,
+            instance_token,
+            position: Mutex::default(),
+            newest_snapshot: Mutex::default(),
+            total_apply_duration: Mutex::default(),
+        }
+    }
+
+    pub fn decode_position(snapshot: &Snapshot) -> Result<SnapshotMeta> {
+        Ok(decode_value(&snapshot.manifest().raft_state)?)
+    }
+
+    pub fn get_snapshot_index(&self) -> u64 {
+        self.newest_snapshot.lock().last_log_id.index().unwrap_or(0)
+    }
+
+    pub fn get_total_apply_duration(&self) -> Duration {
+        *self.total_apply_duration.lock()
+    }
+
+    /// Runs `operation` on the blocking executor, unless the instance has been stopped: openraft's
+    /// worker task can outlive its shutdown, and must not change the next instance's state.
+    async fn access_state<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&dyn StateMachine, &mut SnapshotMeta) -> T + Send + 'static,
+    ) -> Result<T> {
+        let applier = self.clone();
+        let work = move || {
+            let mut position = applier.position.lock();
+            if applier.instance_token.is_cancelled() {
+                return Err(Failure::from_stopped_instance());
+            }
+            let output = operation(&*applier.group.state_machine, &mut position);
+            applier
+                .group
+                .gate
+                .set_applied_index(position.last_log_id.index().unwrap_or(0));
+            Ok(output)
+        };
+        self.group.run_blocking(work).await
+    }
+
+    pub async fn apply_entries(self: &Arc<Self>, entries: Vec<Entry>) -> Result<Vec<Bytes>> {
+        let apply = self.access_state(move |state_machine, position| {
+            let started_at = Instant::now();
+            let mut commands = Vec::with_capacity(entries.len());
+            for entry in entries {
+                commands.push((entry.log_id.index, get_command(&entry).cloned()));
+                position.last_log_id = Some(entry.log_id);
+                if let EntryPayload::Membership(membership) = entry.payload {
+                    position.last_membership =
+                        StoredMembership::new(position.last_log_id, membership);
+                }
+            }
+            (state_machine.apply(&commands), started_at.elapsed())
+        });
+        let (results, duration) = apply.await?;
+        *self.total_apply_duration.lock() += duration;
+        Ok(results)
+    }
+
+    /// Replaces the state with a published snapshot, or with the empty state.
+    pub async fn replace_state(
+        self: &Arc<Self>,
+        snapshot: Option<Snapshot>,
+    ) -> Result<SnapshotMeta> {
+        let meta = snapshot
+            .as_ref()
+            .map(Self::decode_position)
+            .transpose()?
+            .unwrap_or_default();
+        self.group.gate.drain_reads().await;
+        let (repository, new_position) = (self.repository.clone(), meta.clone());
+        let replace = self.access_state(move |state_machine, position| {
+            match snapshot {
+                Some(snapshot) => state_machine.restore(&repository, snapshot.manifest())?,
+                None => state_machine.reset(),
+            }
+            *position = new_position;
+            raftvec_snapshot::Result::Ok(())
+        });
+        replace.await??;
+        *self.newest_snapshot.lock() = meta.clone();
+        Ok(meta)
+    }
+
+    pub async fn capture_snapshot(
+        self: &Arc<Self>,
+    ) -> Result<(SnapshotMeta, Box<dyn SnapshotWriter>)> {
+        self.access_state(|state_machine, position| {
+            (position.clone(), state_machine.capture_snapshot())
+        })
+        .await
+    }
+
+    /// Writes and publishes a captured snapshot while entries are applied.
+    pub async fn write_snapshot(
+        self: &Arc<Self>,
+        meta: SnapshotMeta,
+        writer: Box<dyn SnapshotWriter>,
+    ) -> Result<()> {
+        let applier = self.clone();
+        let work = move || {
+            if applier.instance_token.is_cancelled() {
+                return Err(Failure::from_stopped_instance());
+            }
+            let repository = &applier.repository;
+            let (contents, _handles) = writer.write(repository)?;
+            let recorded_meta = apply_position_mutation(meta.clone());
+            repository.publish(Manifest {
+                cluster_id: repository.cluster_id(),
+                group_id: repository.group_id(),
+                last_applied_index: recorded_meta.last_log_id.index().unwrap_or(0),
+                raft_state: encode_value(&recorded_meta),
+                contents,
+            })?;
+            // A newer snapshot may have been installed since the capture.
+            let mut newest_snapshot = applier.newest_snapshot.lock();
+            if meta.last_log_id > newest_snapshot.last_log_id {
+                *newest_snapshot = meta;
+            }
+            Ok(())
+        };
+        self.group.run_blocking(work).await
+    }
+
+    /// Runs `operation` on the repository, on the blocking executor.
+    pub async fn access_repository<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Repository) -> raftvec_snapshot::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (repository, instance_token) = (self.repository.clone(), self.instance_token.clone());
+        let work = move || {
+            if instance_token.is_cancelled() {
+                return Err(Failure::from_stopped_instance());
+            }
+            Ok(operation(&repository)?)
+        };
+        self.group.run_blocking(work).await
+    }
+
+    /// Makes a peer's downloaded snapshot the newest local one.
+    pub async fn publish_download(&self, snapshot: Snapshot) -> Result<Snapshot> {
+        let published = self
+            .access_repository(move |repository| repository.publish(snapshot.manifest().clone()))
+            .await?;
+        self.group.diagnostics.lock().snapshots_installed += 1;
+        Ok(published)
+    }
+
+    pub async fn remove_snapshots(&self, index_range: Range<u64>) -> Result<()> {
+        let removal = self.access_repository(move |repository| {
+            let snapshots = repository.list_snapshots();
+            let indexes = snapshots
+                .iter()
+                .map(|snapshot| snapshot.manifest().last_applied_index);
+            indexes
+                .filter(|index| index_range.contains(index))
+                .try_for_each(|index| repository.remove_snapshot(index))
+        });
+        removal.await
+    }
+
+    fn describe_newest_snapshot(&self) -> RaftSnapshot {
+        RaftSnapshot {
+            meta: self.newest_snapshot.lock().clone(),
+            snapshot: None,
+        }
+    }
+}
+
+fn apply_position_mutation(mut meta: SnapshotMeta) -> SnapshotMeta {
+    if let Some(log_id) = &mut meta.last_log_id {
+        log_id.index += u64::from(is_enabled(Mutation::SnapshotPositionTooHigh));
+        log_id.index -= u64::from(is_enabled(Mutation::SnapshotPositionTooLow));
+    }
+    meta
+}
+
+impl RaftStateMachine<TypeConfig> for Arc<Applier> {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let position = self.access_state(|_, position| position.clone()).await?;
+        Ok((position.last_log_id, position.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut stream: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        loop {
+            let (mut entries, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            while byte_count < MAX_BATCH_BYTES
+                && let Some((entry, responder)) = stream.try_next().await?
+            {
+                byte_count += get_command_size(&entry);
+                entries.push(entry);
+                responders.push(responder);
+            }
+            if entries.is_empty() {
+                return Ok(());
+            }
+            for (result, responder) in self
+                .apply_entries(entries)
+                .await?
+                .into_iter()
+                .zip(responders)
+            {
+                if let Some(responder) = responder {
+                    responder.send(result);
+                }
+            }
+        }
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        let snapshot = snapshot
+            .ok_or_else(|| io::Error::other(format!("snapshot {meta} was not downloaded")))?;
+        let snapshot = self.publish_download(snapshot).await?;
+        self.replace_state(Some(snapshot)).await?;
+        self.group.gate.close();
+        let (log, meta) = (self.log.clone(), meta.clone());
+        Ok(self
+            .access_state(move |_, _| log.adopt_snapshot(&meta))
+            .await??)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        let snapshot = self.describe_newest_snapshot();
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
+
+/// Reports a snapshot that is already durable. openraft treats a failed build as fatal, so saving
+/// happens outside it, where a full disk only postpones the snapshot.
+impl RaftSnapshotBuilder<TypeConfig> for Arc<Applier> {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        Ok(self.describe_newest_snapshot())
+    }
+}

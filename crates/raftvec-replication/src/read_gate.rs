@@ -1,0 +1,118 @@
+//! The state that decides whether the state machine may be read.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use crate::group::{create_closed_tracker, wait_for_value};
+
+/// Delays `restore` and `reset` of the state machine, which could otherwise replace the state
+/// between the consistency check and the read. It does not delay `apply`.
+#[derive(Debug)]
+pub struct ReadPermit {
+    _token: TaskTrackerToken,
+}
+
+/// The number of times that the gate has been closed. A check made in one epoch is void in the next.
+pub(crate) type Epoch = u64;
+
+#[derive(Clone, Copy, Default)]
+struct GateState {
+    epoch: Epoch,
+    applied_index: u64,
+    /// When the newest applied read index was requested. The gate is closed while it is absent.
+    refreshed_at: Option<Instant>,
+}
+
+pub(crate) struct ReadGate {
+    state: watch::Sender<GateState>,
+    permits: TaskTracker,
+}
+
+impl ReadGate {
+    pub fn new() -> Self {
+        Self {
+            state: watch::Sender::default(),
+            permits: create_closed_tracker(),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.get_open_epoch().is_some()
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.state.borrow().epoch
+    }
+
+    pub fn get_open_epoch(&self) -> Option<Epoch> {
+        let state = self.state.borrow();
+        state.refreshed_at.map(|_| state.epoch)
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.state.borrow().applied_index
+    }
+
+    /// Returns whether an applied read index was requested less than `max_staleness` ago.
+    pub fn is_fresh(&self, max_staleness: Duration) -> bool {
+        let refreshed_at = self.state.borrow().refreshed_at;
+        refreshed_at.is_some_and(|instant| instant.elapsed() < max_staleness)
+    }
+
+    pub fn set_applied_index(&self, applied_index: u64) {
+        self.state
+            .send_modify(|state| state.applied_index = applied_index);
+    }
+
+    /// Records that a read index, requested at `requested_at` during `epoch`, has been applied.
+    pub fn open(&self, epoch: Epoch, requested_at: Instant) {
+        self.state.send_if_modified(|state| {
+            if state.epoch == epoch && state.refreshed_at.replace(requested_at).is_none() {
+                tracing::info!(applied_index = state.applied_index, "replica is serving");
+            }
+            // No task waits for `refreshed_at`.
+            false
+        });
+    }
+
+    pub fn close(&self) {
+        self.state.send_modify(|state| {
+            state.epoch += 1;
+            state.refreshed_at = None;
+        });
+    }
+
+    /// Closes the gate and waits for the reads in progress.
+    pub async fn drain_reads(&self) {
+        self.close();
+        self.permits.wait().await;
+    }
+
+    /// The permit is valid only if the gate is found open after this call.
+    pub fn create_permit(&self) -> ReadPermit {
+        ReadPermit {
+            _token: self.permits.token(),
+        }
+    }
+
+    pub async fn wait_for_applied_index(&self, index: u64) {
+        wait_for_value(&self.state, |state| state.applied_index >= index).await;
+    }
+
+    /// Returns the output of `operation`, or `None` if `epoch` ends first.
+    pub async fn run_during_epoch<T>(
+        &self,
+        epoch: Epoch,
+        operation: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = operation => Some(output),
+            _ = wait_for_value(&self.state, |state| state.epoch != epoch) => None,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Batched ReadIndex on any replica.
+//!
+//! One request to the leader is in flight at a time. A read uses the result of a round that started
+//! after the read arrived, so all reads that arrive during one round share the next.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use raftvec_mutation::Mutation;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::group::{Group, wait_for_value};
+use crate::handler::Rejection;
+use crate::instance::Instance;
+use crate::protocol::RaftRequest;
+use crate::{NodeId, ReadError, ReadPermit};
+
+/// Interval of the background ReadIndex that lets session reads proceed without one.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+/// What a read must observe.
+#[derive(Clone, Copy, Debug)]
+pub enum ReadConsistency {
+    /// Every write that was acknowledged before the read began.
+    Linearizable,
+    /// The session's position, and every write that is older than `max_staleness`.
+    Session {
+        /// The log index in the session token.
+        index: u64,
+        /// The age limit of the read index that the replica has applied.
+        max_staleness: Duration,
+    },
+}
+
+#[derive(Clone, Copy, Default)]
+struct CompletedRound {
+    number: u64,
+    read_index: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadRounds {
+    demand: Notify,
+    started_count: AtomicU64,
+    last_completed: watch::Sender<CompletedRound>,
+}
+
+impl ReadRounds {
+    /// Returns a commit index that a leader confirmed after this call began.
+    pub async fn obtain_read_index(&self) -> u64 {
+        let started_count = self.started_count.load(Ordering::SeqCst);
+        self.demand.notify_one();
+        wait_for_value(&self.last_completed, |round| round.number > started_count)
+            .await
+            .read_index
+    }
+}
+
+impl Group {
+    pub async fn wait_for_read(
+        &self,
+        consistency: ReadConsistency,
+        timeout: Duration,
+    ) -> Result<ReadPermit, ReadError> {
+        let create_error = || ReadError::Recovering(self.diagnostics.lock().recovery_phase);
+        let Some(epoch) = self.gate.get_open_epoch() else {
+            if raftvec_mutation::is_enabled(Mutation::ServeBeforeCatchUp) {
+                return Ok(self.gate.create_permit());
+            }
+            return Err(create_error());
+        };
+        let wait = self.wait_for_consistency(consistency, Instant::now() + timeout);
+        self.gate
+            .run_during_epoch(epoch, wait)
+            .await
+            .ok_or_else(create_error)??;
+        let permit = self.gate.create_permit();
+        (self.gate.get_epoch() == epoch)
+            .then_some(permit)
+            .ok_or_else(create_error)
+    }
+
+    async fn wait_for_consistency(
+        &self,
+        consistency: ReadConsistency,
+        deadline: Instant,
+    ) -> Result<(), ReadError> {
+        let (mut required_index, is_fresh) = match consistency {
+            ReadConsistency::Linearizable => (0, false),
+            ReadConsistency::Session {
+                index,
+                max_staleness,
+            } => (index, self.gate.is_fresh(max_staleness)),
+        };
+        if !is_fresh {
+            let instance = self.instance.load_full().ok_or(ReadError::NoMajority)?;
+            let read_index = timeout_at(deadline, instance.read_rounds.obtain_read_index()).await;
+            required_index = required_index.max(read_index.map_err(|_| ReadError::NoMajority)?);
+        }
+        if self.gate.get_applied_index() >= required_index {
+            return Ok(());
+        }
+        let result = timeout_at(deadline, self.gate.wait_for_applied_index(required_index)).await;
+        result.map_err(|_| ReadError::Behind {
+            required_index,
+            applied_index: self.gate.get_applied_index(),
+        })
+    }
+}
+
+impl Instance {
+    /// Opens the read gate after each start or snapshot installation, and keeps it fresh.
+    pub async fn refresh_read_gate(&self) -> Infallible {
+        let gate = &self.group.gate;
+        loop {
+            let (epoch, requested_at) = (gate.get_epoch(), Instant::now());
+            let refresh = async {
+                self.catch_up_with_leader().await;
+                gate.open(epoch, requested_at);
+                sleep(REFRESH_INTERVAL).await;
+            };
+            gate.run_during_epoch(epoch, refresh).await;
+        }
+    }
+
+    /// Waits until everything that was committed before this call is applied.
+    pub async fn catch_up_with_leader(&self) {
+        let read_index = self.read_rounds.obtain_read_index().await;
+        self.group.gate.wait_for_applied_index(read_index).await;
+    }
+
+    pub async fn run_read_rounds(&self) -> Infallible {
+        let rounds = &self.read_rounds;
+        loop {
+            rounds.demand.notified().await;
+            let number = rounds.started_count.fetch_add(1, Ordering::SeqCst) + 1;
+            match self.run_read_round().await {
+                Some(read_index) => {
+                    _ = rounds
+                        .last_completed
+                        .send_replace(CompletedRound { number, read_index })
+                }
+                None => rounds.demand.notify_one(),
+            }
+        }
+    }
+
+    /// Returns a read index, or `None` when it is time for another attempt.
+    async fn run_read_round(&self) -> Option<u64> {
+        let leader_vote = *self.group.leader_vote.borrow();
+        let mut leader_change = std::pin::pin!(self.group.wait_for_leader_change(leader_vote));
+        let Some(vote) = leader_vote else {
+            leader_change.await;
+            return None;
+        };
+        let read_index = tokio::select! {
+            biased;
+            read_index = self.request_read_index(vote.leader_id.voted_for) => read_index,
+            () = &mut leader_change => return None,
+        };
+        if read_index.is_none() {
+            _ = timeout(RETRY_DELAY, leader_change).await;
+        }
+        read_index
+    }
+
+    async fn request_read_index(&self, leader: NodeId) -> Option<u64> {
+        let group = &self.group;
+        if leader == group.host.node_id {
+            return self.confirm_read_index().await.ok();
+        }
+        let request = RaftRequest::ReadIndex {
+            is_catching_up: !group.gate.is_open(),
+        };
+        group
+            .call_peer(leader, request, group.host.config.get_request_timeout())
+            .await
+            .ok()
+    }
+
+    /// On the leader, returns the commit index after a majority has acknowledged a new heartbeat.
+    /// It never relies on the lease, which followers release early in [`crate::failover`].
+    pub async fn confirm_read_index(&self) -> Result<u64, Rejection> {
+        let linearizer = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await?;
+        Ok(linearizer.read_log_id().index())
+    }
+}

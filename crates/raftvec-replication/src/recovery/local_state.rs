@@ -1,0 +1,135 @@
+//! Recovery from the local disk: a snapshot, then the committed log after it.
+
+use std::sync::Arc;
+
+use openraft::LogIdOptionExt;
+use raftvec_log::GroupIdentity;
+use raftvec_snapshot::Repository;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::Failure;
+use crate::group::Group;
+use crate::raft::{Applier, LogId, RaftLog, SnapshotMeta};
+
+/// A replica's storage while Raft is stopped.
+pub(crate) struct LocalState {
+    pub group: Arc<Group>,
+    pub log: Arc<RaftLog>,
+    pub applier: Arc<Applier>,
+}
+
+impl LocalState {
+    /// Opens the log, after which the replica answers polls.
+    pub async fn open(
+        group: &Arc<Group>,
+        repository: Repository,
+        instance_token: &CancellationToken,
+    ) -> Result<Self, Failure> {
+        let store = group.host.log_store.open_group(GroupIdentity {
+            cluster_id: group.host.cluster_id.as_u128(),
+            node_id: group.host.node_id,
+            group_id: group.group_id,
+        })?;
+        let log = Arc::new(
+            RaftLog::open(store, instance_token.clone(), |damage| {
+                group.record_damage(damage)
+            })
+            .await?,
+        );
+        if log.get_vote().is_none() && !repository.list_snapshots().is_empty() {
+            group.record_damage("a snapshot exists, but the log is missing".to_owned());
+            log.revoke_confirmation()?;
+        }
+        group.log.store(Some(log.clone()));
+        let applier = Arc::new(Applier::new(
+            group.clone(),
+            log.clone(),
+            repository,
+            instance_token.clone(),
+        ));
+        Ok(Self {
+            group: group.clone(),
+            log,
+            applier,
+        })
+    }
+
+    /// Brings the state machine to the last position that is known to be committed.
+    /// `corrupt_index` is a log entry that the previous instance could not read.
+    pub async fn load(&self, corrupt_index: Option<u64>) -> Result<(), Failure> {
+        let started_at = Instant::now();
+        let meta = self.load_or_repair_snapshot().await?;
+        let load_duration = started_at.elapsed();
+        if let Some(index) = corrupt_index {
+            self.remove_corrupt_entry(index, &meta).await?;
+        }
+        self.align_log(&meta).await?;
+        self.replay_log(meta.last_log_id.next_index()).await?;
+        tracing::info!(
+            snapshot_index = meta.last_log_id.index(),
+            applied_index = self.group.gate.get_applied_index(),
+            ?load_duration,
+            replay_duration = ?(started_at.elapsed() - load_duration),
+            "loaded the local state"
+        );
+        Ok(())
+    }
+
+    async fn remove_corrupt_entry(&self, index: u64, meta: &SnapshotMeta) -> Result<(), Failure> {
+        self.group
+            .record_damage(format!("log entry {index} is corrupt"));
+        match meta.last_log_id {
+            // The snapshot holds the entry's effect, so nothing is lost.
+            Some(snapshot_id) if index < snapshot_id.index => {
+                self.align_log(meta).await?;
+                self.log.purge_entries(snapshot_id).await
+            }
+            _ => {
+                self.log
+                    .discard_tail(index, |damage| self.group.record_damage(damage))
+                    .await
+            }
+        }
+    }
+
+    /// Makes the log continue the loaded snapshot. A crash during an installation, or a repair from
+    /// a peer, leaves a log that ends before the snapshot or contradicts it.
+    async fn align_log(&self, meta: &SnapshotMeta) -> Result<(), Failure> {
+        let Some(snapshot_id) = meta.last_log_id else {
+            return Ok(());
+        };
+        self.log
+            .adopt_term(snapshot_id.leader_id.term, self.group.host.node_id)
+            .await?;
+        if self.has_log_id(snapshot_id).await? {
+            return self.log.adopt_snapshot(meta);
+        }
+        // Entries that follow a contradicting one were never committed.
+        if self.log.get_summary().last.index() > Some(snapshot_id.index) {
+            self.log.truncate_entries(Some(snapshot_id))?;
+        }
+        self.log.adopt_snapshot(meta)?;
+        self.log.purge_entries(snapshot_id).await
+    }
+
+    async fn has_log_id(&self, log_id: LogId) -> Result<bool, Failure> {
+        if self.log.get_summary().purged == Some(log_id) {
+            return Ok(true);
+        }
+        let entries = self.log.read_batch(log_id.index..log_id.index + 1).await?;
+        Ok(entries.first().is_some_and(|entry| entry.log_id == log_id))
+    }
+
+    /// Applies the committed entries from `first_index`, reading each batch while the previous one
+    /// is applied. openraft's own replay is sequential and has no byte limit.
+    async fn replay_log(&self, first_index: u64) -> Result<(), Failure> {
+        let end_index = self.log.get_committed().next_index();
+        let mut batch = self.log.read_batch(first_index..end_index).await?;
+        while let Some(last_entry) = batch.last() {
+            let read = self.log.read_batch(last_entry.log_id.index + 1..end_index);
+            (batch, _) = futures::future::try_join(read, self.applier.apply_entries(batch)).await?;
+        }
+        Ok(())
+    }
+}

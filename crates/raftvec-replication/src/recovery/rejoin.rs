@@ -1,0 +1,137 @@
+//! The I/O of the rejoin rule. [`raftvec_rejoin`] makes the decisions.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use raftvec_rejoin::{Rejoin, RejoinConfig, Step};
+
+use crate::ReplicaPhase;
+use crate::error::Failure;
+use crate::group::{Group, Placement};
+use crate::instance::Instance;
+use crate::raft::{LogPosition, RaftLog};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+type SharedRejoin = Mutex<Rejoin<LogPosition>>;
+
+/// Waits until Raft may start: at once for a confirmed disk, and otherwise after a complete poll.
+pub(crate) async fn wait_for_rejoin_start(
+    group: &Group,
+    log: &RaftLog,
+) -> Result<SharedRejoin, Failure> {
+    let rejoin = Mutex::new(Rejoin::new(create_config(group), &log.create_report()));
+    if rejoin.lock().is_confirmed() {
+        return Ok(rejoin);
+    }
+    group.enter_recovery_phase(ReplicaPhase::PollingPeers);
+    loop {
+        let config = create_config(group);
+        match run_poll_round(group, log, &rejoin, config.clone()).await {
+            Step::PollAgain => {}
+            Step::Wait => tokio::time::sleep(POLL_INTERVAL).await,
+            Step::Start {
+                term,
+                should_initialize,
+            } => {
+                log.adopt_term(term, config.node_id).await?;
+                if should_initialize {
+                    log.initialize(config.known_voters).await?;
+                }
+                return Ok(rejoin);
+            }
+        }
+    }
+}
+
+fn create_config(group: &Group) -> RejoinConfig {
+    let Placement {
+        known_voters,
+        may_initialize,
+    } = group.placement.lock().clone();
+    RejoinConfig {
+        node_id: group.host.node_id,
+        known_voters,
+        may_initialize,
+    }
+}
+
+async fn run_poll_round(
+    group: &Group,
+    log: &RaftLog,
+    rejoin: &SharedRejoin,
+    config: RejoinConfig,
+) -> Step {
+    rejoin.lock().set_config(config);
+    let targets = rejoin.lock().get_poll_targets(&log.create_report());
+    let mut responses = group.poll_peers(targets);
+    let mut reports = BTreeMap::new();
+    while let Some((node_id, response)) = responses.next().await {
+        reports.insert(node_id, response.report);
+        if rejoin
+            .lock()
+            .is_round_complete(&log.create_report(), &reports)
+        {
+            break;
+        }
+    }
+    let mut rejoin = rejoin.lock();
+    if group.is_rejoin_forced.load(Ordering::Relaxed) {
+        rejoin.force();
+    }
+    let step = rejoin.finish_round(&log.create_report(), reports);
+    group.set_overridable_wait(rejoin.get_wait_reason().map(|reason| reason.to_string()));
+    step
+}
+
+impl Instance {
+    /// Waits until the log reaches the floor, confirms the disk, and enables elections.
+    pub async fn confirm_disk(&self) -> Result<(), Failure> {
+        if !self.is_confirmed() {
+            tokio::select! {
+                biased;
+                () = self.wait_for_floor() => {}
+                () = self.lower_floor() => {}
+            }
+            self.log.confirm_disk().await?;
+            self.rejoin.lock().mark_confirmed();
+        }
+        self.group.set_overridable_wait(None);
+        self.group.is_rejoin_forced.store(false, Ordering::Relaxed);
+        self.raft.runtime_config().elect(true);
+        Ok(())
+    }
+
+    /// The last accepted entry counts as durable, because confirming the disk syncs it first.
+    fn is_floor_reached(&self) -> bool {
+        let last_log_id = self.log.create_report().last_log_id;
+        self.rejoin.lock().is_floor_reached(last_log_id.as_ref())
+    }
+
+    async fn wait_for_floor(&self) {
+        let mut metrics = self.raft.data_metrics();
+        while !self.is_floor_reached() {
+            if metrics.changed().await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Repeats the poll, because the floor's entry may be uncommitted and disappear.
+    async fn lower_floor(&self) {
+        while !self.is_floor_reached() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            run_poll_round(
+                &self.group,
+                &self.log,
+                &self.rejoin,
+                create_config(&self.group),
+            )
+            .await;
+        }
+    }
+}

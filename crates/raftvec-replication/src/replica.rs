@@ -1,0 +1,170 @@
+//! The public handle to a replica.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::group::{Group, Placement};
+use crate::instance::Instance;
+use crate::{
+    GroupId, NodeId, ProposeError, ReadConsistency, ReadError, ReadPermit, ReplicaStatus,
+    ReplicationError,
+};
+
+/// This node's member of one Raft group. Clones share their state.
+#[derive(Clone)]
+pub struct Replica {
+    group: Arc<Group>,
+}
+
+impl Replica {
+    pub(crate) fn new(group: Arc<Group>) -> Self {
+        Self { group }
+    }
+
+    /// Returns the id of the Raft group.
+    pub fn get_group_id(&self) -> GroupId {
+        self.group.group_id
+    }
+
+    /// Replicates `command` and returns the state machine's result, once the command is durable on
+    /// a majority and applied here. Only the leader accepts proposals.
+    pub async fn propose(&self, command: Bytes, timeout: Duration) -> Result<Bytes, ProposeError> {
+        let instance = self.group.instance.load_full();
+        let instance = instance.ok_or(ProposeError::NotLeader { leader: None })?;
+        instance.propose(command, timeout).await
+    }
+
+    /// Waits until the state machine satisfies `consistency`. Hold the permit while reading it.
+    pub async fn wait_for_read(
+        &self,
+        consistency: ReadConsistency,
+        timeout: Duration,
+    ) -> Result<ReadPermit, ReadError> {
+        self.group.wait_for_read(consistency, timeout).await
+    }
+
+    /// Returns the replica's phase, positions and counters.
+    pub fn get_status(&self) -> ReplicaStatus {
+        self.group.get_status()
+    }
+
+    /// Returns the leader, if it is known.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.group.get_leader()
+    }
+
+    /// Returns whether the replica has caught up and answers reads.
+    pub fn is_serving(&self) -> bool {
+        self.group.gate.is_open()
+    }
+
+    /// Returns whether commands that add data must be refused, because free space is below the
+    /// reserve on this node or on so many followers that no majority has space.
+    pub fn is_disk_full(&self) -> bool {
+        let instance = self.group.instance.load();
+        self.group.services.disk_space.is_full()
+            || instance
+                .as_ref()
+                .is_some_and(|instance| instance.are_follower_disks_full())
+    }
+
+    /// Saves a snapshot, trims the log, and returns the snapshot's log index.
+    pub async fn save_snapshot(&self) -> Result<u64, ReplicationError> {
+        self.get_instance()?.save_snapshot().await
+    }
+
+    /// Adds a learner unless `node_id` is a member. It returns when the change is committed, which
+    /// is before the learner has caught up. Only the leader accepts it.
+    pub async fn add_learner(
+        &self,
+        node_id: NodeId,
+        timeout: Duration,
+    ) -> Result<(), ReplicationError> {
+        run_with_timeout(
+            "add_learner",
+            timeout,
+            self.get_instance()?.add_learner(node_id),
+        )
+        .await
+    }
+
+    /// Makes `voters` the only members. New voters are learners until they serve.
+    ///
+    /// Only the leader accepts it. A leader that is not in `voters` transfers its leadership and
+    /// returns [`ReplicationError::NotLeader`]. After any error, call it again to finish.
+    pub async fn change_voters(
+        &self,
+        voters: BTreeSet<NodeId>,
+        timeout: Duration,
+    ) -> Result<(), ReplicationError> {
+        run_with_timeout(
+            "change_voters",
+            timeout,
+            self.get_instance()?.change_voters(voters),
+        )
+        .await
+    }
+
+    /// Transfers leadership to `target`, or else to the serving voter with the longest log, and
+    /// waits until another node leads.
+    pub async fn transfer_leadership(
+        &self,
+        target: Option<NodeId>,
+        timeout: Duration,
+    ) -> Result<(), ReplicationError> {
+        let instance = self.get_instance()?;
+        let candidates = target.map_or_else(|| instance.list_voters(), |target| [target].into());
+        run_with_timeout(
+            "transfer_leadership",
+            timeout,
+            instance.transfer_leadership(&candidates),
+        )
+        .await
+    }
+
+    /// Replaces the arguments that were given to [`crate::ReplicaHost::open_replica`].
+    pub fn update_placement(&self, known_voters: BTreeSet<NodeId>, may_initialize: bool) {
+        *self.group.placement.lock() = Placement {
+            known_voters,
+            may_initialize,
+        };
+    }
+
+    /// The operator override: continues the recovery with the peers that answer. Acknowledged
+    /// writes that only the other replicas hold are lost. Returns whether the replica was waiting.
+    pub fn force_rejoin(&self) -> bool {
+        let diagnostics = self.group.diagnostics.lock();
+        let is_waiting = diagnostics.overridable_wait.is_some();
+        self.group
+            .is_rejoin_forced
+            .fetch_or(is_waiting, Ordering::Relaxed);
+        is_waiting
+    }
+
+    /// Stops serving, discards the log and the snapshots once enough peers are intact, and recovers
+    /// from those peers in the background.
+    pub fn rebuild_from_peers(&self, reason: &str) {
+        self.group.request_rebuild(reason);
+    }
+
+    fn get_instance(&self) -> Result<Arc<Instance>, ReplicationError> {
+        self.group
+            .get_instance()
+            .map_err(ReplicationError::Unavailable)
+    }
+}
+
+async fn run_with_timeout(
+    name: &str,
+    timeout: Duration,
+    operation: impl Future<Output = Result<(), ReplicationError>>,
+) -> Result<(), ReplicationError> {
+    let result = tokio::time::timeout(timeout, operation).await;
+    result.map_err(|_| {
+        ReplicationError::Timeout(format!("{name} did not finish within {timeout:?}"))
+    })?
+}

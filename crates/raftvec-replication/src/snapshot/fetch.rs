@@ -1,0 +1,54 @@
+//! Downloads from the other members of a group.
+
+use std::collections::BTreeSet;
+
+use raftvec_snapshot::{FileRef, Repository, Snapshot};
+
+use crate::NodeId;
+use crate::group::Group;
+
+impl Group {
+    /// Downloads a snapshot at or after `minimum_index` from the known peers and `extra_donors`.
+    /// After a failure, the next call resumes the download.
+    pub async fn fetch_snapshot(
+        &self,
+        repository: &Repository,
+        extra_donors: BTreeSet<NodeId>,
+        minimum_index: u64,
+    ) -> Option<Snapshot> {
+        let donors = self.list_donor_addresses(extra_donors);
+        let fetch = self.services.fetcher.fetch_snapshot(
+            repository,
+            &donors,
+            minimum_index,
+            &self.transfer_progress,
+        );
+        fetch
+            .await
+            .inspect_err(|error| tracing::warn!(%error, "fetching a snapshot failed"))
+            .ok()
+    }
+
+    /// Downloads `files`, and returns whether all of them arrived.
+    pub async fn fetch_files(&self, repository: &Repository, files: &[FileRef]) -> bool {
+        let donors = self.list_donor_addresses(BTreeSet::new());
+        let fetch =
+            self.services
+                .fetcher
+                .fetch_files(repository, &donors, files, &self.transfer_progress);
+        fetch
+            .await
+            .inspect_err(|error| tracing::warn!(%error, "fetching damaged files failed"))
+            .is_ok()
+    }
+
+    fn list_donor_addresses(&self, mut donors: BTreeSet<NodeId>) -> Vec<String> {
+        donors.remove(&self.host.node_id);
+        donors.extend(self.list_peers());
+        let resolver = &self.host.address_resolver;
+        donors
+            .into_iter()
+            .filter_map(|node_id| resolver.resolve_address(node_id))
+            .collect()
+    }
+}

@@ -1,0 +1,112 @@
+//! When to save a snapshot and which entries to keep for followers. No I/O and no clock.
+
+use std::time::Duration;
+
+use crate::{RecoveryWork, ReplicationConfig};
+
+/// The assumed throughput of reading the log and of transferring a snapshot.
+const BYTES_PER_SECOND: f64 = 200e6;
+/// The assumed time to find and decode an entry, apart from applying it.
+const SECONDS_PER_ENTRY: f64 = 10e-6;
+/// A log of this size may always stay, however small the snapshot is.
+const MIN_LOG_LIMIT_BYTES: u64 = 32 << 20;
+/// A responding follower may always be this far behind, however small the snapshot is.
+const MIN_PIN_LIMIT_BYTES: u64 = 256 << 20;
+/// A follower that has not responded for this long is absent.
+const ABSENCE_THRESHOLD: Duration = Duration::from_secs(3);
+/// An absent follower replays at most this many recovery budgets.
+const MAX_PINNED_BUDGET_COUNT: u32 = 4;
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
+/// An idle group saves a small amount of work after this many durations of the last save.
+const IDLE_SAVE_FACTOR: u32 = 10;
+
+/// The log and the derived work after the newest snapshot.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Backlog {
+    pub entry_count: u64,
+    pub byte_count: u64,
+    pub apply_duration: Duration,
+    pub derived_work: RecoveryWork,
+}
+
+impl Backlog {
+    pub fn estimate_recovery_duration(&self) -> Duration {
+        let read_seconds =
+            self.byte_count as f64 / BYTES_PER_SECOND + self.entry_count as f64 * SECONDS_PER_ENTRY;
+        Duration::from_secs_f64(read_seconds)
+            + self.apply_duration
+            + self.derived_work.unsaved_duration
+    }
+}
+
+/// The inputs of the decision to save a snapshot.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SaveConditions {
+    pub backlog: Backlog,
+    /// This replica's share of the recovery budget.
+    pub budget: Duration,
+    pub snapshot_bytes: u64,
+    pub last_save_duration: Duration,
+    /// The time since an entry was applied.
+    pub idle_duration: Duration,
+    pub is_disk_full: bool,
+}
+
+impl SaveConditions {
+    pub fn should_save(&self) -> bool {
+        let backlog = &self.backlog;
+        backlog.estimate_recovery_duration() > self.budget
+            || backlog.byte_count > MIN_LOG_LIMIT_BYTES.max(self.snapshot_bytes / 2)
+            // Deletes free space only once a snapshot replaces the files and the log before them.
+            || (self.is_disk_full && backlog.entry_count > 0)
+            || self.has_finished_derived_work()
+    }
+
+    fn has_finished_derived_work(&self) -> bool {
+        let RecoveryWork {
+            unsaved_duration,
+            has_pending_work,
+        } = self.backlog.derived_work;
+        let is_worth_saving = unsaved_duration >= self.last_save_duration
+            || self.idle_duration >= self.last_save_duration * IDLE_SAVE_FACTOR;
+        !has_pending_work
+            && !unsaved_duration.is_zero()
+            && self.idle_duration >= MIN_IDLE_DURATION
+            && is_worth_saving
+    }
+}
+
+/// Gives each voter a different share of `budget`, so that they rarely save at the same time.
+pub(super) fn stagger_budget(budget: Duration, rank: u32, voter_count: usize) -> Duration {
+    budget.mul_f64(1.0 - 0.4 * f64::from(rank) / voter_count.max(1) as f64)
+}
+
+/// The inputs of the decision to keep the entries that one follower lacks.
+#[derive(Clone, Copy)]
+pub(super) struct PinConditions {
+    pub missing_bytes: u64,
+    /// The time since the follower's last response.
+    pub silence_duration: Duration,
+    pub snapshot_bytes: u64,
+    /// The measured replay and relinking time of this group's log.
+    pub replay_seconds_per_byte: f64,
+}
+
+impl PinConditions {
+    pub fn should_keep_log(&self, config: &ReplicationConfig) -> bool {
+        if self.missing_bytes > MIN_PIN_LIMIT_BYTES.max(self.snapshot_bytes)
+            || self.silence_duration > config.log_pin_timeout
+        {
+            return false;
+        }
+        // Trimming ahead of a follower that is catching up would restart its transfer forever.
+        self.silence_duration < ABSENCE_THRESHOLD || self.is_replay_cheaper(config.recovery_budget)
+    }
+
+    fn is_replay_cheaper(&self, recovery_budget: Duration) -> bool {
+        let replay_seconds = self.missing_bytes as f64 * self.replay_seconds_per_byte;
+        let transfer_seconds = self.snapshot_bytes as f64 / BYTES_PER_SECOND;
+        let limit = recovery_budget.saturating_mul(MAX_PINNED_BUDGET_COUNT);
+        replay_seconds < transfer_seconds.min(limit.as_secs_f64())
+    }
+}

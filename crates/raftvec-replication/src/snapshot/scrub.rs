@@ -1,0 +1,113 @@
+//! Background verification of snapshot files, and their repair while the replica serves.
+//!
+//! The state machine holds its own copy of every loaded file, so damage on disk affects no read.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use raftvec_snapshot::{FileRef, Repository, Snapshot};
+use tokio::time::sleep;
+
+use crate::ReplicationError;
+use crate::error::Failure;
+use crate::instance::Instance;
+
+const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
+const QUARANTINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Instance {
+    pub async fn scrub_snapshots(&self) -> Infallible {
+        loop {
+            sleep(self.group.host.config.scrub_interval).await;
+            if let Err(error) = self.run_scrub_pass().await {
+                tracing::warn!(%error, "scrubbing the snapshots failed");
+            }
+        }
+    }
+
+    async fn run_scrub_pass(&self) -> Result<(), Failure> {
+        let applier = &self.applier;
+        for file in list_files(&applier.repository.list_snapshots()) {
+            // A damaged file is quarantined. A newer snapshot may also have released the file.
+            match applier
+                .access_repository(move |repository| repository.verify_file(&file).map(drop))
+                .await
+            {
+                Ok(()) => {
+                    sleep(Duration::from_secs_f64(
+                        file.length as f64 / SCRUB_BYTES_PER_SECOND,
+                    ))
+                    .await
+                }
+                Err(error) => tracing::debug!(%error, "the scrub could not verify a file"),
+            }
+        }
+        let rewritten_count = applier
+            .access_repository(|repository| Ok(repository.scrub_manifests()))
+            .await?;
+        if rewritten_count > 0 {
+            self.group
+                .record_damage(format!("{rewritten_count} snapshot manifests were damaged"));
+        }
+        // A recovering replica keeps its unreferenced files, because a download can reuse them.
+        if self.group.gate.is_open() {
+            applier
+                .access_repository(Repository::collect_garbage)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Repairs the snapshots whenever any reader, such as the scrub or a donor, finds damage.
+    pub async fn repair_quarantined_files(&self) -> Infallible {
+        let mut handled_count = 0;
+        loop {
+            sleep(QUARANTINE_CHECK_INTERVAL).await;
+            let quarantine_count = self.applier.repository.get_quarantine_count();
+            if quarantine_count > handled_count {
+                match self.replace_missing_files().await {
+                    Ok(()) => handled_count = quarantine_count,
+                    Err(error) => tracing::warn!(%error, "repairing a snapshot failed"),
+                }
+            }
+        }
+    }
+
+    /// Fetches the missing files from peers. If the newest snapshot still lacks one, a new snapshot
+    /// is written from memory.
+    async fn replace_missing_files(&self) -> Result<(), ReplicationError> {
+        let repository = &self.applier.repository;
+        let list_missing_files = |snapshots: &[Snapshot]| {
+            Vec::from_iter(
+                list_files(snapshots)
+                    .into_iter()
+                    .filter(|file| !repository.has_file(file)),
+            )
+        };
+        let snapshots = repository.list_snapshots();
+        let missing_files = list_missing_files(&snapshots);
+        if missing_files.is_empty() {
+            return Ok(());
+        }
+        let paths = Vec::from_iter(
+            missing_files
+                .iter()
+                .map(|file| repository.get_file_path(file)),
+        );
+        self.group
+            .record_damage(format!("snapshot files {paths:?} are damaged"));
+        self.group.fetch_files(repository, &missing_files).await;
+        if !list_missing_files(&snapshots[..1]).is_empty() {
+            self.save_snapshot().await?;
+        }
+        Ok(())
+    }
+}
+
+fn list_files(snapshots: &[Snapshot]) -> BTreeSet<FileRef> {
+    let entries = snapshots
+        .iter()
+        .flat_map(|snapshot| &snapshot.manifest().contents.files);
+    entries.map(|entry| entry.file).collect()
+}

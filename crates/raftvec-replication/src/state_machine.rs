@@ -1,0 +1,65 @@
+//! The interface between a replica and the state that it replicates.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use raftvec_snapshot::{FileHandle, Manifest, Repository, Result, SnapshotContents};
+
+/// Deterministic state that is built from a log of commands.
+///
+/// `apply`, `capture_snapshot`, `restore` and `reset` run one at a time on the blocking executor.
+/// The other methods run on asynchronous threads and must not block.
+pub trait StateMachine: Send + Sync + 'static {
+    /// Applies consecutive committed entries and returns one result for each. An entry is its log
+    /// index and its command, which is `None` for Raft's own entries. The log starts at index 0.
+    fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Vec<Bytes>;
+
+    /// Captures the current state. It delays `apply`, so the I/O belongs in the returned writer.
+    fn capture_snapshot(&self) -> Box<dyn SnapshotWriter>;
+
+    /// Replaces all state. After an error, the next call is `restore` or `reset`.
+    fn restore(&self, repository: &Repository, manifest: &Manifest) -> Result<()>;
+
+    /// Returns to the empty state and releases all files.
+    fn reset(&self);
+
+    /// Estimates the derived work that a restart from the last snapshot would repeat.
+    fn estimate_recovery_work(&self) -> RecoveryWork {
+        RecoveryWork::default()
+    }
+
+    /// Returns recent pairs of a log index and the digest of the state at it, in ascending order.
+    fn get_digests(&self) -> Vec<(u64, u64)> {
+        Vec::new()
+    }
+}
+
+/// Writes captured state while later entries are applied.
+pub trait SnapshotWriter: Send {
+    /// Writes the snapshot's files. The handles pin them until the manifest is published.
+    fn write(
+        self: Box<Self>,
+        repository: &Repository,
+    ) -> Result<(SnapshotContents, Vec<FileHandle>)>;
+}
+
+impl<F> SnapshotWriter for F
+where
+    F: FnOnce(&Repository) -> Result<(SnapshotContents, Vec<FileHandle>)> + Send,
+{
+    fn write(
+        self: Box<Self>,
+        repository: &Repository,
+    ) -> Result<(SnapshotContents, Vec<FileHandle>)> {
+        self(repository)
+    }
+}
+
+/// The state of the work that a state machine does outside `apply`, such as linking a graph.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecoveryWork {
+    /// The time to repeat the work that is finished but is in no snapshot.
+    pub unsaved_duration: Duration,
+    /// Whether more work is queued.
+    pub has_pending_work: bool,
+}

@@ -1,0 +1,151 @@
+//! What a replica reports to operators.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+use crate::group::Group;
+
+/// The stage of a replica's life cycle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaPhase {
+    /// Loading or repairing a local snapshot, and replaying the log after it.
+    #[default]
+    LoadingSnapshot,
+    /// Polling peers, because the disk is not known to be current.
+    PollingPeers,
+    /// Downloading or installing a peer's snapshot.
+    FetchingSnapshot,
+    /// Applying entries up to a commit position obtained after the start.
+    CatchingUp,
+    /// Answering reads.
+    Serving,
+    /// Shut down or removed.
+    Stopped,
+}
+
+impl fmt::Display for ReplicaPhase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::LoadingSnapshot => "loading_snapshot",
+            Self::PollingPeers => "polling_peers",
+            Self::FetchingSnapshot => "fetching_snapshot",
+            Self::CatchingUp => "catching_up",
+            Self::Serving => "serving",
+            Self::Stopped => "stopped",
+        })
+    }
+}
+
+/// A replica's view of itself. An absent index is 0, and counters start when the replica is opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The stage of the life cycle.
+    pub phase: ReplicaPhase,
+    /// Whether this replica is the leader.
+    pub is_leader: bool,
+    /// The leader, if it is known.
+    pub leader: Option<NodeId>,
+    /// The current Raft term.
+    pub term: u64,
+    /// The voters, of both configurations during a joint change.
+    pub voters: BTreeSet<NodeId>,
+    /// The members that do not vote.
+    pub learners: BTreeSet<NodeId>,
+    /// Whether the disk is known to hold everything that this replica has acknowledged.
+    pub is_confirmed: bool,
+    /// The index of the oldest entry that is not trimmed.
+    pub first_log_index: u64,
+    /// The index of the newest accepted entry.
+    pub last_log_index: u64,
+    /// The index of the newest local entry that is known to be committed.
+    pub committed_index: u64,
+    /// The index of the newest applied entry.
+    pub applied_index: u64,
+    /// The position of the newest snapshot.
+    pub snapshot_index: u64,
+    /// The size of the entries that are not trimmed.
+    pub log_bytes: u64,
+    /// The number of snapshots saved.
+    pub snapshots_saved: u64,
+    /// The number of peers' snapshots installed.
+    pub snapshots_installed: u64,
+    /// The snapshot bytes received from peers.
+    pub transferred_bytes: u64,
+    /// The number of times that damage was found.
+    pub repair_count: u64,
+    /// The damage that was found last.
+    pub last_damage: Option<String>,
+    /// What prevents progress.
+    pub waiting_for: Option<String>,
+}
+
+impl Group {
+    pub fn get_phase(&self) -> ReplicaPhase {
+        if self.gate.is_open() {
+            ReplicaPhase::Serving
+        } else {
+            self.diagnostics.lock().recovery_phase
+        }
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        let diagnostics = self.diagnostics.lock().clone();
+        let leader = self.get_leader();
+        let mut status = ReplicaStatus {
+            phase: self.get_phase(),
+            is_leader: leader == Some(self.host.node_id),
+            leader,
+            applied_index: self.gate.get_applied_index(),
+            snapshots_saved: diagnostics.snapshots_saved,
+            snapshots_installed: diagnostics.snapshots_installed,
+            transferred_bytes: self.transfer_progress.get_report().transferred_bytes,
+            repair_count: diagnostics.repair_count,
+            last_damage: diagnostics.last_damage,
+            ..ReplicaStatus::default()
+        };
+        if let Some(log) = self.log.load_full() {
+            let summary = log.get_summary();
+            let membership = summary.get_effective_membership();
+            status.term = summary.get_term();
+            status.voters = membership.voter_ids().collect();
+            status.learners = membership.membership().non_write_voter_ids().collect();
+            status.first_log_index = summary.purged.next_index();
+            status.last_log_index = summary.get_last_accepted().index().unwrap_or(0);
+            status.committed_index = summary.get_committed().index().unwrap_or(0);
+            status.log_bytes = log.get_byte_count(0);
+        }
+        if let Some(instance) = self.instance.load_full() {
+            status.is_confirmed = instance.is_confirmed();
+            status.snapshot_index = instance.applier.get_snapshot_index();
+        }
+        status.waiting_for = diagnostics
+            .overridable_wait
+            .or_else(|| self.describe_wait(&status));
+        status
+    }
+
+    fn describe_wait(&self, status: &ReplicaStatus) -> Option<String> {
+        match (status.phase, status.leader) {
+            (ReplicaPhase::FetchingSnapshot, _) => {
+                let report = self.transfer_progress.get_report();
+                Some(format!(
+                    "waiting for a peer's snapshot: {} of {} bytes",
+                    report.completed_bytes, report.total_bytes
+                ))
+            }
+            (ReplicaPhase::CatchingUp | ReplicaPhase::Serving, None) => Some(format!(
+                "waiting for a majority of voters {:?} to elect a leader",
+                status.voters
+            )),
+            (ReplicaPhase::CatchingUp, Some(leader)) => Some(format!(
+                "waiting to apply the commit position of leader {leader}; applied_index={}",
+                status.applied_index
+            )),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A state machine that lists its commands, so that a lost or repeated entry is visible.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftvec_replication::{RecoveryWork, SnapshotWriter, StateMachine};
+use raftvec_snapshot::{Manifest, Repository, Result, SnapshotContents, SnapshotFile};
+
+/// Like sealed segments, full files are identical in all snapshots of all replicas.
+pub const COMMANDS_PER_FILE: usize = 10;
+
+#[derive(Default)]
+pub struct CommandList {
+    pub commands: Mutex<Vec<Bytes>>,
+    /// The number of commands that this process applied from the log.
+    pub applied_count: Mutex<usize>,
+    pub recovery_work: Arc<Mutex<RecoveryWork>>,
+}
+
+impl StateMachine for CommandList {
+    fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Vec<Bytes> {
+        let commands = entries.iter().filter_map(|(_, command)| command.clone());
+        *self.applied_count.lock() += commands.clone().count();
+        self.commands.lock().extend(commands);
+        entries
+            .iter()
+            .map(|(index, _)| index.to_string().into())
+            .collect()
+    }
+
+    fn capture_snapshot(&self) -> Box<dyn SnapshotWriter> {
+        let commands = self.commands.lock().clone();
+        let recovery_work = self.recovery_work.clone();
+        Box::new(move |repository: &Repository| {
+            let handles = commands
+                .chunks(COMMANDS_PER_FILE)
+                .map(|chunk| repository.write_file(&[&postcard::to_stdvec(chunk).unwrap()]))
+                .collect::<Result<Vec<_>>>()?;
+            let files = handles
+                .iter()
+                .map(|handle| SnapshotFile {
+                    file: handle.file_ref(),
+                    is_derived: false,
+                })
+                .collect();
+            *recovery_work.lock() = RecoveryWork::default();
+            Ok((
+                SnapshotContents {
+                    state: Bytes::new(),
+                    files,
+                },
+                handles,
+            ))
+        })
+    }
+
+    fn restore(&self, repository: &Repository, manifest: &Manifest) -> Result<()> {
+        self.reset();
+        for entry in &manifest.contents.files {
+            let bytes = repository.load_file(&entry.file)?.bytes;
+            self.commands
+                .lock()
+                .extend(postcard::from_bytes::<Vec<Bytes>>(&bytes).unwrap());
+        }
+        Ok(())
+    }
+
+    fn estimate_recovery_work(&self) -> RecoveryWork {
+        *self.recovery_work.lock()
+    }
+
+    fn reset(&self) {
+        self.commands.lock().clear();
+    }
+}

@@ -1,0 +1,12 @@
+//! Replicas in one process, on simulated disks and a paused clock.
+
+mod cluster;
+mod command_list;
+mod membership;
+mod mutations;
+mod reads;
+mod rejoin;
+mod repair;
+mod resources;
+mod snapshots;
+mod writes;

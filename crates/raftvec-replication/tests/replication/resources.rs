@@ -1,0 +1,141 @@
+//! Full disks, failed syncs and overload.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use raftvec_replication::{NodeId, Refusal, ReplicationConfig};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, REQUEST_TIMEOUT};
+
+async fn set_free_space(cluster: &Cluster, node_id: NodeId, byte_count: u64) {
+    let file_system = &cluster.nodes[&node_id].file_system;
+    file_system.set_capacity(file_system.get_used_bytes().saturating_add(byte_count));
+    sleep(Duration::from_secs(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disk_refuses_writes_keeps_its_snapshots_and_recovers_without_a_restart() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.write_until_trimmed().await;
+    cluster.write_commands(3).await;
+    let manifests = cluster.list_files(leader, ".manifest");
+    set_free_space(&cluster, leader, 0).await;
+    assert!(cluster.get_host(leader).is_disk_full());
+    assert_eq!(
+        cluster.propose_on(leader, "refused").await,
+        Err(Refusal::DiskFull.into())
+    );
+    assert!(cluster.get_replica(leader).save_snapshot().await.is_err());
+    assert_eq!(cluster.list_files(leader, ".manifest"), manifests);
+    cluster.assert_converged().await;
+
+    set_free_space(&cluster, leader, u64::MAX).await;
+    assert!(!cluster.get_replica(leader).is_disk_full());
+    cluster.write_until_trimmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserve_admits_deletes_and_the_whole_log_is_then_trimmed() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.write_until_trimmed().await;
+    set_free_space(&cluster, leader, 16 << 20).await;
+    assert!(cluster.get_replica(leader).is_disk_full());
+    let index = cluster.write_command("delete".into()).await;
+    cluster
+        .wait_until("the log is trimmed", || {
+            cluster.get_status(leader).first_log_index > index
+        })
+        .await;
+    assert_eq!(cluster.list_files(leader, ".manifest").len(), 1);
+    cluster.restart_node(leader).await;
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_reports_a_full_disk_when_no_majority_has_space() {
+    let mut cluster = Cluster::start().await;
+    let [leader, first, second] = cluster.get_roles().await;
+    set_free_space(&cluster, first, 0).await;
+    assert!(!cluster.get_replica(leader).is_disk_full());
+    cluster.write_commands(3).await;
+    set_free_space(&cluster, second, 0).await;
+    assert!(cluster.get_replica(leader).is_disk_full());
+    for node_id in [first, second] {
+        set_free_space(&cluster, node_id, u64::MAX).await;
+        assert!(!cluster.get_replica(leader).is_disk_full());
+    }
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_sync_of_a_snapshot_never_leads_to_trimming() {
+    for sync_count in 0..5 {
+        let mut cluster = Cluster::start_with(1, ReplicationConfig::default()).await;
+        cluster.write_commands(25).await;
+        cluster.nodes[&1].file_system.fail_sync_after(sync_count);
+        assert!(cluster.get_replica(1).save_snapshot().await.is_err());
+        assert_eq!(cluster.get_status(1).snapshot_index, 0);
+        cluster.write_until_trimmed().await;
+        cluster.write_commands(1).await;
+        cluster.cut_power(1).await;
+        cluster.start_node(1);
+        cluster.assert_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_follower_disk_does_not_stop_writes() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.nodes[&follower].log_disk.set_full(true);
+    cluster.write_commands(500).await;
+    assert!(cluster.get_status(follower).last_log_index < 20);
+    cluster.nodes[&follower].log_disk.set_full(false);
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn proposals_over_the_queue_limit_are_refused_and_never_apply() {
+    let config = ReplicationConfig {
+        max_unapplied_bytes: 1 << 20,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with(3, config).await;
+    let replica = cluster.get_replica(cluster.wait_for_leader().await);
+    let command = Bytes::from(vec![0; 64 << 10]);
+    for result in
+        join_all((0..100).map(|_| replica.propose(command.clone(), REQUEST_TIMEOUT))).await
+    {
+        match result {
+            Ok(_) => cluster.acknowledged.push(command.clone()),
+            Err(error) => assert_eq!(error, Refusal::Overloaded.into()),
+        }
+    }
+    assert_eq!(cluster.acknowledged.len(), 16);
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn proposals_that_timed_out_still_count_toward_the_queue_limit() {
+    let config = ReplicationConfig {
+        max_unapplied_bytes: 1 << 20,
+        ..Default::default()
+    };
+    let cluster = Cluster::start_with(3, config).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.isolate_node(leader);
+    let mut result = Ok(Bytes::new());
+    for _ in 0..50 {
+        result = cluster
+            .get_replica(leader)
+            .propose(vec![0; 64 << 10].into(), Duration::from_millis(1))
+            .await;
+    }
+    assert_eq!(result, Err(Refusal::Overloaded.into()));
+    assert!(cluster.get_status(leader).log_bytes < 2 << 20);
+}
