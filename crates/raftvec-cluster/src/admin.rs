@@ -1,0 +1,247 @@
+//! The administrative operations. Any node takes them, and each is safe to repeat.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftvec_api::{
+    ClusterStatus, Collection, CollectionSpec, DeleteCollectionRequest, DeleteCollectionResponse,
+    DrainNodeRequest, DrainNodeResponse, Error, ForceRejoinRequest, ForceRejoinResponse,
+    InitClusterResponse, NodeStatus, RemoveNodeRequest, RemoveNodeResponse, Result, Topology,
+};
+use raftvec_replication::NodeId;
+
+use crate::catalog::{CatalogState, Command, Group, NodeRecord};
+use crate::encoding::Protobuf;
+use crate::protocol::{
+    COMMIT_TIMEOUT, LeaderRequest, PEER_TIMEOUT, Request, retry_until, wait_until,
+};
+use crate::status::list_moves;
+use crate::{ClusterNode, ShardMachine};
+
+// No attempt starts after these times. The last attempt can add its own timeout.
+const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const CHANGE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const CREATION_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl<S: ShardMachine> ClusterNode<S> {
+    /// Forms a cluster from the waiting nodes unless one exists, and waits for its catalog.
+    pub async fn init_cluster(&self) -> Result<InitClusterResponse> {
+        let is_created = retry_until(CREATION_RETRY_TIMEOUT, || {
+            self.get_context().initialize_cluster()
+        })
+        .await?;
+        wait_until(CHANGE_RETRY_TIMEOUT, || self.get_node_id().is_some()).await;
+        if is_created {
+            self.send_to_leader(LeaderRequest::WaitForNodes, CHANGE_RETRY_TIMEOUT)
+                .await?;
+        }
+        Ok(InitClusterResponse {
+            topology: Some(Arc::unwrap_or_clone(self.get_topology()?)),
+            already_initialized: !is_created,
+        })
+    }
+
+    /// Returns a topology that includes every change committed before the call.
+    pub async fn fetch_topology(&self) -> Result<Arc<Topology>> {
+        Ok(Arc::new(self.fetch_state().await?.to_topology()))
+    }
+
+    /// Asks every node for its status, so the result is current even without a catalog leader.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        let state = self.get_context().get_state()?;
+        let requests = state
+            .nodes
+            .iter()
+            .map(|(&node_id, node)| self.fetch_node_status(node_id, node));
+        let (nodes, leader) = tokio::join!(
+            join_all(requests),
+            self.get_context().discover_leader(&state)
+        );
+        let topology = state.to_topology();
+        Ok(ClusterStatus {
+            cluster_id: topology.cluster_id,
+            catalog_leader_node_id: leader.ok(),
+            nodes,
+            collections: topology.collections,
+            moves: list_moves(&state),
+        })
+    }
+
+    async fn fetch_node_status(&self, node_id: NodeId, node: &NodeRecord) -> NodeStatus {
+        if self.get_node_id() == Some(node_id) {
+            return self.get_node_status();
+        }
+        let response = self
+            .get_context()
+            .call_node(node_id, &Request::GetStatus, PEER_TIMEOUT)
+            .await;
+        let status = response.ok().map(|Protobuf::<NodeStatus>(status)| status);
+        // Another node may have taken over the address.
+        let status = status.filter(|status| {
+            status
+                .node
+                .as_ref()
+                .is_some_and(|responder| responder.name == node.name)
+        });
+        NodeStatus {
+            node: Some(node.to_api(node_id)),
+            draining: node.is_draining,
+            ..status.unwrap_or_default()
+        }
+    }
+
+    /// Creates a collection, and returns once every shard accepts writes. Succeeds if a
+    /// collection with the same specification exists.
+    pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
+        spec.validate()?;
+        let name = spec.name.clone();
+        let request = LeaderRequest::CreateCollection(Protobuf(spec));
+        let state = self.send_to_leader(request, CREATION_RETRY_TIMEOUT).await?;
+        Ok(state.find_collection(&name)?.to_api())
+    }
+
+    /// Deletes a collection, and returns once no reachable node serves it.
+    pub async fn delete_collection(
+        &self,
+        request: DeleteCollectionRequest,
+    ) -> Result<DeleteCollectionResponse> {
+        let state = self.fetch_state().await?;
+        let record = state.collections.get(&request.name);
+        if let Some(record) = record {
+            // The UUID keeps a delayed attempt from deleting a later collection of the same name.
+            self.execute_command(Command::DeleteCollection(record.uuid))
+                .await?;
+        }
+        Ok(DeleteCollectionResponse {
+            existed: record.is_some(),
+        })
+    }
+
+    /// Saves a snapshot of each shard replica on this node.
+    pub async fn save_snapshots(&self) -> Result<NodeStatus> {
+        self.get_member()?;
+        for shard in self.list_replicas() {
+            shard.replica.save_snapshot().await.map_err(|error| {
+                Error::unavailable(format!(
+                    "shard {} of collection {}: {error}",
+                    shard.shard_index, shard.collection.uuid
+                ))
+            })?;
+        }
+        Ok(self.get_node_status())
+    }
+
+    /// Starts or cancels the move of all replicas off a node.
+    pub async fn drain_node(&self, request: DrainNodeRequest) -> Result<DrainNodeResponse> {
+        let node_id = self.fetch_state().await?.find_node_id(&request.name)?;
+        let state = self
+            .execute_command(Command::SetDraining {
+                node_id,
+                is_draining: !request.cancel,
+            })
+            .await?;
+        Ok(DrainNodeResponse {
+            remaining_replica_count: state.list_groups_on_node(node_id).count() as u32,
+        })
+    }
+
+    /// Removes a node that holds no replica. Its id is never used again.
+    pub async fn remove_node(&self, request: RemoveNodeRequest) -> Result<RemoveNodeResponse> {
+        let node_id = self.fetch_state().await?.find_node_id(&request.name)?;
+        self.execute_command(Command::RemoveNode(node_id)).await?;
+        Ok(RemoveNodeResponse {})
+    }
+
+    /// Lets waiting replicas rejoin without the voters that do not answer. Writes that only those
+    /// voters still hold are lost.
+    pub async fn force_rejoin(&self, request: ForceRejoinRequest) -> Result<ForceRejoinResponse> {
+        let context = self.get_context();
+        let state = context.get_state()?;
+        select_groups(&state, &request)?;
+        if !request.accept_data_loss {
+            return Err(Error::failed_precondition(
+                "accept_data_loss is false: a forced rejoin permanently loses every acknowledged \
+                 write that only the unreachable replicas hold, and deleted items may reappear; \
+                 bring those nodes back instead if their disks survive",
+            ));
+        }
+        // Each probe installs the responder's copy of the catalog if it is newer.
+        join_all(
+            state
+                .nodes
+                .values()
+                .map(|node| context.send_probe(&node.peer_address)),
+        )
+        .await;
+        let may_lose_catalog_entries =
+            request.collection.is_empty() && self.fetch_state().await.is_err();
+        let mut state = context.get_state()?;
+        if may_lose_catalog_entries {
+            state = Arc::new(state.skip_lost_versions());
+        }
+        let groups = select_groups(&state, &request)?;
+        let node_ids: BTreeSet<NodeId> = groups.iter().flat_map(Group::list_members).collect();
+        let request = Request::ForceRejoin {
+            group_ids: groups.iter().map(|group| group.id).collect(),
+            state: state.clone(),
+        };
+        let calls = node_ids
+            .into_iter()
+            .map(|node_id| context.call_node::<u32>(node_id, &request, PEER_TIMEOUT));
+        Ok(ForceRejoinResponse {
+            replica_count: join_all(calls).await.into_iter().flatten().sum(),
+        })
+    }
+
+    async fn fetch_state(&self) -> Result<Arc<CatalogState>> {
+        let result = self
+            .send_to_leader(LeaderRequest::GetState, READ_RETRY_TIMEOUT)
+            .await;
+        result.map_err(|error| Error::unavailable(error.message))
+    }
+
+    async fn execute_command(&self, command: Command) -> Result<Arc<CatalogState>> {
+        self.send_to_leader(LeaderRequest::Execute(command), CHANGE_RETRY_TIMEOUT)
+            .await
+    }
+
+    async fn send_to_leader(
+        &self,
+        request: LeaderRequest,
+        retry_timeout: Duration,
+    ) -> Result<Arc<CatalogState>> {
+        // A node that has only just started is about to join.
+        wait_until(PEER_TIMEOUT, || self.get_node_id().is_some()).await;
+        let context = &self.get_member()?.context;
+        let call_timeout = COMMIT_TIMEOUT.min(retry_timeout * 3 / 4);
+        let attempt = || async {
+            context
+                .call_leader(&*context.get_state()?, request.clone(), call_timeout)
+                .await
+        };
+        let state = retry_until(retry_timeout, attempt).await?;
+        context.install_state(&state);
+        Ok(state)
+    }
+}
+
+fn select_groups<'a>(state: &'a CatalogState, request: &ForceRejoinRequest) -> Result<&'a [Group]> {
+    let groups = match request.collection.as_str() {
+        "" => std::slice::from_ref(&state.catalog_group),
+        name => &state.find_collection(name)?.shards,
+    };
+    let Some(shard_index) = request.shard_index else {
+        return Ok(groups);
+    };
+    groups
+        .get(shard_index as usize)
+        .map(std::slice::from_ref)
+        .ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "shard_index {shard_index} is not below the shard count {}",
+                groups.len()
+            ))
+        })
+}

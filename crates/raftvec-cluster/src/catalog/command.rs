@@ -1,0 +1,224 @@
+//! The entries of the catalog's log and their effects.
+//!
+//! A command may be planned on an older state or be proposed twice, so each one checks its own
+//! preconditions and is idempotent.
+
+use std::sync::Arc;
+
+use raftvec_api::{CollectionSpec, Error, Result};
+use raftvec_replication::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::{CatalogState, CollectionRecord, Group, NodeRecord};
+use crate::encoding::Protobuf;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Adopts a state that is newer than the log's: the initial one, or an override's.
+    Import(Arc<CatalogState>),
+    /// Adds a node, or updates the node with that name if its record still equals `previous`.
+    RegisterNode {
+        node: NodeRecord,
+        previous: Option<Box<NodeRecord>>,
+    },
+    SetDraining {
+        node_id: NodeId,
+        is_draining: bool,
+    },
+    RemoveNode(NodeId),
+    CreateCollection {
+        uuid: Uuid,
+        spec: Protobuf<CollectionSpec>,
+        shard_voters: Vec<Vec<NodeId>>,
+    },
+    ActivateCollection(Uuid),
+    /// Deletes a collection unless it has been activated.
+    AbortCreation(Uuid),
+    DeleteCollection(Uuid),
+    /// Replaces a group's placement if it still equals `expected`.
+    UpdateGroup {
+        expected: Group,
+        updated: Group,
+    },
+}
+
+impl CatalogState {
+    /// Returns the state after `command`, or `None` if the command changes nothing.
+    pub fn apply_command(&self, command: Command) -> Result<Option<Self>> {
+        let mut next = self.clone();
+        match command {
+            Command::Import(state) if state.version > self.version => {
+                next = Arc::unwrap_or_clone(state);
+            }
+            Command::Import(_) => {}
+            Command::RegisterNode { node, previous } => {
+                next.register_node(node, previous.as_deref())?
+            }
+            Command::SetDraining {
+                node_id,
+                is_draining,
+            } => next.set_draining(node_id, is_draining)?,
+            Command::RemoveNode(node_id) => next.remove_node(node_id)?,
+            Command::CreateCollection {
+                uuid,
+                spec,
+                shard_voters,
+            } => {
+                next.create_collection(uuid, spec, shard_voters)?;
+            }
+            Command::ActivateCollection(uuid) => next.activate_collection(uuid),
+            Command::AbortCreation(uuid) => {
+                next.collections
+                    .retain(|_, record| record.uuid != uuid || !record.is_creating);
+            }
+            Command::DeleteCollection(uuid) => {
+                next.collections.retain(|_, record| record.uuid != uuid)
+            }
+            Command::UpdateGroup { expected, updated } => next.update_group(&expected, updated)?,
+        }
+        Ok((next != *self).then(|| next.increment_version()))
+    }
+
+    pub(super) fn increment_version(mut self) -> Self {
+        self.version += 1;
+        self
+    }
+
+    fn register_node(&mut self, node: NodeRecord, previous: Option<&NodeRecord>) -> Result<()> {
+        let existing = self
+            .nodes
+            .values_mut()
+            .find(|existing| existing.name == node.name);
+        if existing.as_deref() != previous {
+            return Err(Error::unavailable(format!(
+                "node {:?} changed during its registration",
+                node.name
+            )));
+        }
+        if let Some(existing) = existing {
+            *existing = NodeRecord {
+                is_draining: existing.is_draining,
+                ..node
+            };
+        } else {
+            self.nodes.insert(self.next_node_id, node);
+            self.next_node_id += 1;
+        }
+        Ok(())
+    }
+
+    fn set_draining(&mut self, node_id: NodeId, is_draining: bool) -> Result<()> {
+        let node = self.get_node_mut(node_id)?;
+        node.is_draining = is_draining;
+        let remaining_count = self.nodes.values().filter(|node| !node.is_draining).count();
+        let largest_spec = self
+            .collections
+            .values()
+            .map(|record| &record.spec.0)
+            .max_by_key(|spec| spec.replication_factor);
+        match largest_spec {
+            Some(spec) if is_draining && spec.replication_factor as usize > remaining_count => {
+                Err(Error::failed_precondition(format!(
+                    "the drain would leave {remaining_count} nodes, but collection {:?} has \
+                     replication_factor {}; add a node first",
+                    spec.name, spec.replication_factor
+                )))
+            }
+            _ if remaining_count == 0 => Err(Error::failed_precondition(
+                "the drain would leave no node for the catalog; add a node first",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn remove_node(&mut self, node_id: NodeId) -> Result<()> {
+        let replica_count = self.list_groups_on_node(node_id).count();
+        match self.nodes.remove(&node_id) {
+            Some(node) if replica_count > 0 => Err(Error::failed_precondition(format!(
+                "node {:?} still holds {replica_count} replicas; drain it first",
+                node.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    fn create_collection(
+        &mut self,
+        uuid: Uuid,
+        spec: Protobuf<CollectionSpec>,
+        shard_voters: Vec<Vec<NodeId>>,
+    ) -> Result<()> {
+        let name = spec.0.name.clone();
+        if self.collections.contains_key(&name) {
+            return Ok(());
+        }
+        let mut shards = Vec::new();
+        for voters in shard_voters {
+            let group = Group::new(self.next_group_id, voters);
+            self.check_members_exist(&group)?;
+            self.next_group_id += 1;
+            shards.push(group);
+        }
+        self.collections.insert(
+            name,
+            CollectionRecord {
+                uuid,
+                spec,
+                is_creating: true,
+                shards,
+            },
+        );
+        Ok(())
+    }
+
+    fn activate_collection(&mut self, uuid: Uuid) {
+        if let Some(record) = self
+            .collections
+            .values_mut()
+            .find(|record| record.uuid == uuid)
+        {
+            record.is_creating = false;
+        }
+    }
+
+    fn update_group(&mut self, expected: &Group, updated: Group) -> Result<()> {
+        self.check_members_exist(&updated)?;
+        if let Some(group) = self
+            .find_group_mut(expected.id)
+            .filter(|group| *group == expected)
+        {
+            *group = updated;
+        }
+        Ok(())
+    }
+
+    fn check_members_exist(&self, group: &Group) -> Result<()> {
+        match group
+            .list_members()
+            .find(|node_id| !self.nodes.contains_key(node_id))
+        {
+            Some(node_id) => Err(Error::unavailable(format!(
+                "node {node_id} was removed while group {} was being placed",
+                group.id
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn get_node_mut(&mut self, node_id: NodeId) -> Result<&mut NodeRecord> {
+        self.nodes
+            .get_mut(&node_id)
+            .ok_or_else(|| Error::not_found(format!("node {node_id} does not exist")))
+    }
+
+    fn find_group_mut(&mut self, group_id: GroupId) -> Option<&mut Group> {
+        let shards = self
+            .collections
+            .values_mut()
+            .flat_map(|record| &mut record.shards);
+        std::iter::once(&mut self.catalog_group)
+            .chain(shards)
+            .find(|group| group.id == group_id)
+    }
+}

@@ -1,0 +1,11 @@
+//! The replicated record of nodes, collections and placement.
+
+mod command;
+mod machine;
+mod state;
+
+pub(crate) use command::Command;
+pub(crate) use machine::CatalogMachine;
+pub(crate) use state::{
+    CATALOG_GROUP_ID, CatalogState, CollectionRecord, Group, NodeRecord, ReplicaMove,
+};

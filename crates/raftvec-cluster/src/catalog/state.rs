@@ -1,0 +1,220 @@
+//! The catalog's data model.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use raftvec_api::{self as api, Error, Result};
+use raftvec_replication::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::encoding::Protobuf;
+
+pub(crate) const CATALOG_GROUP_ID: GroupId = 0;
+
+/// Version of the state that `cluster init` creates, before the catalog's log holds it.
+const INITIAL_VERSION: u64 = 1;
+
+/// More versions and ids than a lost suffix of the catalog's log can have used.
+const OVERRIDE_GAP: u64 = 1_000_000;
+
+/// The whole catalog. Every node keeps a copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CatalogState {
+    pub cluster_id: Uuid,
+    /// Increases with every change, so of two copies the one with the greater version is newer.
+    pub version: u64,
+    pub next_node_id: NodeId,
+    pub next_group_id: GroupId,
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub catalog_group: Group,
+    /// By collection name.
+    pub collections: BTreeMap<String, CollectionRecord>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NodeRecord {
+    pub name: String,
+    pub rack: String,
+    pub http_address: String,
+    pub grpc_address: String,
+    pub peer_address: String,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CollectionRecord {
+    pub uuid: Uuid,
+    pub spec: Protobuf<api::CollectionSpec>,
+    /// While it is set, the shards' groups may be initialized and take no client request.
+    pub is_creating: bool,
+    pub shards: Vec<Group>,
+}
+
+/// The placement of one Raft group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub id: GroupId,
+    /// Never empty. The preferred leader is first.
+    pub voters: Vec<NodeId>,
+    pub pending_move: Option<ReplicaMove>,
+}
+
+/// A change of one voter. Only a resize of the catalog lacks a source or a target.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReplicaMove {
+    pub source: Option<NodeId>,
+    pub target: Option<NodeId>,
+    /// The source is dead or draining, and the move is abandoned when that ends.
+    pub is_evacuation: bool,
+}
+
+impl CatalogState {
+    /// Creates the state of a new cluster.
+    pub fn new(nodes: BTreeMap<NodeId, NodeRecord>, catalog_voters: Vec<NodeId>) -> Self {
+        Self {
+            cluster_id: Uuid::new_v4(),
+            version: INITIAL_VERSION,
+            next_node_id: nodes.keys().max().map_or(1, |node_id| node_id + 1),
+            next_group_id: CATALOG_GROUP_ID + 1,
+            nodes,
+            catalog_group: Group::new(CATALOG_GROUP_ID, catalog_voters),
+            collections: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether the catalog's group may still be without a log.
+    pub fn is_initial(&self) -> bool {
+        self.version == INITIAL_VERSION
+    }
+
+    /// Returns the state from which the catalog continues after an operator override. It
+    /// supersedes every version that the override may lose, and reuses none of their ids.
+    pub fn skip_lost_versions(&self) -> Self {
+        Self {
+            version: self.version + OVERRIDE_GAP,
+            next_node_id: self.next_node_id + OVERRIDE_GAP,
+            next_group_id: self.next_group_id + OVERRIDE_GAP,
+            ..self.clone()
+        }
+    }
+
+    pub fn find_node_id(&self, name: &str) -> Result<NodeId> {
+        self.nodes
+            .iter()
+            .find_map(|(&node_id, node)| (node.name == name).then_some(node_id))
+            .ok_or_else(|| Error::not_found(format!("node {name:?} does not exist")))
+    }
+
+    pub fn find_collection(&self, name: &str) -> Result<&CollectionRecord> {
+        self.collections
+            .get(name)
+            .ok_or_else(|| Error::not_found(format!("collection {name:?} does not exist")))
+    }
+
+    pub fn list_active_collections(&self) -> impl Iterator<Item = &CollectionRecord> {
+        self.collections
+            .values()
+            .filter(|record| !record.is_creating)
+    }
+
+    pub fn list_shard_groups(&self) -> impl Iterator<Item = &Group> {
+        self.collections.values().flat_map(|record| &record.shards)
+    }
+
+    pub fn list_active_shard_groups(&self) -> impl Iterator<Item = &Group> {
+        self.list_active_collections()
+            .flat_map(|record| &record.shards)
+    }
+
+    /// Lists the catalog's group and every shard's.
+    pub fn list_groups(&self) -> impl Iterator<Item = &Group> {
+        std::iter::once(&self.catalog_group).chain(self.list_shard_groups())
+    }
+
+    /// Lists the catalog's group and those of the collections whose creation has finished.
+    pub fn list_active_groups(&self) -> impl Iterator<Item = &Group> {
+        std::iter::once(&self.catalog_group).chain(self.list_active_shard_groups())
+    }
+
+    pub fn list_groups_on_node(&self, node_id: NodeId) -> impl Iterator<Item = &Group> {
+        self.list_groups()
+            .filter(move |group| group.has_member(node_id))
+    }
+
+    pub fn to_topology(&self) -> api::Topology {
+        api::Topology {
+            cluster_id: self.cluster_id.to_string(),
+            version: self.version,
+            nodes: self
+                .nodes
+                .iter()
+                .map(|(&node_id, node)| node.to_api(node_id))
+                .collect(),
+            collections: self
+                .list_active_collections()
+                .map(CollectionRecord::to_api)
+                .collect(),
+        }
+    }
+}
+
+impl NodeRecord {
+    pub fn to_api(&self, node_id: NodeId) -> api::Node {
+        api::Node {
+            id: node_id,
+            name: self.name.clone(),
+            rack: self.rack.clone(),
+            http_address: self.http_address.clone(),
+            grpc_address: self.grpc_address.clone(),
+            peer_address: self.peer_address.clone(),
+        }
+    }
+}
+
+impl CollectionRecord {
+    pub fn to_api(&self) -> api::Collection {
+        let to_placement = |group: &Group| api::ShardPlacement {
+            node_ids: group.voters.clone(),
+        };
+        api::Collection {
+            uuid: self.uuid.to_string(),
+            spec: Some(self.spec.0.clone()),
+            shards: self.shards.iter().map(to_placement).collect(),
+        }
+    }
+}
+
+impl Group {
+    pub fn new(id: GroupId, voters: Vec<NodeId>) -> Self {
+        Self {
+            id,
+            voters,
+            pending_move: None,
+        }
+    }
+
+    pub fn get_voter_set(&self) -> BTreeSet<NodeId> {
+        self.voters.iter().copied().collect()
+    }
+
+    pub fn get_move_target(&self) -> Option<NodeId> {
+        self.pending_move?.target
+    }
+
+    /// Lists the nodes that host a replica: the voters and the target of a move.
+    pub fn list_members(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().copied().chain(self.get_move_target())
+    }
+
+    pub fn has_member(&self, node_id: NodeId) -> bool {
+        self.list_members().any(|member| member == node_id)
+    }
+
+    /// Returns the voters as they will be if the pending move completes.
+    pub fn get_voters_after_move(&self) -> Vec<NodeId> {
+        let source = self.pending_move.and_then(|pending| pending.source);
+        self.list_members()
+            .filter(|&member| Some(member) != source)
+            .collect()
+    }
+}

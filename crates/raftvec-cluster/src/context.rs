@@ -1,0 +1,130 @@
+//! The state that a node has from its start, before it has joined a cluster.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use raftvec_api::{Error, Result};
+use raftvec_replication::{AddressResolver, NodeId};
+use raftvec_transport::Transport;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use crate::ClusterConfig;
+use crate::catalog::CatalogState;
+use crate::membership::Contacts;
+
+/// What this process has done to check that its copy of the catalog is not from an old disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Freshness {
+    #[default]
+    Unchecked,
+    /// It has asked the reachable peers for a newer copy.
+    ComparedWithPeers,
+    /// The copy includes every change committed before the process started.
+    ConfirmedByLeader,
+}
+
+/// A node's newest copy of the catalog. Neither its version nor its freshness ever decreases.
+#[derive(Clone, Default)]
+pub(crate) struct CatalogCopy {
+    pub state: Option<Arc<CatalogState>>,
+    pub freshness: Freshness,
+}
+
+pub(crate) struct NodeContext {
+    pub config: ClusterConfig,
+    pub transport: Arc<dyn Transport>,
+    /// Distinguishes two processes that have the same node name.
+    pub process_id: Uuid,
+    pub started_at: Instant,
+    /// Set before `catalog` gets its first state.
+    pub node_id: OnceLock<NodeId>,
+    pub catalog: watch::Sender<CatalogCopy>,
+    /// The node that last answered as the catalog leader.
+    pub catalog_leader: Mutex<Option<NodeId>>,
+    pub contacts: Contacts,
+    /// A new cluster, passed from `cluster init` to the join loop.
+    pub proposed_cluster: Mutex<Option<CatalogState>>,
+    /// Whether the log store held any group when the process started.
+    pub has_stored_replicas: bool,
+    /// Why the node has not joined yet.
+    pub join_wait_reason: Mutex<String>,
+    /// Ends the current pause of the join loop or the heartbeat loop.
+    pub contact_wakeup: Notify,
+}
+
+impl NodeContext {
+    pub fn new(
+        config: ClusterConfig,
+        transport: Arc<dyn Transport>,
+        has_stored_replicas: bool,
+    ) -> Self {
+        Self {
+            config,
+            transport,
+            process_id: Uuid::new_v4(),
+            started_at: Instant::now(),
+            node_id: OnceLock::new(),
+            catalog: watch::Sender::default(),
+            catalog_leader: Mutex::default(),
+            contacts: Contacts::default(),
+            proposed_cluster: Mutex::default(),
+            has_stored_replicas,
+            join_wait_reason: Mutex::new("it is starting".to_owned()),
+            contact_wakeup: Notify::new(),
+        }
+    }
+
+    pub fn get_state(&self) -> Result<Arc<CatalogState>> {
+        self.catalog
+            .borrow()
+            .state
+            .clone()
+            .ok_or_else(|| self.create_not_joined_error())
+    }
+
+    pub fn create_not_joined_error(&self) -> Error {
+        Error::unavailable(format!(
+            "node {:?} has not joined a cluster: {}",
+            self.config.name,
+            self.join_wait_reason.lock()
+        ))
+    }
+
+    /// Replaces the node's copy of the catalog if `state` is a newer one of the same cluster.
+    pub fn install_state(&self, state: &Arc<CatalogState>) {
+        self.catalog.send_if_modified(|copy| {
+            let is_newer = copy.state.as_ref().is_none_or(|current| {
+                current.cluster_id == state.cluster_id && current.version < state.version
+            });
+            if is_newer {
+                copy.state = Some(state.clone());
+            }
+            is_newer
+        });
+    }
+
+    pub fn get_freshness(&self) -> Freshness {
+        self.catalog.borrow().freshness
+    }
+
+    pub fn raise_freshness(&self, freshness: Freshness) {
+        self.catalog.send_if_modified(|copy| {
+            let is_higher = freshness > copy.freshness;
+            copy.freshness = copy.freshness.max(freshness);
+            is_higher
+        });
+    }
+
+    pub fn find_address(&self, state: &CatalogState, node_id: NodeId) -> Option<String> {
+        let changed_address = self.contacts.find_changed_address(node_id);
+        changed_address.or_else(|| Some(state.nodes.get(&node_id)?.peer_address.clone()))
+    }
+}
+
+impl AddressResolver for NodeContext {
+    fn resolve_address(&self, node_id: NodeId) -> Option<String> {
+        self.find_address(&*self.get_state().ok()?, node_id)
+    }
+}

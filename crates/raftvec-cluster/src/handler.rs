@@ -1,0 +1,92 @@
+//! Answers requests from other nodes.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use raftvec_api::{Error, Result};
+use raftvec_transport::{Handler, Service, TransportError, decode_message};
+
+use crate::encoding::{Protobuf, encode_result};
+use crate::protocol::{Envelope, Request};
+use crate::{ClusterNode, ShardMachine};
+
+/// Exists before the node has joined, so that the peer server can start at once.
+pub(crate) struct PeerHandler<S> {
+    pub node: ClusterNode<S>,
+    pub service: Service,
+}
+
+#[async_trait]
+impl<S: ShardMachine> Handler for PeerHandler<S> {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let get_host = || match self.node.get_member() {
+            Ok(member) => Ok(&member.host),
+            Err(error) => Err(TransportError::Rejected(error.message)),
+        };
+        match self.service {
+            Service::Raft => get_host()?.get_raft_handler().handle(request).await,
+            Service::Transfer => get_host()?.get_transfer_handler().handle(request).await,
+            Service::Cluster => {
+                let response = self.dispatch_request(decode_message(&request)?).await;
+                Ok(response.unwrap_or_else(|error| encode_result::<()>(Err(error))))
+            }
+        }
+    }
+}
+
+impl<S: ShardMachine> PeerHandler<S> {
+    async fn dispatch_request(&self, envelope: Envelope<Request>) -> Result<Bytes> {
+        self.check_cluster_id(&envelope)?;
+        let context = self.node.get_context();
+        Ok(match envelope.request {
+            Request::Probe(sender) => encode_result(Ok(context.handle_probe(sender))),
+            Request::Discover => encode_result(Ok(context.describe_waiting_node())),
+            Request::Initialize => encode_result(context.initialize_cluster().await),
+            Request::GetStatus => encode_result(Ok(Protobuf(self.node.get_node_status()))),
+            Request::Instruct {
+                node_id,
+                group_id,
+                instruction,
+            } => {
+                let member = self.node.get_member()?;
+                encode_result(
+                    member
+                        .execute_instruction(node_id, group_id, instruction)
+                        .await,
+                )
+            }
+            Request::ForceRejoin { group_ids, state } => {
+                encode_result(Ok(self.node.get_member()?.force_rejoin(&group_ids, &state)))
+            }
+            Request::Leader(request) => {
+                let leader = self
+                    .node
+                    .get_member()?
+                    .get_catalog_leader()
+                    .ok_or_else(|| {
+                        Error::unavailable(format!(
+                            "node {:?} is not the catalog leader",
+                            context.config.name
+                        ))
+                    })?;
+                leader.handle_request(request).await
+            }
+        })
+    }
+
+    /// Only a probe may cross clusters, since it is how a node finds out that its disk is foreign.
+    fn check_cluster_id(&self, envelope: &Envelope<Request>) -> Result<()> {
+        let context = self.node.get_context();
+        match (envelope.cluster_id, context.get_state()) {
+            (Some(sender_id), Ok(state))
+                if sender_id != state.cluster_id
+                    && !matches!(envelope.request, Request::Probe(_)) =>
+            {
+                Err(Error::unavailable(format!(
+                    "node {:?} belongs to cluster {}, not {sender_id}",
+                    context.config.name, state.cluster_id
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}

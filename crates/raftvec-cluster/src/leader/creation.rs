@@ -1,0 +1,123 @@
+//! Creates a collection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_api::{CollectionSpec, Error, Result};
+use raftvec_replication::ReadConsistency;
+use uuid::Uuid;
+
+use super::CatalogLeader;
+use crate::catalog::{CatalogState, Command};
+use crate::encoding::Protobuf;
+use crate::planner::place_shards;
+use crate::protocol::wait_until;
+
+const DEFAULT_REPLICATION_FACTOR: u32 = 3;
+/// Each replica costs memory, file descriptors and Raft heartbeats even when it is idle.
+const MAX_MEAN_REPLICAS_PER_NODE: usize = 2_048;
+/// How long one request waits. The sender repeats it, possibly to a new leader.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl CatalogLeader {
+    /// Returns a state in which a collection with `spec` is active.
+    pub(super) async fn create_collection(
+        &self,
+        spec: CollectionSpec,
+    ) -> Result<Arc<CatalogState>> {
+        let name = &spec.name.clone();
+        self.place_collection(spec).await?;
+        let find_active_state = || {
+            let state = self.context.get_state().ok()?;
+            (!state.collections.get(name)?.is_creating).then_some(state)
+        };
+        wait_until(ACTIVATION_TIMEOUT, || find_active_state().is_some()).await;
+        let state = find_active_state().ok_or_else(|| {
+            Error::outcome_unknown(format!(
+                "collection {name:?} is still being created; repeat the request"
+            ))
+        })?;
+        self.wait_for_propagation(&state).await;
+        Ok(state)
+    }
+
+    async fn place_collection(&self, spec: CollectionSpec) -> Result<()> {
+        let _guard = self.state.placement_lock.lock().await;
+        let state = self.read_state(ReadConsistency::Linearizable).await?;
+        if let Some(existing) = state.collections.get(&spec.name) {
+            return check_same_spec(spec, &existing.spec.0);
+        }
+        let node_count = state
+            .nodes
+            .values()
+            .filter(|node| !node.is_draining)
+            .count();
+        let spec = fill_defaults(spec, DEFAULT_REPLICATION_FACTOR.min(node_count as u32));
+        check_capacity(&spec, &state, node_count)?;
+
+        let observations = self.observe_nodes();
+        let is_live = |node_id| observations.is_live(node_id);
+        if !state
+            .nodes
+            .keys()
+            .all(|&node_id| is_live(node_id) || observations.is_unreachable(node_id))
+        {
+            return Err(Error::unavailable(
+                "the catalog leader is waiting for the first heartbeats",
+            ));
+        }
+        let shard_voters = place_shards(&state, is_live, spec.shard_count, spec.replication_factor)
+            .ok_or_else(|| {
+                Error::unavailable(format!(
+                    "replication_factor {} exceeds the number of reachable nodes",
+                    spec.replication_factor
+                ))
+            })?;
+        let command = Command::CreateCollection {
+            uuid: Uuid::new_v4(),
+            spec: Protobuf(spec),
+            shard_voters,
+        };
+        self.commit_command(&command).await.map(drop)
+    }
+}
+
+fn fill_defaults(mut spec: CollectionSpec, default_replication_factor: u32) -> CollectionSpec {
+    spec.shard_count = spec.shard_count.max(1);
+    if spec.replication_factor == 0 {
+        spec.replication_factor = default_replication_factor;
+    }
+    spec
+}
+
+fn check_same_spec(requested: CollectionSpec, existing: &CollectionSpec) -> Result<()> {
+    if fill_defaults(requested, existing.replication_factor) != *existing {
+        return Err(Error::already_exists(format!(
+            "collection {:?} already exists with a different specification",
+            existing.name
+        )));
+    }
+    Ok(())
+}
+
+fn check_capacity(spec: &CollectionSpec, state: &CatalogState, node_count: usize) -> Result<()> {
+    let (shard_count, replication_factor) =
+        (spec.shard_count as usize, spec.replication_factor as usize);
+    if replication_factor > node_count {
+        return Err(Error::failed_precondition(format!(
+            "replication_factor {replication_factor} exceeds the cluster's {node_count} nodes"
+        )));
+    }
+    let existing_count: usize = state
+        .list_shard_groups()
+        .map(|group| group.voters.len())
+        .sum();
+    let replica_count = existing_count + shard_count * replication_factor;
+    if replica_count > node_count * MAX_MEAN_REPLICAS_PER_NODE {
+        return Err(Error::failed_precondition(format!(
+            "shard_count {shard_count} would give {node_count} nodes {replica_count} replicas; the \
+             limit is {MAX_MEAN_REPLICAS_PER_NODE} for each node"
+        )));
+    }
+    Ok(())
+}

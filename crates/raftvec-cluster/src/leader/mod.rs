@@ -1,0 +1,202 @@
+//! The catalog leader's side of the protocol.
+
+mod creation;
+mod executor;
+mod tracker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftvec_api::{Error, Result};
+use raftvec_replication::{ProposeError, ReadConsistency};
+use raftvec_transport::encode_message;
+use tokio::sync::Notify;
+
+use crate::catalog::{CatalogState, Command};
+use crate::context::NodeContext;
+use crate::encoding::{decode_result, encode_result};
+use crate::member::CatalogReplica;
+use crate::planner::{HEARTBEAT_TIMEOUT, Observations};
+use crate::protocol::{Heartbeat, LeaderRequest, Registration, wait_until};
+pub(crate) use executor::run_executor;
+use tracker::HeartbeatTracker;
+
+const READ_TIMEOUT: Duration = Duration::from_millis(800);
+const PROPOSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Shows without a round trip that a majority followed this leader recently.
+const RECENT_READ: ReadConsistency = ReadConsistency::Session {
+    index: 0,
+    max_staleness: Duration::from_millis(1_500),
+};
+
+/// What a node keeps in memory for its terms as the catalog leader.
+#[derive(Default)]
+pub(crate) struct LeaderState {
+    tracker: Mutex<HeartbeatTracker>,
+    /// Makes each new collection's placement account for the previous one's.
+    placement_lock: tokio::sync::Mutex<()>,
+    executor_wakeup: Notify,
+}
+
+#[derive(Clone)]
+pub(crate) struct CatalogLeader {
+    pub context: Arc<NodeContext>,
+    pub catalog: CatalogReplica,
+    pub state: Arc<LeaderState>,
+}
+
+impl CatalogLeader {
+    pub async fn handle_request(&self, request: LeaderRequest) -> Bytes {
+        match request {
+            LeaderRequest::CheckLeadership => {
+                encode_result(self.read_state(RECENT_READ).await.map(drop))
+            }
+            LeaderRequest::Heartbeat(heartbeat) => {
+                encode_result(self.handle_heartbeat(heartbeat).await)
+            }
+            LeaderRequest::GetState => {
+                encode_result(self.read_state(ReadConsistency::Linearizable).await)
+            }
+            LeaderRequest::WaitForNodes => encode_result(self.wait_for_nodes().await),
+            LeaderRequest::Register(registration) => {
+                encode_result(self.register_node(registration).await)
+            }
+            LeaderRequest::CreateCollection(spec) => {
+                encode_result(self.create_collection(spec.0).await)
+            }
+            LeaderRequest::Execute(command) => {
+                encode_result(self.execute_admin_command(command).await)
+            }
+        }
+    }
+
+    async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Result<Option<Arc<CatalogState>>> {
+        let state = self.read_state(RECENT_READ).await?;
+        let is_newer = state.version > heartbeat.catalog_version;
+        self.state.tracker.lock().record_heartbeat(heartbeat);
+        if state.collections.values().any(|record| record.is_creating) {
+            self.state.executor_wakeup.notify_one();
+        }
+        Ok(is_newer.then_some(state))
+    }
+
+    async fn register_node(&self, registration: Registration) -> Result<Arc<CatalogState>> {
+        let Registration {
+            node_id,
+            process_id,
+            node,
+        } = registration;
+        let state = self.read_state(ReadConsistency::Linearizable).await?;
+        let recorded_id = state.find_node_id(&node.name).ok();
+        if node_id.is_some() && node_id != recorded_id {
+            // The node was removed, which it learns from the state.
+            return Ok(state);
+        }
+        let previous = recorded_id.map(|node_id| Box::new(state.nodes[&node_id].clone()));
+        if let Some(previous) = previous
+            .as_ref()
+            .filter(|previous| previous.peer_address != node.peer_address)
+        {
+            self.context
+                .check_name_is_unused(previous, process_id)
+                .await?;
+        }
+        self.commit_if_changed(state, Command::RegisterNode { node, previous })
+            .await
+    }
+
+    async fn execute_admin_command(&self, command: Command) -> Result<Arc<CatalogState>> {
+        let state = self.read_state(ReadConsistency::Linearizable).await?;
+        let state = self.commit_if_changed(state, command).await?;
+        self.wait_for_propagation(&state).await;
+        Ok(state)
+    }
+
+    async fn wait_for_nodes(&self) -> Result<Arc<CatalogState>> {
+        let state = self.read_state(ReadConsistency::Linearizable).await?;
+        // A voter that is not confirmed yet could not help the catalog through a failure.
+        wait_until(HEARTBEAT_TIMEOUT, || {
+            self.observe_nodes()
+                .are_all_voters_serving(&state.catalog_group)
+        })
+        .await;
+        self.wait_for_propagation(&state).await;
+        Ok(state)
+    }
+
+    /// Waits, for a bounded time, until every reachable node acts on `state`.
+    async fn wait_for_propagation(&self, state: &CatalogState) {
+        wait_until(HEARTBEAT_TIMEOUT, || {
+            let observations = self.observe_nodes();
+            observations.nodes.keys().all(|&node_id| {
+                let report = observations.get_report(node_id);
+                observations.is_unreachable(node_id)
+                    || report.is_some_and(|report| report.reconciled_version >= state.version)
+            })
+        })
+        .await;
+    }
+
+    fn observe_nodes(&self) -> Observations {
+        let state = self.context.get_state();
+        state
+            .map(|state| self.state.tracker.lock().observe_nodes(&state))
+            .unwrap_or_default()
+    }
+
+    /// Reads the catalog. The node's own copy is newer than the log only in a new cluster or
+    /// after the log has lost entries, and then the copy is imported first.
+    async fn read_state(&self, consistency: ReadConsistency) -> Result<Arc<CatalogState>> {
+        let own_copy = self.context.get_state()?;
+        let read = self
+            .catalog
+            .replica
+            .wait_for_read(consistency, READ_TIMEOUT)
+            .await;
+        read.map_err(|error| Error::unavailable(format!("catalog: {error}")))?;
+        match self.catalog.machine.get_state() {
+            Some(state) if state.version >= own_copy.version => {
+                self.context.install_state(&state);
+                Ok(state)
+            }
+            _ => self.commit_command(&Command::Import(own_copy)).await,
+        }
+    }
+
+    /// Keeps refused commands and repetitions out of the log. `state` must be current.
+    async fn commit_if_changed(
+        &self,
+        state: Arc<CatalogState>,
+        command: Command,
+    ) -> Result<Arc<CatalogState>> {
+        if state.apply_command(command.clone())?.is_none() {
+            return Ok(state);
+        }
+        self.commit_command(&command).await
+    }
+
+    async fn commit_command(&self, command: &Command) -> Result<Arc<CatalogState>> {
+        let proposal = self
+            .catalog
+            .replica
+            .propose(encode_message(command), PROPOSE_TIMEOUT)
+            .await;
+        let result = proposal.map_err(|error| match error {
+            ProposeError::Unknown(_) => Error::outcome_unknown(format!("catalog: {error}")),
+            _ => Error::unavailable(format!("catalog: {error}")),
+        })?;
+        decode_result::<()>(&result)?;
+        let state = self.catalog.machine.get_state();
+        let state =
+            state.ok_or_else(|| Error::outcome_unknown("the catalog replica is being rebuilt"))?;
+        if !matches!(command, Command::Import(_)) {
+            tracing::info!(version = state.version, ?command, "changed the catalog");
+        }
+        self.context.install_state(&state);
+        self.state.executor_wakeup.notify_one();
+        Ok(state)
+    }
+}

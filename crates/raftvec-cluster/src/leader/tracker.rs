@@ -1,0 +1,86 @@
+//! The catalog leader's record of heartbeats. It is not replicated.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_replication::NodeId;
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use crate::catalog::CatalogState;
+use crate::planner::{HEARTBEAT_TIMEOUT, NodeObservation, NodeReport, Observations};
+use crate::protocol::Heartbeat;
+
+/// A longer gap between observations means that this node was paused or was not the leader.
+const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
+
+struct TrackedNode {
+    last_heartbeat_at: Instant,
+    live_since: Instant,
+    process_id: Option<Uuid>,
+    report: Option<Arc<NodeReport>>,
+}
+
+impl TrackedNode {
+    fn new(now: Instant) -> Self {
+        Self {
+            last_heartbeat_at: now,
+            live_since: now,
+            process_id: None,
+            report: None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct HeartbeatTracker {
+    nodes: BTreeMap<NodeId, TrackedNode>,
+    last_observed_at: Option<Instant>,
+}
+
+impl HeartbeatTracker {
+    pub fn record_heartbeat(&mut self, heartbeat: Heartbeat) {
+        let now = Instant::now();
+        let node = self
+            .nodes
+            .entry(heartbeat.node_id)
+            .or_insert_with(|| TrackedNode::new(now));
+        if node.process_id != Some(heartbeat.process_id)
+            || now - node.last_heartbeat_at >= HEARTBEAT_TIMEOUT
+        {
+            node.live_since = now;
+        }
+        node.last_heartbeat_at = now;
+        node.process_id = Some(heartbeat.process_id);
+        node.report = Some(Arc::new(heartbeat.report));
+    }
+
+    pub fn observe_nodes(&mut self, state: &CatalogState) -> Observations {
+        let now = Instant::now();
+        // Heartbeats that this node could not receive are no evidence against their senders.
+        let is_continuous = self
+            .last_observed_at
+            .replace(now)
+            .is_some_and(|last| now - last < MAX_OBSERVATION_GAP);
+        self.nodes.retain(|node_id, node| {
+            state.nodes.contains_key(node_id)
+                && (is_continuous || now - node.last_heartbeat_at < MAX_OBSERVATION_GAP)
+        });
+        let observe_node = |&node_id: &NodeId| {
+            let node = self
+                .nodes
+                .entry(node_id)
+                .or_insert_with(|| TrackedNode::new(now));
+            let observation = NodeObservation {
+                heartbeat_age: now - node.last_heartbeat_at,
+                uptime: node.last_heartbeat_at - node.live_since,
+                report: node.report.clone(),
+            };
+            (node_id, observation)
+        };
+        Observations {
+            nodes: state.nodes.keys().map(observe_node).collect(),
+        }
+    }
+}

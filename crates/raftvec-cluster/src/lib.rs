@@ -1,0 +1,24 @@
+//! Joins nodes into a cluster, places shard replicas on them and repairs the placement.
+//!
+//! The catalog, one Raft group, records nodes, collections and placement. Each node keeps a copy
+//! on disk and opens the replicas that the copy assigns to it, so it serves without the catalog.
+//! Nodes send heartbeats to the catalog leader, which plans repairs from them.
+
+mod admin;
+mod catalog;
+mod config;
+mod context;
+mod encoding;
+mod handler;
+mod leader;
+mod member;
+mod membership;
+mod node;
+mod planner;
+mod protocol;
+mod reconciler;
+mod status;
+
+pub use config::{ClusterConfig, NodeResources, ShardFactory, ShardMachine};
+pub use member::ShardReplica;
+pub use node::ClusterNode;

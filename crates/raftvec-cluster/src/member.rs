@@ -1,0 +1,197 @@
+//! A node that has joined a cluster, and the replicas that it hosts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use raftvec_api::{Collection, Error, ErrorCode, Result, Topology};
+use raftvec_replication::{GroupId, NodeId, Replica, ReplicaHost, StateMachine};
+
+use crate::ShardMachine;
+use crate::catalog::{CatalogMachine, CatalogState};
+use crate::context::{Freshness, NodeContext};
+use crate::leader::{CatalogLeader, LeaderState};
+use crate::planner::Instruction;
+
+/// The catalog leader plans again after this time, which lets it abandon a move.
+const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One shard's replica on this node.
+pub struct ShardReplica<S> {
+    /// The collection, with the placement that it had when the replica was opened.
+    pub collection: Arc<Collection>,
+    /// Index of the shard in the collection.
+    pub shard_index: u32,
+    /// The member of the shard's Raft group.
+    pub replica: Replica,
+    /// The state that `replica` applies its log to.
+    pub machine: Arc<S>,
+}
+
+#[derive(Clone)]
+pub(crate) struct CatalogReplica {
+    pub replica: Replica,
+    pub machine: Arc<CatalogMachine>,
+}
+
+pub(crate) struct HostedShard<S> {
+    pub shard: Arc<ShardReplica<S>>,
+    /// The node is the target of a move, and the topology does not list this replica yet.
+    pub is_incoming: bool,
+}
+
+pub(crate) struct HostedCollection<S> {
+    pub is_creating: bool,
+    pub shards: BTreeMap<u32, HostedShard<S>>,
+}
+
+/// The open replicas, and the version of the catalog that assigns them to this node.
+pub(crate) struct LocalView<S> {
+    pub state: Arc<CatalogState>,
+    pub freshness: Freshness,
+    pub topology: Arc<Topology>,
+    pub catalog_replica: Option<CatalogReplica>,
+    /// By collection UUID.
+    pub collections: BTreeMap<String, HostedCollection<S>>,
+}
+
+impl<S: ShardMachine> LocalView<S> {
+    pub fn get_shard(
+        &self,
+        collection_uuid: &str,
+        shard_index: u32,
+    ) -> Result<Arc<ShardReplica<S>>> {
+        let collection = self.collections.get(collection_uuid);
+        if collection.is_some_and(|collection| collection.is_creating) {
+            return Err(Error::unavailable(format!(
+                "collection {collection_uuid} is being created"
+            )));
+        }
+        let hosted = collection.and_then(|collection| collection.shards.get(&shard_index));
+        hosted.map(|hosted| hosted.shard.clone()).ok_or_else(|| {
+            Error::new(
+                ErrorCode::StaleTopology,
+                format!("this node has no replica of shard {shard_index} of collection {collection_uuid}"),
+            )
+        })
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = &Arc<ShardReplica<S>>> {
+        let hosted = self
+            .collections
+            .values()
+            .flat_map(|collection| collection.shards.values());
+        hosted.map(|hosted| &hosted.shard)
+    }
+
+    /// Lists every replica, the catalog's included, with its state machine.
+    pub fn list_replicas(&self) -> Vec<(&Replica, &dyn StateMachine)> {
+        let catalog = self
+            .catalog_replica
+            .iter()
+            .map(|catalog| (&catalog.replica, &*catalog.machine as _));
+        catalog
+            .chain(
+                self.list_shards()
+                    .map(|shard| (&shard.replica, &*shard.machine as _)),
+            )
+            .collect()
+    }
+
+    pub fn is_creating_group(&self) -> bool {
+        (self.state.is_initial() && self.catalog_replica.is_some())
+            || self
+                .collections
+                .values()
+                .any(|collection| collection.is_creating)
+    }
+
+    /// Returns whether every replica that the topology lists on this node serves.
+    pub fn is_ready(&self) -> bool {
+        self.freshness >= Freshness::ComparedWithPeers
+            && self
+                .collections
+                .values()
+                .filter(|collection| !collection.is_creating)
+                .flat_map(|collection| collection.shards.values())
+                .all(|hosted| hosted.is_incoming || hosted.shard.replica.is_serving())
+    }
+}
+
+pub(crate) struct Member<S> {
+    pub context: Arc<NodeContext>,
+    pub node_id: NodeId,
+    pub host: ReplicaHost,
+    pub view: ArcSwap<LocalView<S>>,
+    pub leader_state: Arc<LeaderState>,
+}
+
+impl<S: ShardMachine> Member<S> {
+    /// Returns the leader's interface if this node's catalog replica considers itself the leader.
+    pub fn get_catalog_leader(&self) -> Option<CatalogLeader> {
+        let view = self.view.load();
+        let catalog = view.catalog_replica.as_ref()?;
+        (catalog.replica.get_leader() == Some(self.node_id)).then(|| CatalogLeader {
+            context: self.context.clone(),
+            catalog: catalog.clone(),
+            state: self.leader_state.clone(),
+        })
+    }
+
+    pub async fn execute_instruction(
+        &self,
+        node_id: NodeId,
+        group_id: GroupId,
+        instruction: Instruction,
+    ) -> Result<()> {
+        let view = self.view.load_full();
+        let (replica, machine) = view
+            .list_replicas()
+            .into_iter()
+            .find(|(replica, _)| node_id == self.node_id && replica.get_group_id() == group_id)
+            .ok_or_else(|| {
+                Error::unavailable(format!(
+                    "node {node_id} has no replica of group {group_id} here"
+                ))
+            })?;
+        let result = match instruction {
+            Instruction::ChangeVoters(voters) => {
+                replica.change_voters(voters, INSTRUCTION_TIMEOUT).await
+            }
+            Instruction::TransferLeadership(target) => {
+                replica
+                    .transfer_leadership(Some(target), INSTRUCTION_TIMEOUT)
+                    .await
+            }
+            Instruction::Rebuild { log_index, digest } => {
+                if replica.is_serving() && machine.get_digests().contains(&(log_index, digest)) {
+                    replica.rebuild_from_peers(&format!(
+                        "digest {digest:016x} at log index {log_index} differs from the majority's"
+                    ));
+                }
+                Ok(())
+            }
+        };
+        self.context.contact_wakeup.notify_one();
+        result.map_err(|error| Error::unavailable(error.to_string()))
+    }
+
+    /// Returns how many of the groups' local replicas were waiting.
+    pub fn force_rejoin(&self, group_ids: &[GroupId], state: &Arc<CatalogState>) -> u32 {
+        let replicas = group_ids
+            .iter()
+            .filter_map(|&group_id| self.host.get_replica(group_id));
+        let replica_count = replicas
+            .map(|replica| u32::from(replica.force_rejoin()))
+            .sum();
+        if replica_count > 0 {
+            tracing::warn!(
+                ?group_ids,
+                "an operator overrode the rejoin rule; acknowledged writes may be lost"
+            );
+            self.context.install_state(state);
+        }
+        replica_count
+    }
+}

@@ -1,0 +1,175 @@
+//! `cluster init`: finds the waiting nodes and creates one cluster from them.
+//!
+//! Two rules exclude a second cluster. Every join address of every node found must answer, and
+//! none may be a member of a cluster. And one node decides, whichever received the request: of
+//! the nodes at join addresses, the one with the lowest name.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use raftvec_api::{Error, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep_until;
+use uuid::Uuid;
+
+use super::contacts::ContactKind;
+use super::join::JOIN_INTERVAL;
+use super::probe::create_duplicate_name_error;
+use crate::catalog::NodeRecord;
+use crate::context::NodeContext;
+use crate::planner::{HEARTBEAT_TIMEOUT, plan_cluster};
+use crate::protocol::{COMMIT_TIMEOUT, PEER_TIMEOUT, Request, wait_until};
+
+/// A node that has not joined a cluster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WaitingNode {
+    node: NodeRecord,
+    process_id: Uuid,
+    has_stored_replicas: bool,
+    join_addresses: Vec<String>,
+    /// Waiting nodes that have this one among their join addresses.
+    sender_addresses: Vec<String>,
+}
+
+/// The waiting nodes that are connected to this one by join addresses, in either direction.
+#[derive(Default)]
+struct Discovery {
+    nodes_by_name: BTreeMap<String, WaitingNode>,
+    /// Names of the nodes at join addresses.
+    seed_names: BTreeSet<String>,
+}
+
+impl NodeContext {
+    /// Returns `None` once the node has joined a cluster.
+    pub fn describe_waiting_node(&self) -> Option<WaitingNode> {
+        self.get_state().is_err().then(|| WaitingNode {
+            node: self.config.to_node_record(),
+            process_id: self.process_id,
+            has_stored_replicas: self.has_stored_replicas,
+            join_addresses: self.config.join_addresses.clone(),
+            sender_addresses: self.contacts.list_senders(ContactKind::Waiting),
+        })
+    }
+
+    /// Creates the cluster unless it exists, and returns whether this call created it.
+    pub async fn initialize_cluster(&self) -> Result<bool> {
+        // Nodes that started earlier announce themselves with their next probe.
+        sleep_until(self.started_at + JOIN_INTERVAL * 3 / 2).await;
+        let Some(discovery) = self.discover_waiting_nodes().await? else {
+            return Ok(false);
+        };
+        if let Some(name) = discovery
+            .seed_names
+            .first()
+            .filter(|&name| *name != self.config.name)
+        {
+            let address = &discovery.nodes_by_name[name].node.peer_address;
+            return self
+                .call_address(address, &Request::Initialize, COMMIT_TIMEOUT)
+                .await;
+        }
+        if discovery.seed_names.len() < 2 && self.started_at.elapsed() < HEARTBEAT_TIMEOUT {
+            // The only seed may have lost its disk. If so, the members probe it within this time.
+            return Err(Error::unavailable(
+                "waiting for a probe from an existing cluster",
+            ));
+        }
+        self.create_cluster(discovery).await
+    }
+
+    async fn create_cluster(&self, discovery: Discovery) -> Result<bool> {
+        let nodes = discovery
+            .nodes_by_name
+            .into_values()
+            .map(|waiting| waiting.node);
+        let proposed =
+            plan_cluster(nodes).ok_or_else(|| Error::unavailable("no node is waiting"))?;
+        let proposed_id = proposed.cluster_id;
+        self.proposed_cluster.lock().get_or_insert(proposed);
+        self.contact_wakeup.notify_one();
+        wait_until(COMMIT_TIMEOUT / 2, || self.get_state().is_ok()).await;
+        let state = self.get_state()?;
+        join_all(
+            state
+                .nodes
+                .values()
+                .map(|node| self.send_probe(&node.peer_address)),
+        )
+        .await;
+        Ok(state.cluster_id == proposed_id)
+    }
+
+    /// Returns `None` if any node is a member of a cluster.
+    async fn discover_waiting_nodes(&self) -> Result<Option<Discovery>> {
+        let mut responses = BTreeMap::new();
+        let mut join_addresses = BTreeSet::new();
+        let mut round = vec![(
+            self.config.peer_address.clone(),
+            Ok(self.describe_waiting_node()),
+        )];
+        while !round.is_empty() {
+            let mut next_addresses = BTreeSet::new();
+            for (address, response) in round {
+                let Some(response) = response.transpose() else {
+                    return Ok(None);
+                };
+                if let Ok(waiting) = &response {
+                    join_addresses.extend(waiting.join_addresses.iter().cloned());
+                    next_addresses.extend(
+                        waiting
+                            .join_addresses
+                            .iter()
+                            .chain(&waiting.sender_addresses)
+                            .cloned(),
+                    );
+                }
+                responses.insert(address, response);
+            }
+            next_addresses.retain(|address| !responses.contains_key(address));
+            round = join_all(next_addresses.into_iter().map(|address| async move {
+                let response = self
+                    .call_address(&address, &Request::Discover, PEER_TIMEOUT)
+                    .await;
+                (address, response)
+            }))
+            .await;
+        }
+        let mut discovery = Discovery::default();
+        for (address, response) in responses {
+            discovery.add_response(response, join_addresses.contains(&address))?;
+        }
+        Ok(Some(discovery))
+    }
+}
+
+impl Discovery {
+    fn add_response(&mut self, response: Result<WaitingNode>, is_seed: bool) -> Result<()> {
+        let waiting = match response {
+            Ok(waiting) => waiting,
+            Err(_) if !is_seed => return Ok(()),
+            Err(error) => {
+                return Err(Error::unavailable(format!(
+                    "every join address must answer, because any of them may hold an existing \
+                     cluster; {}",
+                    error.message
+                )));
+            }
+        };
+        let name = waiting.node.name.clone();
+        if waiting.has_stored_replicas {
+            return Err(Error::failed_precondition(format!(
+                "node {name:?} holds replicas of an existing cluster, which a new cluster would delete"
+            )));
+        }
+        if is_seed {
+            self.seed_names.insert(name.clone());
+        }
+        let process_id = waiting.process_id;
+        match self.nodes_by_name.insert(name, waiting) {
+            Some(other) if other.process_id != process_id => {
+                Err(create_duplicate_name_error(&other.node))
+            }
+            _ => Ok(()),
+        }
+    }
+}

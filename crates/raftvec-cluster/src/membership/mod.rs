@@ -1,0 +1,13 @@
+//! How a node becomes and stays a member of a cluster.
+
+mod bootstrap;
+mod contacts;
+mod heartbeat;
+mod join;
+mod node_file;
+mod probe;
+
+pub(crate) use contacts::Contacts;
+pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
+pub(crate) use node_file::{NodeFile, StoredNode};
+pub(crate) use probe::PeerIdentity;

@@ -1,0 +1,271 @@
+//! Starts and stops a node, and gives access to its replicas.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::ArcSwap;
+use raftvec_api::{Error, NodeStatus, Result, Topology};
+use raftvec_replication::{HostOptions, ReplicaHost};
+use raftvec_transport::{Handler, Service};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::context::{Freshness, NodeContext};
+use crate::handler::PeerHandler;
+use crate::leader::run_executor;
+use crate::member::Member;
+use crate::membership::{NodeFile, StoredNode};
+use crate::reconciler::Reconciler;
+use crate::status::{describe_replica, describe_shard};
+use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica};
+
+/// One node of a cluster. Clones refer to the same node.
+pub struct ClusterNode<S> {
+    shared: Arc<SharedState<S>>,
+}
+
+struct SharedState<S> {
+    context: Arc<NodeContext>,
+    member: OnceLock<Member<S>>,
+    fatal_error: SetOnce<String>,
+    cancellation: CancellationToken,
+    tasks: TaskTracker,
+}
+
+impl<S> Clone for ClusterNode<S> {
+    fn clone(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+        }
+    }
+}
+
+impl<S: ShardMachine> ClusterNode<S> {
+    /// Starts the node on the current tokio runtime. It joins its cluster in the background.
+    ///
+    /// Fails if `config` is invalid, or if the data directory is unusable or another node's.
+    pub fn start(config: ClusterConfig, resources: NodeResources<S>) -> Result<Self> {
+        config.validate()?;
+        let node_file = NodeFile::open(
+            resources.file_system.clone(),
+            resources.executor,
+            &config.data_directory,
+        )?;
+        let stored = node_file.load(&config.name)?;
+        let has_stored_replicas = !resources.log_store.list_groups().is_empty();
+        let node = Self {
+            shared: Arc::new(SharedState {
+                context: Arc::new(NodeContext::new(
+                    config,
+                    resources.transport.clone(),
+                    has_stored_replicas,
+                )),
+                member: OnceLock::new(),
+                fatal_error: SetOnce::new(),
+                cancellation: CancellationToken::new(),
+                tasks: TaskTracker::new(),
+            }),
+        };
+        let shared = node.shared.clone();
+        node.shared.tasks.spawn(async move {
+            let run = Box::pin(shared.run(resources, node_file, stored));
+            if let Some(Err(error)) = shared.cancellation.run_until_cancelled(run).await {
+                shared.stop_after_error(error).await;
+            }
+        });
+        node.shared.tasks.close();
+        Ok(node)
+    }
+
+    /// Returns the handler that the peer server calls for `service`.
+    pub fn get_handler(&self, service: Service) -> Arc<dyn Handler> {
+        Arc::new(PeerHandler {
+            node: self.clone(),
+            service,
+        })
+    }
+
+    /// Returns the node's id, or `None` until it has joined a cluster.
+    pub fn get_node_id(&self) -> Option<u64> {
+        self.shared.member.get().map(|member| member.node_id)
+    }
+
+    /// Returns the node's own copy of the topology, which may lag behind the catalog.
+    pub fn get_topology(&self) -> Result<Arc<Topology>> {
+        Ok(self.get_member()?.view.load().topology.clone())
+    }
+
+    /// Returns this node's replica of a shard. Fails with `STALE_TOPOLOGY` if it has none.
+    pub fn get_replica(
+        &self,
+        collection_uuid: &str,
+        shard_index: u32,
+    ) -> Result<Arc<ShardReplica<S>>> {
+        self.get_member()?
+            .view
+            .load()
+            .get_shard(collection_uuid, shard_index)
+    }
+
+    /// Lists this node's shard replicas.
+    pub fn list_replicas(&self) -> Vec<Arc<ShardReplica<S>>> {
+        let member = self.shared.member.get();
+        member
+            .map(|member| member.view.load().list_shards().cloned().collect())
+            .unwrap_or_default()
+    }
+
+    /// Returns whether the node knows its placement and all its shard replicas serve. The
+    /// catalog need not be available.
+    pub fn is_ready(&self) -> bool {
+        self.shared
+            .member
+            .get()
+            .is_some_and(|member| member.view.load().is_ready())
+    }
+
+    /// Returns whether the node's free disk space is below its reserve.
+    pub fn is_disk_full(&self) -> bool {
+        self.shared
+            .member
+            .get()
+            .is_some_and(|member| member.host.is_disk_full())
+    }
+
+    /// Describes this node and its replicas.
+    pub fn get_node_status(&self) -> NodeStatus {
+        let context = self.get_context();
+        let node_id = self.get_node_id().unwrap_or_default();
+        let mut status = NodeStatus {
+            node: Some(context.config.to_node_record().to_api(node_id)),
+            reachable: true,
+            ..NodeStatus::default()
+        };
+        let Some(member) = self.shared.member.get() else {
+            status.waiting_for = context.join_wait_reason.lock().clone();
+            return status;
+        };
+        let view = member.view.load();
+        status.draining = view
+            .state
+            .nodes
+            .get(&node_id)
+            .is_some_and(|node| node.is_draining);
+        status.replicas = view
+            .list_shards()
+            .map(|shard| describe_shard(shard))
+            .collect();
+        status
+            .replicas
+            .sort_by(|left, right| left.collection.cmp(&right.collection));
+        status.catalog_replica = view
+            .catalog_replica
+            .as_ref()
+            .map(|catalog| describe_replica(&catalog.replica));
+        status
+    }
+
+    /// Resolves with a message for the operator when the node has stopped and the process must
+    /// exit: its log store failed, its name is in use, its disk belongs to another cluster, or
+    /// it was removed.
+    pub async fn wait_for_fatal_error(&self) -> String {
+        self.shared.fatal_error.wait().await.clone()
+    }
+
+    /// Transfers the node's leaderships, then stops it. The peer server must still be running.
+    pub async fn shutdown(&self) {
+        if let Some(host) = self.stop_background_task().await {
+            host.shutdown().await;
+        }
+    }
+
+    /// Stops the node without a transfer of leadership, as a crash would.
+    pub async fn abort(&self) {
+        if let Some(host) = self.stop_background_task().await {
+            host.abort().await;
+        }
+    }
+
+    async fn stop_background_task(&self) -> Option<&ReplicaHost> {
+        self.shared.cancellation.cancel();
+        self.shared.tasks.wait().await;
+        self.shared.member.get().map(|member| &member.host)
+    }
+
+    pub(crate) fn get_context(&self) -> &NodeContext {
+        &self.shared.context
+    }
+
+    pub(crate) fn get_member(&self) -> Result<&Member<S>> {
+        self.shared
+            .member
+            .get()
+            .ok_or_else(|| self.get_context().create_not_joined_error())
+    }
+}
+
+impl<S: ShardMachine> SharedState<S> {
+    async fn run(
+        &self,
+        resources: NodeResources<S>,
+        node_file: NodeFile,
+        stored: Option<StoredNode>,
+    ) -> Result<Infallible> {
+        let saved_version = stored.as_ref().map(|stored| stored.state.version);
+        let node = self.context.join_cluster(stored, &node_file).await?;
+        let (member, reconciler) = self.create_member(&node, resources);
+        let member = self.member.get_or_init(|| member);
+        tokio::select! {
+            biased;
+            reason = member.host.wait_for_fatal_error() => Err(Error::unavailable(reason)),
+            result = member.maintain_contact() => result,
+            never = reconciler.run(member, &node_file, saved_version) => Ok(never),
+            never = run_executor(member) => Ok(never),
+        }
+    }
+
+    fn create_member(
+        &self,
+        node: &StoredNode,
+        resources: NodeResources<S>,
+    ) -> (Member<S>, Reconciler<S>) {
+        let config = &self.context.config;
+        let stored_group_ids = resources.log_store.list_groups();
+        let host = ReplicaHost::new(HostOptions {
+            cluster_id: node.state.cluster_id,
+            node_id: node.node_id,
+            log_store: resources.log_store,
+            file_system: resources.file_system,
+            snapshot_directory: config.data_directory.join("snapshots"),
+            transport: resources.transport,
+            address_resolver: self.context.clone(),
+            executor: resources.executor,
+            config: config.replication.clone(),
+        });
+        let mut reconciler = Reconciler::new(
+            node.node_id,
+            host.clone(),
+            resources.shard_factory,
+            stored_group_ids,
+        );
+        let member = Member {
+            context: self.context.clone(),
+            node_id: node.node_id,
+            host,
+            view: ArcSwap::from_pointee(
+                reconciler.open_replicas(&node.state, Freshness::Unchecked),
+            ),
+            leader_state: Arc::default(),
+        };
+        (member, reconciler)
+    }
+
+    async fn stop_after_error(&self, error: Error) {
+        tracing::error!("stopping the node: {}", error.message);
+        let _ = self.fatal_error.set(error.message);
+        if let Some(member) = self.member.get() {
+            member.host.abort().await;
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Decides what the catalog leader does next. It has no I/O, no clock and no memory, so a new
+//! leader continues from the catalog and the next heartbeats alone.
+
+mod divergence;
+mod leaders;
+mod new_moves;
+mod observation;
+mod placement;
+#[cfg(test)]
+mod tests;
+mod voters;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use raftvec_replication::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{CatalogState, CollectionRecord, Command, Group};
+pub(crate) use observation::{
+    HEARTBEAT_TIMEOUT, Leadership, NodeObservation, NodeReport, Observations, ReplicaReport,
+};
+pub(crate) use placement::{place_shards, plan_cluster};
+
+/// An operation on one replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Instruction {
+    ChangeVoters(BTreeSet<NodeId>),
+    TransferLeadership(NodeId),
+    /// Discards the replica's data if it still has `digest` at `log_index`.
+    Rebuild {
+        log_index: u64,
+        digest: u64,
+    },
+}
+
+/// An instruction with its recipient.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Task {
+    pub group_id: GroupId,
+    pub node_id: NodeId,
+    pub instruction: Instruction,
+    /// Is committed only after the instruction has succeeded.
+    pub on_success: Option<Command>,
+}
+
+impl Task {
+    fn new(group: &Group, node_id: NodeId, instruction: Instruction) -> Self {
+        Self {
+            group_id: group.id,
+            node_id,
+            instruction,
+            on_success: None,
+        }
+    }
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Plan {
+    pub commands: Vec<Command>,
+    /// At most one for each group.
+    pub tasks: Vec<Task>,
+}
+
+/// The planner's inputs.
+#[derive(Clone, Copy)]
+pub(crate) struct Planner<'a> {
+    pub state: &'a CatalogState,
+    pub observations: &'a Observations,
+    pub replace_delay: Duration,
+}
+
+impl Planner<'_> {
+    pub fn create_plan(self) -> Plan {
+        let mut plan = Plan {
+            commands: self.plan_new_moves(),
+            tasks: Vec::new(),
+        };
+        if plan.commands.is_empty() {
+            plan.commands = self.plan_preferred_leaders();
+        }
+        let mut transfers = Vec::new();
+        for group in self.state.list_active_groups() {
+            match self
+                .plan_rebuild(group)
+                .or_else(|| self.plan_voter_change(group))
+            {
+                Some(task) => plan.tasks.push(task),
+                None => transfers.extend(self.plan_leadership_return(group)),
+            }
+        }
+        plan.tasks.extend(
+            transfers
+                .into_iter()
+                .take(leaders::MAX_LEADER_CHANGES_PER_PLAN),
+        );
+        for collection in self
+            .state
+            .collections
+            .values()
+            .filter(|record| record.is_creating)
+        {
+            self.plan_creation(collection, &mut plan);
+        }
+        plan
+    }
+
+    /// A group is initialized only if all its voters answer, so a creation that loses a node is
+    /// aborted, and the request places the collection again. It has taken no write yet.
+    fn plan_creation(self, collection: &CollectionRecord, plan: &mut Plan) {
+        let observations = self.observations;
+        let shards = &collection.shards;
+        let mut voters = shards.iter().flat_map(|group| &group.voters);
+        let is_complete = |group: &Group| {
+            observations.are_all_voters_serving(group)
+                && observations
+                    .find_leader(group)
+                    .is_some_and(|(leader, _)| leader == group.voters[0])
+        };
+        if voters.any(|&voter| observations.is_unreachable(voter)) {
+            plan.commands.push(Command::AbortCreation(collection.uuid));
+        } else if shards.iter().all(is_complete) {
+            plan.commands
+                .push(Command::ActivateCollection(collection.uuid));
+        } else {
+            plan.tasks.extend(
+                shards
+                    .iter()
+                    .filter_map(|group| self.plan_leadership_transfer(group)),
+            );
+        }
+    }
+
+    fn is_dead(self, node_id: NodeId) -> bool {
+        self.observations
+            .is_unreachable_for(node_id, self.replace_delay)
+    }
+
+    fn is_draining(self, node_id: NodeId) -> bool {
+        self.state.nodes[&node_id].is_draining
+    }
+}

@@ -1,0 +1,114 @@
+//! What the catalog leader has learned from heartbeats.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_replication::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Group;
+
+/// A node that has sent no heartbeat for this long is unreachable.
+pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The contents of a heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The catalog version for which the node has opened its replicas.
+    pub reconciled_version: u64,
+    pub replicas: BTreeMap<GroupId, ReplicaReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub is_serving: bool,
+    pub leadership: Option<Leadership>,
+    /// Recent pairs of log index and digest.
+    pub digests: Vec<(u64, u64)>,
+}
+
+/// A group's Raft membership as its leader reports it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Leadership {
+    pub term: u64,
+    /// Both halves during a joint change.
+    pub voters: BTreeSet<NodeId>,
+    pub has_learners: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct NodeObservation {
+    /// Time since the last heartbeat, or since this leader began to expect one.
+    pub heartbeat_age: Duration,
+    /// Time for which one process has sent heartbeats without a timeout.
+    pub uptime: Duration,
+    pub report: Option<Arc<NodeReport>>,
+}
+
+/// A node is live, unreachable, or neither while a new leader waits for its first heartbeat.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Observations {
+    pub nodes: BTreeMap<NodeId, NodeObservation>,
+}
+
+impl Observations {
+    /// Returns the report of a live node.
+    pub fn get_report(&self, node_id: NodeId) -> Option<&NodeReport> {
+        let node = self.nodes.get(&node_id)?;
+        node.report
+            .as_deref()
+            .filter(|_| node.heartbeat_age < HEARTBEAT_TIMEOUT)
+    }
+
+    pub fn is_live(&self, node_id: NodeId) -> bool {
+        self.get_report(node_id).is_some()
+    }
+
+    pub fn is_unreachable(&self, node_id: NodeId) -> bool {
+        self.is_unreachable_for(node_id, HEARTBEAT_TIMEOUT)
+    }
+
+    pub fn is_unreachable_for(&self, node_id: NodeId, duration: Duration) -> bool {
+        self.nodes
+            .get(&node_id)
+            .is_some_and(|node| node.heartbeat_age >= duration.max(HEARTBEAT_TIMEOUT))
+    }
+
+    pub fn get_replica(&self, group: &Group, node_id: NodeId) -> Option<&ReplicaReport> {
+        self.get_report(node_id)?.replicas.get(&group.id)
+    }
+
+    pub fn is_serving(&self, group: &Group, node_id: NodeId) -> bool {
+        self.get_replica(group, node_id)
+            .is_some_and(|replica| replica.is_serving)
+    }
+
+    pub fn count_serving_voters(&self, group: &Group) -> usize {
+        group
+            .voters
+            .iter()
+            .filter(|&&voter| self.is_serving(group, voter))
+            .count()
+    }
+
+    pub fn are_all_voters_serving(&self, group: &Group) -> bool {
+        self.count_serving_voters(group) == group.voters.len()
+    }
+
+    /// Returns the member that claims leadership in the highest term.
+    pub fn find_leader(&self, group: &Group) -> Option<(NodeId, &Leadership)> {
+        let get_claim = |node_id| {
+            Some((
+                node_id,
+                self.get_replica(group, node_id)?.leadership.as_ref()?,
+            ))
+        };
+        let member_claim = group
+            .list_members()
+            .filter_map(get_claim)
+            .max_by_key(|(_, claim)| claim.term);
+        // After a delayed membership change, the leader can be outside the placement.
+        member_claim.or_else(|| self.nodes.keys().copied().find_map(get_claim))
+    }
+}

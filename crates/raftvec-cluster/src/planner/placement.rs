@@ -1,0 +1,187 @@
+//! Chooses nodes for replicas: different racks first, then equal load.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use raftvec_replication::NodeId;
+
+use crate::catalog::{CatalogState, NodeRecord};
+
+/// A number of replicas or leaderships for each node.
+#[derive(Default)]
+pub(super) struct NodeCounts(BTreeMap<NodeId, usize>);
+
+impl NodeCounts {
+    pub fn get(&self, node_id: NodeId) -> usize {
+        self.0.get(&node_id).copied().unwrap_or(0)
+    }
+
+    pub fn increment(&mut self, node_id: NodeId) {
+        *self.0.entry(node_id).or_default() += 1;
+    }
+
+    pub fn decrement(&mut self, node_id: NodeId) {
+        self.0.insert(node_id, self.get(node_id).saturating_sub(1));
+    }
+
+    /// Returns whether moving one unit from `source` to `target` reduces their difference.
+    pub fn is_imbalanced(&self, source: NodeId, target: NodeId) -> bool {
+        self.get(source) >= self.get(target) + 2
+    }
+}
+
+impl FromIterator<NodeId> for NodeCounts {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(node_ids: I) -> Self {
+        let mut counts = Self::default();
+        node_ids
+            .into_iter()
+            .for_each(|node_id| counts.increment(node_id));
+        counts
+    }
+}
+
+/// Selects among the nodes that may receive a replica.
+pub(super) struct NodeSelector<'a> {
+    nodes: &'a BTreeMap<NodeId, NodeRecord>,
+    candidates_by_rack: BTreeMap<&'a str, Vec<NodeId>>,
+    /// Shard replicas on each node once the pending moves complete.
+    pub loads: NodeCounts,
+}
+
+impl<'a> NodeSelector<'a> {
+    fn new(nodes: &'a BTreeMap<NodeId, NodeRecord>, is_live: impl Fn(NodeId) -> bool) -> Self {
+        let mut candidates_by_rack = BTreeMap::<_, Vec<_>>::new();
+        for (&node_id, node) in nodes {
+            if !node.is_draining && is_live(node_id) {
+                candidates_by_rack
+                    .entry(node.rack.as_str())
+                    .or_default()
+                    .push(node_id);
+            }
+        }
+        Self {
+            nodes,
+            candidates_by_rack,
+            loads: NodeCounts::default(),
+        }
+    }
+
+    pub fn from_state(state: &'a CatalogState, is_live: impl Fn(NodeId) -> bool) -> Self {
+        Self {
+            loads: state
+                .list_shard_groups()
+                .flat_map(|group| group.get_voters_after_move())
+                .collect(),
+            ..Self::new(&state.nodes, is_live)
+        }
+    }
+
+    pub fn get_rack_count(&self) -> usize {
+        self.candidates_by_rack.len()
+    }
+
+    pub fn find_least_loaded_node(&self) -> Option<NodeId> {
+        let candidates = self.candidates_by_rack.values().flatten().copied();
+        candidates.min_by_key(|&node_id| self.loads.get(node_id))
+    }
+
+    /// Counts the nodes among `voters` that are in the rack of `node_id`.
+    pub fn count_in_same_rack(&self, node_id: NodeId, voters: &[NodeId]) -> usize {
+        let rack = &self.nodes[&node_id].rack;
+        voters
+            .iter()
+            .filter(|voter| self.nodes[voter].rack == *rack)
+            .count()
+    }
+
+    /// Lists the best nodes to join `voters`, least loaded first. All of them share a rack with
+    /// equally few voters. `source` is the node that leaves the group, and is never listed.
+    pub fn rank_targets(&self, voters: &[NodeId], source: Option<NodeId>) -> Vec<NodeId> {
+        let is_outside_group =
+            |node_id: &NodeId| !voters.contains(node_id) && Some(*node_id) != source;
+        let mut ranked = Vec::new();
+        for rack_nodes in self.candidates_by_rack.values() {
+            let shared_count = self.count_in_same_rack(rack_nodes[0], voters);
+            // Among equal loads, the rack with the most such nodes goes first. Otherwise the last
+            // nodes with that load could all be in one rack, where one group cannot use them.
+            let mut node_counts_by_load = BTreeMap::<usize, usize>::new();
+            for node_id in rack_nodes.iter().rev().copied().filter(is_outside_group) {
+                let load = self.loads.get(node_id);
+                let node_count = node_counts_by_load.entry(load).or_default();
+                *node_count += 1;
+                ranked.push((shared_count, load, Reverse(*node_count), node_id));
+            }
+        }
+        ranked.sort_unstable();
+        let best = ranked.chunk_by(|left, right| left.0 == right.0).next();
+        best.into_iter()
+            .flatten()
+            .map(|&(.., node_id)| node_id)
+            .collect()
+    }
+
+    /// Chooses the voters of a new group, or returns `None` if there are too few candidates.
+    fn place_group(&mut self, voter_count: usize) -> Option<Vec<NodeId>> {
+        let mut voters = Vec::new();
+        for _ in 0..voter_count {
+            let target = *self.rank_targets(&voters, None).first()?;
+            self.loads.increment(target);
+            voters.push(target);
+        }
+        Some(voters)
+    }
+}
+
+/// Returns how many voters the catalog should have. Five are used only with five racks: in
+/// fewer racks they tolerate no more rack failures than three do.
+pub(super) fn get_catalog_size(nodes: &BTreeMap<NodeId, NodeRecord>) -> usize {
+    let remaining_nodes = nodes.values().filter(|node| !node.is_draining);
+    let racks: BTreeSet<_> = remaining_nodes.clone().map(|node| &node.rack).collect();
+    match (remaining_nodes.count(), racks.len()) {
+        (_, 5..) => 5,
+        (3.., _) => 3,
+        _ => 1,
+    }
+}
+
+/// Creates the state of a new cluster, or returns `None` if `nodes` is empty.
+pub(crate) fn plan_cluster(nodes: impl IntoIterator<Item = NodeRecord>) -> Option<CatalogState> {
+    let nodes = (1..).zip(nodes).collect();
+    let voters = NodeSelector::new(&nodes, |_| true).place_group(get_catalog_size(&nodes))?;
+    Some(CatalogState::new(nodes, voters))
+}
+
+pub(super) fn count_preferred_leaders(state: &CatalogState) -> NodeCounts {
+    state
+        .list_shard_groups()
+        .map(|group| group.voters[0])
+        .collect()
+}
+
+/// Returns the index of the voter that is the preferred leader of the fewest shards.
+pub(super) fn select_leader_index(voters: &[NodeId], leader_counts: &NodeCounts) -> usize {
+    (0..voters.len())
+        .min_by_key(|&index| leader_counts.get(voters[index]))
+        .unwrap_or(0)
+}
+
+/// Chooses the voters of each shard of a new collection, or returns `None` if fewer than
+/// `replication_factor` nodes can take replicas.
+pub(crate) fn place_shards(
+    state: &CatalogState,
+    is_live: impl Fn(NodeId) -> bool,
+    shard_count: u32,
+    replication_factor: u32,
+) -> Option<Vec<Vec<NodeId>>> {
+    let mut selector = NodeSelector::from_state(state, is_live);
+    let mut leader_counts = count_preferred_leaders(state);
+    (0..shard_count)
+        .map(|_| {
+            let mut voters = selector.place_group(replication_factor as usize)?;
+            let leader_index = select_leader_index(&voters, &leader_counts);
+            voters.swap(0, leader_index);
+            leader_counts.increment(voters[0]);
+            Some(voters)
+        })
+        .collect()
+}

@@ -1,0 +1,309 @@
+//! A model of a cluster that executes plans, one for each simulated second.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_api::CollectionSpec;
+use raftvec_replication::{GroupId, NodeId};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use uuid::Uuid;
+
+use crate::catalog::{CatalogState, Command, Group, NodeRecord};
+use crate::encoding::Protobuf;
+use crate::planner::*;
+
+pub const REPLACE_DELAY_S: u64 = 20;
+
+pub struct ModelCluster {
+    pub state: CatalogState,
+    pub random: StdRng,
+    /// Probability that an attempt to change voters finishes.
+    pub change_probability: f64,
+    pub started_move_count: usize,
+    pub digests: BTreeMap<NodeId, Vec<(u64, u64)>>,
+    /// Raft's voters, the leader first, for each group whose voters or leader have changed.
+    pub raft_voters: BTreeMap<GroupId, Vec<NodeId>>,
+    time_s: u64,
+    stop_times_s: BTreeMap<NodeId, u64>,
+}
+
+fn create_node(node_index: u64, rack_index: u64) -> NodeRecord {
+    NodeRecord {
+        name: format!("n{node_index}"),
+        rack: format!("r{rack_index}"),
+        ..NodeRecord::default()
+    }
+}
+
+impl ModelCluster {
+    pub fn new(rack_count: u64, nodes_per_rack: u64, seed: u64) -> Self {
+        let nodes = (0..rack_count * nodes_per_rack)
+            .map(|index| create_node(index + 1, index / nodes_per_rack));
+        Self {
+            state: plan_cluster(nodes).unwrap(),
+            random: StdRng::seed_from_u64(seed),
+            change_probability: 0.4,
+            started_move_count: 0,
+            digests: BTreeMap::new(),
+            raft_voters: BTreeMap::new(),
+            time_s: 100,
+            stop_times_s: BTreeMap::new(),
+        }
+    }
+
+    pub fn apply_command(&mut self, command: Command) {
+        if let Some(state) = self.state.apply_command(command).unwrap() {
+            self.state = state;
+        }
+    }
+
+    pub fn add_node(&mut self, rack_index: u64) {
+        let node = create_node(self.state.next_node_id, rack_index);
+        self.apply_command(Command::RegisterNode {
+            node,
+            previous: None,
+        });
+    }
+
+    pub fn create_collection(&mut self, shard_count: u32, replication_factor: u32) {
+        let uuid = Uuid::from_u128(self.state.version.into());
+        let shard_voters = place_shards(
+            &self.state,
+            |node_id| self.is_running(node_id),
+            shard_count,
+            replication_factor,
+        )
+        .unwrap();
+        let spec = CollectionSpec {
+            name: uuid.to_string(),
+            shard_count,
+            replication_factor,
+            ..CollectionSpec::default()
+        };
+        self.apply_command(Command::CreateCollection {
+            uuid,
+            spec: Protobuf(spec),
+            shard_voters,
+        });
+        self.apply_command(Command::ActivateCollection(uuid));
+    }
+
+    pub fn is_running(&self, node_id: NodeId) -> bool {
+        !self.stop_times_s.contains_key(&node_id)
+    }
+
+    pub fn stop_nodes(&mut self, node_ids: impl IntoIterator<Item = NodeId>) {
+        for node_id in node_ids {
+            self.stop_times_s.entry(node_id).or_insert(self.time_s);
+        }
+    }
+
+    pub fn start_nodes(&mut self, node_ids: impl IntoIterator<Item = NodeId>) {
+        for node_id in node_ids {
+            self.stop_times_s.remove(&node_id);
+        }
+    }
+
+    pub fn get_first_shard(&self) -> Group {
+        self.state.list_shard_groups().next().unwrap().clone()
+    }
+
+    pub fn get_raft_voters<'a>(&'a self, group: &'a Group) -> &'a [NodeId] {
+        self.raft_voters.get(&group.id).unwrap_or(&group.voters)
+    }
+
+    fn create_replica_report(&self, group: &Group, node_id: NodeId) -> ReplicaReport {
+        let voters = self.get_raft_voters(group);
+        let mut running = voters.iter().filter(|&&voter| self.is_running(voter));
+        let is_serving = running.clone().count() > voters.len() / 2;
+        ReplicaReport {
+            is_serving,
+            leadership: (is_serving && running.next() == Some(&node_id)).then(|| Leadership {
+                voters: voters.iter().copied().collect(),
+                ..Leadership::default()
+            }),
+            digests: self
+                .digests
+                .get(&node_id)
+                .filter(|_| group.id != 0)
+                .cloned()
+                .unwrap_or_default(),
+        }
+    }
+
+    fn observe_nodes(&self) -> Observations {
+        let mut reports = BTreeMap::<NodeId, NodeReport>::new();
+        for group in self.state.list_groups() {
+            for node_id in group.list_members() {
+                reports
+                    .entry(node_id)
+                    .or_default()
+                    .replicas
+                    .insert(group.id, self.create_replica_report(group, node_id));
+            }
+        }
+        let observe_node = |&node_id: &NodeId| {
+            let stop_time_s = self.stop_times_s.get(&node_id);
+            let observation = NodeObservation {
+                heartbeat_age: stop_time_s.map_or(Duration::ZERO, |stop| {
+                    Duration::from_secs(self.time_s - stop).max(HEARTBEAT_TIMEOUT)
+                }),
+                uptime: Duration::from_secs(self.time_s),
+                report: Some(Arc::new(reports.remove(&node_id).unwrap_or_default())),
+            };
+            (node_id, observation)
+        };
+        Observations {
+            nodes: self.state.nodes.keys().map(observe_node).collect(),
+        }
+    }
+
+    pub fn create_plan(&self) -> Plan {
+        let replace_delay = Duration::from_secs(REPLACE_DELAY_S);
+        Planner {
+            state: &self.state,
+            observations: &self.observe_nodes(),
+            replace_delay,
+        }
+        .create_plan()
+    }
+
+    /// Executes one plan, checks the invariants, and returns whether the plan was empty.
+    pub fn execute_plan(&mut self) -> bool {
+        self.time_s += 1;
+        let plan = self.create_plan();
+        let is_empty = plan == Plan::default();
+        for command in plan.commands {
+            if let Command::UpdateGroup { updated, .. } = &command
+                && let Some(target) = updated.get_move_target()
+            {
+                assert!(
+                    self.is_running(target) && !self.state.nodes[&target].is_draining,
+                    "{updated:?}"
+                );
+                self.started_move_count += usize::from(updated.id != 0);
+            }
+            self.apply_command(command);
+        }
+        plan.tasks
+            .into_iter()
+            .for_each(|task| self.execute_task(task));
+        self.check_invariants();
+        is_empty
+    }
+
+    fn execute_task(&mut self, task: Task) {
+        let group = self
+            .state
+            .list_groups()
+            .find(|group| group.id == task.group_id)
+            .unwrap();
+        let current = self.get_raft_voters(group).to_vec();
+        let (mut voters, leader) = match task.instruction {
+            Instruction::ChangeVoters(voters) => (Vec::from_iter(voters), task.node_id),
+            Instruction::TransferLeadership(target) => (current.clone(), target),
+            Instruction::Rebuild { .. } => return,
+        };
+        let can_finish = voters
+            .iter()
+            .all(|&voter| current.contains(&voter) || self.is_running(voter));
+        if can_finish && self.random.random_bool(self.change_probability) {
+            voters.sort_by_key(|&voter| voter != leader);
+            self.raft_voters.insert(task.group_id, voters);
+            let is_response_lost = self.random.random_bool(0.2);
+            if let Some(command) = task.on_success.filter(|_| !is_response_lost) {
+                self.apply_command(command);
+            }
+        }
+    }
+
+    fn check_invariants(&self) {
+        for group in self.state.list_groups() {
+            let members: BTreeSet<_> = group.list_members().collect();
+            assert_eq!(
+                members.len(),
+                group.list_members().count(),
+                "duplicate member in {group:?}"
+            );
+            let raft_voters = self.get_raft_voters(group);
+            assert!(
+                raft_voters.iter().all(|voter| members.contains(voter)),
+                "{group:?} omits a voter of {raft_voters:?}"
+            );
+        }
+        for record in self.state.collections.values() {
+            let expected = record.spec.0.replication_factor as usize;
+            assert!(
+                record
+                    .shards
+                    .iter()
+                    .all(|group| group.voters.len() == expected)
+            );
+        }
+    }
+
+    pub fn run_for(&mut self, duration_s: u64) {
+        for _ in 0..duration_s {
+            self.execute_plan();
+        }
+    }
+
+    pub fn run_until_idle(&mut self) {
+        self.run_for(REPLACE_DELAY_S);
+        assert!(
+            (0..3_000).any(|_| self.execute_plan()),
+            "no convergence: {:?}",
+            self.create_plan()
+        );
+    }
+
+    pub fn count_racks(&self, group: &Group) -> usize {
+        group
+            .voters
+            .iter()
+            .map(|voter| &self.state.nodes[voter].rack)
+            .collect::<BTreeSet<_>>()
+            .len()
+    }
+
+    fn is_usable(&self, node_id: NodeId) -> bool {
+        self.is_running(node_id) && !self.state.nodes[&node_id].is_draining
+    }
+
+    /// Returns the range, over the usable nodes, of the number of shards that satisfy `predicate`.
+    fn compute_range(&self, predicate: impl Fn(&Group, NodeId) -> bool) -> usize {
+        let usable_ids = self
+            .state
+            .nodes
+            .keys()
+            .filter(|&&node_id| self.is_usable(node_id));
+        let counts = usable_ids.map(|&node_id| {
+            self.state
+                .list_shard_groups()
+                .filter(|group| predicate(group, node_id))
+                .count()
+        });
+        counts.clone().max().unwrap() - counts.min().unwrap()
+    }
+
+    pub fn compute_load_range(&self) -> usize {
+        self.compute_range(Group::has_member)
+    }
+
+    pub fn compute_leader_range(&self) -> usize {
+        self.compute_range(|group, node_id| self.get_raft_voters(group)[0] == node_id)
+    }
+
+    pub fn assert_fully_repaired(&self) {
+        for group in self.state.list_groups() {
+            assert_eq!(group.pending_move, None);
+            assert!(
+                group.voters.iter().all(|&voter| self.is_usable(voter)),
+                "{group:?}"
+            );
+            assert_eq!(self.count_racks(group), group.voters.len(), "{group:?}");
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Opens and deletes this node's replicas to match its copy of the catalog.
+//!
+//! The copy may come from an old disk. Opening a replica on its word is safe, because the rejoin
+//! rule protects the group. Deleting data and initializing a group are not, so both wait until
+//! the catalog leader has confirmed the copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftvec_replication::{GroupId, NodeId, ReadConsistency, ReplicaHost};
+use tokio::time::timeout;
+
+use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState, CollectionRecord, Group};
+use crate::context::{CatalogCopy, Freshness};
+use crate::member::{CatalogReplica, HostedCollection, HostedShard, LocalView, Member};
+use crate::membership::{NodeFile, StoredNode};
+use crate::{ShardFactory, ShardMachine, ShardReplica};
+
+/// Pause before a failed save or deletion is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MEMBERSHIP_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Reconciler<S> {
+    node_id: NodeId,
+    host: ReplicaHost,
+    shard_factory: ShardFactory<S>,
+    /// Groups that may have data on this node.
+    stored_group_ids: BTreeSet<GroupId>,
+    // A replica stays in these two fields until it is deleted, even if the view omits it.
+    catalog_replica: Option<CatalogReplica>,
+    shard_replicas: BTreeMap<GroupId, Arc<ShardReplica<S>>>,
+}
+
+impl<S: ShardMachine> Reconciler<S> {
+    pub fn new(
+        node_id: NodeId,
+        host: ReplicaHost,
+        shard_factory: ShardFactory<S>,
+        stored_group_ids: Vec<GroupId>,
+    ) -> Self {
+        Self {
+            node_id,
+            host,
+            shard_factory,
+            stored_group_ids: stored_group_ids.into_iter().collect(),
+            catalog_replica: None,
+            shard_replicas: BTreeMap::new(),
+        }
+    }
+
+    /// Follows the node's copy of the catalog. `saved_version` is the version in `node_file`.
+    pub async fn run(
+        mut self,
+        member: &Member<S>,
+        node_file: &NodeFile,
+        mut saved_version: Option<u64>,
+    ) -> Infallible {
+        let context = &member.context;
+        let mut copies = context.catalog.subscribe();
+        loop {
+            let CatalogCopy { state, freshness } = copies.borrow_and_update().clone();
+            if let Some(state) = state {
+                if saved_version != Some(state.version) {
+                    let name = context.config.name.clone();
+                    // A node with a full disk must still follow the catalog: a deletion frees space.
+                    match node_file
+                        .save(StoredNode {
+                            name,
+                            node_id: self.node_id,
+                            state: state.clone(),
+                        })
+                        .await
+                    {
+                        Ok(()) => saved_version = Some(state.version),
+                        Err(error) => tracing::warn!(%error, "cannot save the placement"),
+                    }
+                }
+                self.update_view(member, &state, freshness);
+                if freshness == Freshness::ConfirmedByLeader {
+                    self.delete_obsolete_replicas(&state).await;
+                }
+            }
+            let _ = timeout(RETRY_INTERVAL, copies.changed()).await;
+        }
+    }
+
+    fn update_view(&mut self, member: &Member<S>, state: &Arc<CatalogState>, freshness: Freshness) {
+        let view = member.view.load();
+        if (view.state.version, view.freshness) != (state.version, freshness) {
+            member
+                .view
+                .store(Arc::new(self.open_replicas(state, freshness)));
+            member.context.contact_wakeup.notify_one();
+        }
+    }
+
+    /// Opens the replicas that `state` assigns to this node, and updates those already open.
+    pub fn open_replicas(
+        &mut self,
+        state: &Arc<CatalogState>,
+        freshness: Freshness,
+    ) -> LocalView<S> {
+        let has_catalog_replica = self.may_open(&state.catalog_group, freshness);
+        LocalView {
+            state: state.clone(),
+            freshness,
+            topology: Arc::new(state.to_topology()),
+            catalog_replica: has_catalog_replica.then(|| self.open_catalog_replica(state)),
+            collections: state
+                .collections
+                .values()
+                .map(|record| {
+                    (
+                        record.uuid.to_string(),
+                        self.open_collection(record, freshness),
+                    )
+                })
+                .filter(|(_, hosted)| !hosted.shards.is_empty())
+                .collect(),
+        }
+    }
+
+    /// A single voter has no peer to poll and elects itself at once. If the group has since moved
+    /// or grown, that would start a second history, so the node first asks for a newer placement.
+    fn may_open(&self, group: &Group, freshness: Freshness) -> bool {
+        group.has_member(self.node_id)
+            && (group.voters != [self.node_id] || freshness > Freshness::Unchecked)
+    }
+
+    fn open_catalog_replica(&mut self, state: &CatalogState) -> CatalogReplica {
+        let voters = state.catalog_group.get_voter_set();
+        self.stored_group_ids.insert(CATALOG_GROUP_ID);
+        let catalog = self.catalog_replica.get_or_insert_with(|| {
+            let machine = Arc::new(CatalogMachine::default());
+            let replica = self.host.open_replica(
+                CATALOG_GROUP_ID,
+                voters.clone(),
+                state.is_initial(),
+                machine.clone(),
+            );
+            CatalogReplica { replica, machine }
+        });
+        catalog.replica.update_placement(voters, state.is_initial());
+        catalog.clone()
+    }
+
+    fn open_collection(
+        &mut self,
+        record: &CollectionRecord,
+        freshness: Freshness,
+    ) -> HostedCollection<S> {
+        let may_initialize = record.is_creating && freshness == Freshness::ConfirmedByLeader;
+        let collection = Arc::new(record.to_api());
+        let mut shards = BTreeMap::new();
+        for (shard_index, group) in (0..).zip(&record.shards) {
+            if !self.may_open(group, freshness) {
+                continue;
+            }
+            self.stored_group_ids.insert(group.id);
+            let shard = self.shard_replicas.entry(group.id).or_insert_with(|| {
+                tracing::info!(group_id = group.id, collection = ?record.spec.0.name, shard_index, "opening a replica");
+                let machine = (self.shard_factory)(&collection, shard_index);
+                let replica = self.host.open_replica(group.id, group.get_voter_set(), may_initialize, machine.clone());
+                Arc::new(ShardReplica { collection: collection.clone(), shard_index, replica, machine })
+            });
+            shard
+                .replica
+                .update_placement(group.get_voter_set(), may_initialize);
+            let is_incoming = !group.voters.contains(&self.node_id);
+            shards.insert(
+                shard_index,
+                HostedShard {
+                    shard: shard.clone(),
+                    is_incoming,
+                },
+            );
+        }
+        HostedCollection {
+            is_creating: record.is_creating,
+            shards,
+        }
+    }
+
+    async fn delete_obsolete_replicas(&mut self, state: &CatalogState) {
+        let assigned_ids = state
+            .list_groups_on_node(self.node_id)
+            .map(|group| group.id)
+            .collect();
+        let obsolete_ids = &self.stored_group_ids - &assigned_ids;
+        let checks = obsolete_ids
+            .iter()
+            .map(|&group_id| self.is_current_voter(state, group_id));
+        for (&group_id, is_voter) in obsolete_ids.iter().zip(join_all(checks).await) {
+            if !is_voter {
+                self.delete_replica(group_id).await;
+            }
+        }
+    }
+
+    /// A membership change that was delayed in transit can make this node a voter after the
+    /// catalog has dropped it. It then keeps its data until the planner has corrected the group.
+    async fn is_current_voter(&self, state: &CatalogState, group_id: GroupId) -> bool {
+        let Some(replica) = self.host.get_replica(group_id) else {
+            return false;
+        };
+        let is_listed = || replica.get_status().voters.contains(&self.node_id);
+        let group_exists = state.list_groups().any(|group| group.id == group_id);
+        group_exists
+            && is_listed()
+            && replica
+                .wait_for_read(ReadConsistency::Linearizable, MEMBERSHIP_CHECK_TIMEOUT)
+                .await
+                .is_ok()
+            && is_listed()
+    }
+
+    async fn delete_replica(&mut self, group_id: GroupId) {
+        self.shard_replicas.remove(&group_id);
+        if group_id == CATALOG_GROUP_ID {
+            self.catalog_replica = None;
+        }
+        match self.host.remove_replica(group_id).await {
+            Ok(()) => {
+                tracing::info!(group_id, "deleted a replica");
+                self.stored_group_ids.remove(&group_id);
+            }
+            Err(error) => tracing::warn!(group_id, %error, "cannot delete a replica"),
+        }
+    }
+}

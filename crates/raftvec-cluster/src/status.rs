@@ -1,0 +1,106 @@
+//! Describes a node's replicas to the catalog leader and to operators.
+
+use raftvec_api as api;
+use raftvec_replication::{Replica, ReplicaPhase, StateMachine};
+
+use crate::catalog::{CatalogState, Group};
+use crate::member::LocalView;
+use crate::planner::{Leadership, NodeReport, ReplicaReport};
+use crate::{ShardMachine, ShardReplica};
+
+/// Enough for replicas that report at different times to have a log index in common.
+const REPORTED_DIGEST_COUNT: usize = 16;
+
+impl<S: ShardMachine> LocalView<S> {
+    pub fn create_report(&self) -> NodeReport {
+        let replicas = self.list_replicas().into_iter();
+        NodeReport {
+            reconciled_version: self.state.version,
+            replicas: replicas
+                .map(|(replica, machine)| {
+                    (
+                        replica.get_group_id(),
+                        create_replica_report(replica, machine),
+                    )
+                })
+                .collect(),
+        }
+    }
+}
+
+fn create_replica_report(replica: &Replica, machine: &dyn StateMachine) -> ReplicaReport {
+    let status = replica.get_status();
+    ReplicaReport {
+        is_serving: status.phase == ReplicaPhase::Serving,
+        leadership: status.is_leader.then_some(Leadership {
+            term: status.term,
+            voters: status.voters,
+            has_learners: !status.learners.is_empty(),
+        }),
+        digests: machine
+            .get_digests()
+            .into_iter()
+            .rev()
+            .take(REPORTED_DIGEST_COUNT)
+            .collect(),
+    }
+}
+
+pub(crate) fn describe_replica(replica: &Replica) -> api::ReplicaStatus {
+    let status = replica.get_status();
+    let phase = match status.phase {
+        ReplicaPhase::LoadingSnapshot => "loading",
+        ReplicaPhase::PollingPeers => "rejoining",
+        ReplicaPhase::FetchingSnapshot => "transferring",
+        ReplicaPhase::CatchingUp => "catching_up",
+        ReplicaPhase::Serving => "serving",
+        ReplicaPhase::Stopped => "failed",
+    };
+    api::ReplicaStatus {
+        phase: phase.to_owned(),
+        waiting_for: status.waiting_for.unwrap_or_default(),
+        is_leader: status.is_leader,
+        may_vote: status.is_confirmed,
+        applied_index: status.applied_index,
+        snapshot_index: status.snapshot_index,
+        trimmed_index: status.first_log_index.saturating_sub(1),
+        transferred_bytes: status.transferred_bytes,
+        ..Default::default()
+    }
+}
+
+pub(crate) fn describe_shard<S: ShardMachine>(shard: &ShardReplica<S>) -> api::ReplicaStatus {
+    api::ReplicaStatus {
+        collection: shard
+            .collection
+            .spec
+            .as_ref()
+            .map(|spec| spec.name.clone())
+            .unwrap_or_default(),
+        shard_index: shard.shard_index,
+        item_count: shard.machine.get_item_count(),
+        unlinked_count: shard.machine.get_unlinked_count(),
+        ..describe_replica(&shard.replica)
+    }
+}
+
+pub(crate) fn list_moves(state: &CatalogState) -> Vec<api::ReplicaMove> {
+    let shard_moves = state.collections.iter().flat_map(|(name, record)| {
+        (0..)
+            .zip(&record.shards)
+            .filter_map(|(shard_index, group)| describe_move(name, shard_index, group))
+    });
+    describe_move("", 0, &state.catalog_group)
+        .into_iter()
+        .chain(shard_moves)
+        .collect()
+}
+
+fn describe_move(collection: &str, shard_index: u32, group: &Group) -> Option<api::ReplicaMove> {
+    Some(api::ReplicaMove {
+        target_node_id: group.get_move_target()?,
+        source_node_id: group.pending_move?.source,
+        collection: collection.to_owned(),
+        shard_index,
+    })
+}

@@ -1,0 +1,145 @@
+//! Creation and deletion of collections.
+
+use std::time::Duration;
+
+use raftvec_api::ErrorCode;
+use tokio::time::sleep;
+
+use crate::test_cluster::{TestCluster, create_spec};
+
+#[tokio::test(start_paused = true)]
+async fn creation_spreads_leaders_and_is_idempotent() {
+    let (cluster, collection) = TestCluster::start_with_collection(3, 6).await;
+    for process in cluster.list_processes() {
+        let replicas = process.get_node_status().replicas;
+        assert_eq!(
+            replicas.iter().filter(|replica| replica.is_leader).count(),
+            2
+        );
+        assert_eq!(
+            process.get_topology().unwrap().collections,
+            std::slice::from_ref(&collection)
+        );
+        assert_eq!(
+            process
+                .create_collection(create_spec("items", 6, 0))
+                .await
+                .as_ref(),
+            Ok(&collection)
+        );
+    }
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_creations_are_refused_and_store_nothing() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(3, 1).await;
+    let follower_index = (cluster.find_catalog_leader().unwrap() + 1) % 3;
+    cluster.kill_nodes([follower_index]).await;
+    sleep(Duration::from_secs(5)).await;
+    for (spec, expected) in [
+        (create_spec("", 1, 1), ErrorCode::InvalidArgument),
+        (create_spec("items", 2, 3), ErrorCode::AlreadyExists),
+        (create_spec("other", 1, 5), ErrorCode::FailedPrecondition),
+        (create_spec("other", 1, 3), ErrorCode::Unavailable),
+    ] {
+        assert_eq!(
+            cluster
+                .get_any_process()
+                .create_collection(spec)
+                .await
+                .unwrap_err()
+                .code(),
+            expected
+        );
+    }
+    assert_eq!(
+        cluster
+            .get_any_process()
+            .fetch_topology()
+            .await
+            .unwrap()
+            .collections,
+        [collection]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_survives_the_death_of_the_catalog_leader_at_any_time() {
+    for delay_ms in [
+        0, 2, 4, 6, 8, 10, 14, 20, 30, 45, 60, 90, 130, 200, 300, 500,
+    ] {
+        println!("kill after {delay_ms} ms");
+        let mut cluster = TestCluster::start_initialized(4).await;
+        let process = cluster.get_process(3).clone();
+        let (result, ()) = tokio::join!(
+            process.create_collection(create_spec("items", 4, 3)),
+            async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                cluster.kill_nodes(cluster.find_catalog_leader()).await;
+            }
+        );
+        cluster.write_to_all_shards(&result.unwrap()).await;
+        cluster.start_nodes();
+        cluster.wait_until_healthy().await;
+        cluster.kill_nodes(0..4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_frees_files_also_on_a_node_that_was_down() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(4, 4).await;
+    for process in cluster.list_processes() {
+        process.save_snapshots().await.unwrap();
+    }
+    assert!(
+        cluster
+            .nodes
+            .iter()
+            .all(|node| !node.list_files("snapshots").is_empty())
+    );
+    cluster.kill_nodes([3]).await;
+    assert_eq!(cluster.delete_collection("items").await, Ok(true));
+    assert!(
+        cluster
+            .list_processes()
+            .all(|process| process.list_replicas().is_empty())
+    );
+    assert_eq!(cluster.delete_collection("items").await, Ok(false));
+
+    cluster.start_nodes();
+    let is_freed = async || {
+        cluster
+            .nodes
+            .iter()
+            .all(|node| node.count_shard_logs() == 0 && node.list_files("snapshots").is_empty())
+    };
+    cluster.wait_until("all files are deleted", is_freed).await;
+    assert_ne!(
+        cluster.create_collection("items", 4, 3).await.uuid,
+        collection.uuid
+    );
+    cluster.wait_until_healthy().await;
+    assert!(
+        cluster
+            .get_process(3)
+            .get_node_status()
+            .replicas
+            .iter()
+            .all(|replica| replica.item_count == 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_frees_files_on_a_full_disk() {
+    let (cluster, _) = TestCluster::start_with_collection(4, 4).await;
+    let node = &cluster.nodes[3];
+    node.get_process().save_snapshots().await.unwrap();
+    node.files.set_capacity(node.files.get_used_bytes());
+    assert_eq!(cluster.delete_collection("items").await, Ok(true));
+    cluster
+        .wait_until("all files are deleted", async || {
+            node.list_files("snapshots").is_empty()
+        })
+        .await;
+}

@@ -1,0 +1,195 @@
+//! Nodes that return with another disk, another address or another node's name.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::sleep;
+
+use crate::test_cluster::TestCluster;
+use crate::test_node::DiskImage;
+
+#[tokio::test(start_paused = true)]
+async fn each_node_returns_with_an_intact_old_corrupt_or_empty_disk() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(3, 2).await;
+    let topology = cluster.get_process(0).get_topology();
+    for index in 0..3 {
+        let old_disk = cluster.nodes[index].copy_disk();
+        cluster.write_to_all_shards(&collection).await;
+        cluster.kill_nodes([index]).await;
+        let intact_disk = cluster.nodes[index].copy_disk();
+        cluster.nodes[index].corrupt_node_files(2);
+        let corrupt_disk = cluster.nodes[index].copy_disk();
+        for disk in [
+            intact_disk,
+            old_disk,
+            corrupt_disk,
+            DiskImage::create_empty(),
+        ] {
+            cluster.nodes[index].restart_with_disk(disk).await;
+            cluster.write_to_all_shards(&collection).await;
+            cluster.wait_until_healthy().await;
+            assert_eq!(cluster.get_process(index).get_topology(), topology);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_node_survives_one_damaged_node_file_and_is_never_initialized_again() {
+    let (mut cluster, _) = TestCluster::start_with_collection(1, 1).await;
+    cluster.kill_nodes([0]).await;
+    let intact_files = cluster.nodes[0].files.copy_disk();
+    cluster.nodes[0].corrupt_node_files(1);
+    cluster.start_nodes();
+    cluster.wait_until_healthy().await;
+
+    cluster.kill_nodes([0]).await;
+    cluster.nodes[0].files = intact_files;
+    cluster.nodes[0].corrupt_node_files(2);
+    cluster.start_nodes();
+    let error = cluster.get_process(0).init_cluster().await.unwrap_err();
+    assert!(error.message.contains("holds replicas"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_placement_deletes_no_replica() {
+    let mut cluster = TestCluster::start_initialized(3).await;
+    let old_files = cluster.nodes[2].copy_disk().files;
+    cluster.create_collection("items", 2, 3).await;
+    cluster.kill_nodes([2]).await;
+    cluster.isolate_node(2);
+    cluster.nodes[2].files = old_files;
+    cluster.start_nodes();
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(cluster.nodes[2].count_shard_logs(), 2);
+    cluster.network.unblock_links();
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_of_a_former_single_voter_starts_no_second_history() {
+    let mut cluster = TestCluster::start_initialized(2).await;
+    let collection = cluster.create_collection("items", 1, 1).await;
+    let old_disk = cluster.nodes[0].copy_disk();
+    cluster.drain_node(0).await;
+    cluster.write_to_all_shards(&collection).await;
+    cluster.nodes[0].restart_with_disk(old_disk).await;
+    for _ in 0..200 {
+        assert_eq!(cluster.check_reads(&collection, 0).await, 1);
+        assert_eq!(cluster.find_catalog_leader(), Some(1));
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn duplicate_of_a_running_node_is_refused() {
+    let (mut cluster, _) = TestCluster::start_with_collection(3, 1).await;
+    let topology = cluster.get_process(0).get_topology();
+    for disk in [DiskImage::create_empty(), cluster.nodes[1].copy_disk()] {
+        let duplicate = cluster.add_node();
+        duplicate.config.name = "n001".to_owned();
+        duplicate.restart_with_disk(disk).await;
+        let message = duplicate.wait_for_fatal_error().await;
+        assert!(
+            message.contains("\"n001\" is in use by the node at host1:1"),
+            "{message}"
+        );
+        duplicate.kill().await;
+    }
+    cluster.wait_until_healthy().await;
+    assert_eq!(cluster.get_process(1).get_topology(), topology);
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_node_stops_when_it_learns_that_it_was_replaced() {
+    let (mut cluster, _) = TestCluster::start_with_collection(4, 4).await;
+    cluster.add_node().config.name = "n003".to_owned();
+    cluster.isolate_node(3);
+    cluster.start_nodes();
+    cluster
+        .wait_until("the replacement is ready", async || {
+            cluster.get_process(4).is_ready()
+        })
+        .await;
+    cluster.network.unblock_links();
+    assert!(
+        cluster.nodes[3]
+            .wait_for_fatal_error()
+            .await
+            .contains("host4:1")
+    );
+    cluster.kill_nodes([3]).await;
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_of_another_node_or_cluster_is_refused() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(3, 1).await;
+    cluster.kill_nodes([0]).await;
+    cluster.nodes[0].files = cluster.nodes[1].files.copy_disk();
+    let error = cluster.nodes[0].try_start().unwrap_err();
+    assert!(
+        error.message.contains("belongs to node \"n001\""),
+        "{error}"
+    );
+
+    let (other_cluster, _) = TestCluster::start_with_collection(3, 2).await;
+    cluster.nodes[0]
+        .restart_with_disk(other_cluster.nodes[0].copy_disk())
+        .await;
+    let message = cluster.nodes[0].wait_for_fatal_error().await;
+    assert!(
+        message.contains("the data directory belongs to cluster"),
+        "{message}"
+    );
+    assert_eq!(cluster.nodes[0].count_shard_logs(), 2);
+
+    cluster.kill_nodes([1]).await;
+    cluster.start_nodes();
+    cluster.write_to_all_shards(&collection).await;
+    assert_eq!(
+        cluster.get_process(1).wait_for_fatal_error().now_or_never(),
+        None
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn changed_address_reaches_every_node() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(4, 4).await;
+    for (address, disk) in [
+        ("moved:1", cluster.nodes[1].copy_disk()),
+        ("moved:2", DiskImage::create_empty()),
+    ] {
+        cluster.kill_nodes([1]).await;
+        cluster.nodes[1].config.peer_address = address.to_owned();
+        cluster.nodes[1].restart_with_disk(disk).await;
+        cluster.write_to_all_shards(&collection).await;
+        cluster
+            .wait_until("the address is recorded", async || {
+                cluster.get_process(3).get_topology().unwrap().nodes[1].peer_address == address
+            })
+            .await;
+        cluster.wait_until_healthy().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_returns_after_all_addresses_change() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(6, 4).await;
+    cluster.kill_nodes(0..6).await;
+    // Each node takes over another's address.
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.config.peer_address = format!("host{}:1", (index + 1) % 6);
+    }
+    cluster.start_nodes();
+    cluster.write_to_all_shards(&collection).await;
+    sleep(Duration::from_secs(15)).await;
+    cluster.wait_until_healthy().await;
+    let topology = cluster.get_process(0).get_topology().unwrap();
+    assert!(
+        topology
+            .nodes
+            .iter()
+            .zip(&cluster.nodes)
+            .all(|(record, node)| record.peer_address == node.config.peer_address)
+    );
+}

@@ -1,0 +1,90 @@
+//! A shard state machine that appends numbers to a list.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftvec_cluster::ShardMachine;
+use raftvec_replication::{SnapshotWriter, StateMachine};
+use raftvec_snapshot::{Manifest, Repository, SnapshotContents, SnapshotFile};
+use raftvec_transport::{decode_message, encode_message};
+
+#[derive(Default)]
+pub struct ListMachine {
+    /// Pairs of log index and value.
+    entries: Mutex<Vec<(u64, u64)>>,
+}
+
+impl ListMachine {
+    pub fn list_values(&self) -> Vec<u64> {
+        self.entries
+            .lock()
+            .iter()
+            .map(|&(_, value)| value)
+            .collect()
+    }
+
+    /// Changes a value outside the log, as a memory error would.
+    pub fn corrupt_first_value(&self) {
+        self.entries.lock()[0].1 ^= 1 << 40;
+    }
+}
+
+impl StateMachine for ListMachine {
+    fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Vec<Bytes> {
+        let commands = entries.iter().filter_map(|(index, entry)| {
+            Some((*index, decode_message::<u64>(entry.as_ref()?).unwrap()))
+        });
+        self.entries.lock().extend(commands);
+        vec![Bytes::new(); entries.len()]
+    }
+
+    fn capture_snapshot(&self) -> Box<dyn SnapshotWriter> {
+        let bytes = encode_message(&*self.entries.lock());
+        Box::new(move |repository: &Repository| {
+            let handle = repository.write_file(&[&bytes])?;
+            let files = vec![SnapshotFile {
+                file: handle.file_ref(),
+                is_derived: false,
+            }];
+            Ok((
+                SnapshotContents {
+                    state: Bytes::new(),
+                    files,
+                },
+                vec![handle],
+            ))
+        })
+    }
+
+    fn restore(
+        &self,
+        repository: &Repository,
+        manifest: &Manifest,
+    ) -> raftvec_snapshot::Result<()> {
+        let file = repository.load_file(&manifest.contents.files[0].file)?;
+        *self.entries.lock() = decode_message(&file.bytes).unwrap();
+        Ok(())
+    }
+
+    fn reset(&self) {
+        self.entries.lock().clear();
+    }
+
+    fn get_digests(&self) -> Vec<(u64, u64)> {
+        let mut sum = 0;
+        let add_entry = |&(index, value): &(u64, u64)| {
+            sum += value;
+            (index, sum)
+        };
+        self.entries.lock().iter().map(add_entry).collect()
+    }
+}
+
+impl ShardMachine for ListMachine {
+    fn get_item_count(&self) -> u64 {
+        self.entries.lock().len() as u64
+    }
+
+    fn get_unlinked_count(&self) -> u64 {
+        0
+    }
+}

@@ -1,0 +1,11 @@
+//! Whole clusters in one process: simulated disks, an in-memory network and paused time.
+
+mod bootstrap;
+mod collections;
+mod identity;
+mod list_machine;
+mod power_loss;
+mod random_faults;
+mod repair;
+mod test_cluster;
+mod test_node;

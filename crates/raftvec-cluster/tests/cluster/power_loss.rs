@@ -1,0 +1,173 @@
+//! Restarts of the whole cluster, service without the catalog, and the operator override.
+
+use std::time::Duration;
+
+use raftvec_api::{Collection, ErrorCode, ForceRejoinRequest};
+use tokio::time::sleep;
+
+use crate::test_cluster::TestCluster;
+use crate::test_node::DiskImage;
+
+/// Returns 6 nodes in 3 racks, of which 3 hold the catalog, after a power loss on all of them.
+async fn create_cluster_after_power_loss() -> (TestCluster, Collection) {
+    let mut cluster = TestCluster::new(6, 3, 0);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.config.rack = format!("r{}", index % 3);
+    }
+    cluster.initialize().await;
+    let collection = cluster.create_collection("items", 4, 3).await;
+    assert!(
+        cluster
+            .get_process(0)
+            .get_node_status()
+            .catalog_replica
+            .is_some()
+    );
+    for node in &mut cluster.nodes {
+        node.lose_power().await;
+    }
+    (cluster, collection)
+}
+
+async fn force_rejoin(
+    cluster: &TestCluster,
+    collection: &str,
+    accept_data_loss: bool,
+) -> raftvec_api::Result<u32> {
+    let request = ForceRejoinRequest {
+        collection: collection.to_owned(),
+        shard_index: None,
+        accept_data_loss,
+    };
+    Ok(cluster
+        .get_process(5)
+        .force_rejoin(request)
+        .await?
+        .replica_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_returns_unaided_after_power_loss_on_all_nodes() {
+    let (mut cluster, collection) = create_cluster_after_power_loss().await;
+    cluster.start_nodes();
+    cluster.wait_until_healthy().await;
+    cluster.write_to_all_shards(&collection).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_without_a_replica_on_a_dead_catalog_node_return_after_power_loss() {
+    let (mut cluster, collection) = create_cluster_after_power_loss().await;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.start());
+    sleep(Duration::from_secs(60)).await;
+    let mut unaffected_count = 0;
+    for (shard_index, placement) in (0..).zip(&collection.shards) {
+        let is_unaffected = !placement.node_ids.contains(&1);
+        assert_eq!(
+            cluster.try_write(&collection, shard_index).await,
+            is_unaffected
+        );
+        assert_eq!(
+            cluster.check_reads(&collection, shard_index).await,
+            if is_unaffected { 3 } else { 0 }
+        );
+        unaffected_count += usize::from(is_unaffected);
+    }
+    assert_eq!(unaffected_count, 2);
+
+    let status = cluster.get_process(5).get_cluster_status().await.unwrap();
+    assert_eq!(status.catalog_leader_node_id, None);
+    assert!(!status.nodes[0].reachable);
+    let waiting = status.nodes[1].catalog_replica.as_ref().unwrap();
+    assert!(
+        waiting.phase == "rejoining" && waiting.waiting_for.contains('1'),
+        "{waiting:?}"
+    );
+
+    cluster.start_nodes();
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_empty_disk_becomes_ready_without_the_catalog() {
+    let (mut cluster, collection) = create_cluster_after_power_loss().await;
+    cluster.start_nodes();
+    cluster
+        .delete_collection(&collection.spec.unwrap().name)
+        .await
+        .unwrap();
+    let collection = cluster.create_collection("items", 2, 3).await;
+    cluster.kill_nodes([0, 1]).await;
+    cluster.nodes[5]
+        .restart_with_disk(DiskImage::create_empty())
+        .await;
+    cluster
+        .wait_until("the node is ready", async || {
+            cluster.get_process(5).is_ready()
+        })
+        .await;
+    assert_eq!(cluster.check_reads(&collection, 1).await, 3);
+    assert_eq!(
+        cluster
+            .get_process(5)
+            .fetch_topology()
+            .await
+            .unwrap_err()
+            .code(),
+        ErrorCode::Unavailable
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_names_its_risk_and_lets_the_cluster_replace_the_dead_node() {
+    let (mut cluster, collection) = create_cluster_after_power_loss().await;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.start());
+    sleep(Duration::from_secs(5)).await;
+    let error = force_rejoin(&cluster, "items", false).await.unwrap_err();
+    assert!(error.message.contains("permanently loses"), "{error}");
+    assert_eq!(
+        force_rejoin(&cluster, "missing", true)
+            .await
+            .unwrap_err()
+            .code(),
+        ErrorCode::NotFound
+    );
+
+    assert_eq!(force_rejoin(&cluster, "items", true).await, Ok(4));
+    cluster.write_to_all_shards(&collection).await;
+    assert_eq!(force_rejoin(&cluster, "", true).await, Ok(2));
+    cluster.wait_until_healthy().await;
+    assert_eq!(force_rejoin(&cluster, "", true).await, Ok(0));
+
+    cluster.start_nodes();
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_restores_the_catalog_from_the_copy_on_another_node() {
+    let mut cluster = TestCluster::new(6, 6, 0);
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.config.rack.clear());
+    cluster.initialize().await;
+    cluster.create_collection("temporary", 1, 3).await;
+    let collection = cluster.create_collection("items", 1, 3).await;
+    cluster.delete_collection("temporary").await.unwrap();
+    cluster.kill_nodes(0..3).await;
+    for node in &mut cluster.nodes[..3] {
+        node.restart_with_disk(DiskImage::create_empty()).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(cluster.find_catalog_leader(), None);
+    assert_eq!(force_rejoin(&cluster, "", true).await, Ok(3));
+    cluster.wait_until_healthy().await;
+    assert_eq!(
+        cluster
+            .get_process(0)
+            .fetch_topology()
+            .await
+            .unwrap()
+            .collections,
+        [collection]
+    );
+}
