@@ -1,0 +1,85 @@
+//! Indexes the events, and finds out where writes with an unknown outcome applied.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::{
+    Answer, Change, Event, Item, Outcome, Positions, Read, ShardIndex, TenantIndex, Write, WriteId,
+};
+
+pub(super) struct History<'a> {
+    pub events: &'a [Event],
+    pub writes: BTreeMap<WriteId, &'a Write>,
+    /// The reads that succeeded.
+    pub answers: Vec<(&'a Read, &'a Answer)>,
+    inferred_positions: HashMap<WriteId, Positions>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(events: &'a [Event]) -> Self {
+        let mut history = Self {
+            events,
+            writes: BTreeMap::new(),
+            answers: Vec::new(),
+            inferred_positions: HashMap::new(),
+        };
+        for event in events {
+            match event {
+                Event::Write(write) => _ = history.writes.insert(write.id, write),
+                Event::Read(
+                    read @ Read {
+                        result: Ok(answer), ..
+                    },
+                ) => history.answers.push((read, answer)),
+                _ => {}
+            }
+        }
+        history.inferred_positions = history.infer_positions();
+        history
+    }
+
+    /// An item's version is the position of its upsert. The first read of an item decides, and
+    /// every other read is then checked against that.
+    fn infer_positions(&self) -> HashMap<WriteId, Positions> {
+        let mut positions = HashMap::<WriteId, Positions>::new();
+        for (read, answer) in &self.answers {
+            for item in &answer.items {
+                if let Some((write, shard)) = self.find_upsert(read.tenant, item)
+                    && matches!(write.outcome, Outcome::Unknown(_))
+                {
+                    positions
+                        .entry(write.id)
+                        .or_default()
+                        .entry(shard)
+                        .or_insert(item.version);
+                }
+            }
+        }
+        positions
+    }
+
+    /// Returns the upsert that the payload of `item` names, and the item's shard.
+    pub fn find_upsert(&self, tenant: TenantIndex, item: &Item) -> Option<(&'a Write, ShardIndex)> {
+        let write = self
+            .writes
+            .get(&item.payload.write_id)
+            .filter(|write| write.tenant == tenant)?;
+        let Change::Upsert { keys, .. } = &write.change else {
+            return None;
+        };
+        Some((write, keys.iter().find(|key| key.id == item.id)?.shard))
+    }
+
+    /// Returns where a write applied, or `None` if it applied on no shard.
+    pub fn get_positions(&self, write_id: WriteId) -> Option<&Positions> {
+        match &self.writes.get(&write_id)?.outcome {
+            Outcome::Acknowledged { positions, .. } => Some(positions),
+            Outcome::Unknown(_) => self.inferred_positions.get(&write_id),
+            Outcome::Refused(_) => None,
+        }
+    }
+
+    pub fn iter_positions(&self, write_id: WriteId) -> impl Iterator<Item = (ShardIndex, u64)> {
+        let positions = self.get_positions(write_id).into_iter().flatten();
+        positions.map(|(&shard, &position)| (shard, position))
+    }
+}

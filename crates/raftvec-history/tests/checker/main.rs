@@ -1,0 +1,4 @@
+//! Shows that the checker accepts a correct history and rejects a bad one for each rule.
+
+mod builder;
+mod rules;
