@@ -1,0 +1,138 @@
+//! The life cycle of generations. Every step is idempotent.
+
+use raftvec_api::generation_change::Kind;
+use raftvec_api::limits::MAX_GENERATION_COUNT;
+use raftvec_api::{Error, GenerationChange, GenerationSpec, Result};
+
+use crate::generation::check_generation_spec;
+use crate::view::{View, check_complete, require_field};
+
+impl View {
+    /// An empty `tenant_name` means all tenants, including future ones.
+    pub(super) fn change_generation(
+        &mut self,
+        tenant_name: &str,
+        change: &GenerationChange,
+    ) -> Result<()> {
+        match require_field("generation change", change.kind.as_ref())? {
+            Kind::Add(spec) => self.add_generation(spec),
+            Kind::Rename(name) => self.rename_generation(name),
+            Kind::Activate(name) if tenant_name.is_empty() => self.set_active_for_all(name, true),
+            Kind::Deactivate(name) if tenant_name.is_empty() => {
+                self.set_active_for_all(name, false)
+            }
+            Kind::Activate(name) => self.set_active_for_tenant(tenant_name, name, true),
+            Kind::Deactivate(name) => self.set_active_for_tenant(tenant_name, name, false),
+            Kind::Drop(name) => self.drop_generation(name),
+        }
+    }
+
+    fn add_generation(&mut self, spec: &GenerationSpec) -> Result<()> {
+        check_generation_spec(spec)?;
+        let name = &spec.name;
+        if let Ok(generation_index) = self.find_generation(name) {
+            let existing = &self.generations[generation_index].metadata.spec;
+            if existing == spec {
+                return Ok(());
+            }
+            return Err(Error::already_exists(format!(
+                "generation {name:?} already exists with dimension {} and metric {:?}",
+                existing.dimension,
+                existing.metric()
+            )));
+        }
+        let reason = if self.dropped_generations.contains(name) {
+            "the name belonged to a dropped generation".to_owned()
+        } else if self.find_generation("").is_ok() {
+            "the unnamed generation must be renamed first".to_owned()
+        } else if self.generations.len() >= MAX_GENERATION_COUNT {
+            format!("the collection already has {MAX_GENERATION_COUNT} generations")
+        } else {
+            self.push_generation(spec.clone(), false);
+            return Ok(());
+        };
+        Err(Error::failed_precondition(format!(
+            "generation {name:?} cannot be added: {reason}"
+        )))
+    }
+
+    fn rename_generation(&mut self, name: &str) -> Result<()> {
+        // An unnamed generation is always the collection's only one, so it has id 0.
+        let was_unnamed = self
+            .config
+            .spec
+            .generations
+            .iter()
+            .any(|spec| spec.name.is_empty());
+        let first = &self.generations[0];
+        if was_unnamed && first.metadata.id == 0 && first.get_name() == name {
+            return Ok(());
+        }
+        let generation_index = self.find_generation("")?;
+        name.clone_into(&mut self.generations[generation_index].metadata.spec.name);
+        Ok(())
+    }
+
+    fn set_active_for_all(&mut self, name: &str, is_active: bool) -> Result<()> {
+        let generation_index = self.find_generation(name)?;
+        let generation = &mut self.generations[generation_index];
+        if is_active {
+            let missing_count = self.items.live.row_count - generation.vectors.live.row_count;
+            check_complete(name, missing_count as u64)?;
+        }
+        generation.metadata.is_active_by_default = is_active;
+        self.tenants
+            .update_all(|tenant| tenant.coverages[generation_index].is_active = is_active);
+        Ok(())
+    }
+
+    fn set_active_for_tenant(
+        &mut self,
+        tenant_name: &str,
+        name: &str,
+        is_active: bool,
+    ) -> Result<()> {
+        let generation_index = self.find_generation(name)?;
+        let mut tenant = self.get_tenant(tenant_name).into_owned();
+        if is_active {
+            check_complete(name, tenant.get_missing_count(generation_index))?;
+        }
+        tenant.coverages[generation_index].is_active = is_active;
+        self.tenants.insert(tenant_name, tenant);
+        Ok(())
+    }
+
+    fn drop_generation(&mut self, name: &str) -> Result<()> {
+        if self.dropped_generations.contains(name) {
+            return Ok(());
+        }
+        let generation_index = self.find_generation(name)?;
+        if let Some(reason) = self.find_reason_to_keep(generation_index) {
+            return Err(Error::failed_precondition(format!(
+                "generation {name:?} cannot be dropped: {reason}"
+            )));
+        }
+        self.generations.remove(generation_index);
+        self.dropped_generations.insert(name.to_owned());
+        self.tenants.update_all(|tenant| {
+            tenant.coverages.remove(generation_index);
+        });
+        Ok(())
+    }
+
+    fn find_reason_to_keep(&self, generation_index: usize) -> Option<String> {
+        if self.generations[generation_index]
+            .metadata
+            .is_active_by_default
+        {
+            return Some("it is active; deactivate it for all tenants first".to_owned());
+        }
+        if self.generations.len() == 1 {
+            return Some("it is the collection's only generation".to_owned());
+        }
+        self.tenants
+            .iter()
+            .find(|(_, tenant)| tenant.coverages[generation_index].is_active)
+            .map(|(tenant_name, _)| format!("it is active for tenant {tenant_name:?}"))
+    }
+}

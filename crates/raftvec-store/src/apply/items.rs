@@ -1,0 +1,252 @@
+//! Upserts, deletes and backfill.
+
+use raftvec_api::{BackfillVector, Error, Filter, Item, ItemId, Result, Vector};
+use raftvec_mutation::{Mutation, is_enabled};
+
+use super::State;
+use crate::id_map::IdMap;
+use crate::index_removal::IndexRemoval;
+use crate::item::{Id, Key};
+use crate::rows::Location;
+use crate::tenant::Tenant;
+use crate::view::{View, require_field};
+
+impl State {
+    /// Runs an operation that returns how many items it affected. A tenant gets a record only if
+    /// there are any.
+    pub(super) fn write_items(
+        &mut self,
+        tenant_name: &str,
+        operation: impl FnOnce(&mut ItemWriter<'_>) -> Result<usize>,
+    ) -> Result<u64> {
+        let mut writer = ItemWriter {
+            tenant: self.view.get_tenant(tenant_name).into_owned(),
+            view: &mut self.view,
+            id_map: &mut self.id_map,
+            index_removals: &mut self.index_removals,
+            values: Vec::new(),
+        };
+        let affected_count = operation(&mut writer)?;
+        if affected_count > 0 {
+            writer.view.tenants.insert(tenant_name, writer.tenant);
+        }
+        Ok(affected_count as u64)
+    }
+}
+
+/// Changes the items of one tenant, and keeps the id map, the indexes and the counts consistent.
+pub(super) struct ItemWriter<'a> {
+    /// A copy of the tenant's record, which is stored when the operation ends.
+    tenant: Tenant,
+    view: &'a mut View,
+    id_map: &'a mut IdMap,
+    index_removals: &'a mut Vec<IndexRemoval>,
+    /// A reusable buffer for one decoded vector.
+    values: Vec<f32>,
+}
+
+impl ItemWriter<'_> {
+    pub fn upsert_items(&mut self, items: &[Item]) -> Result<usize> {
+        let generation_count = self.view.generations.len();
+        let mut vectors = vec![None; items.len() * generation_count];
+        let ids = std::iter::zip(items, vectors.chunks_mut(generation_count))
+            .map(|(item, vectors)| {
+                let id = Id::from_message(item.id.as_ref())?;
+                self.arrange_vectors(item, vectors)
+                    .map_err(|error| add_id_context(error, id))?;
+                Ok(id)
+            })
+            .collect::<Result<Vec<_>>>()?;
+        self.view.tenants.assign_id(&mut self.tenant)?;
+        for ((item, id), vectors) in items.iter().zip(ids).zip(vectors.chunks(generation_count)) {
+            let location = self.replace_item(id, self.view.applied_index, &item.payload);
+            for (generation_index, vector) in vectors.iter().enumerate() {
+                if let Some(vector) = vector {
+                    self.attach_vector(location, generation_index, vector);
+                }
+            }
+        }
+        Ok(items.len())
+    }
+
+    pub fn delete_ids(&mut self, ids: &[ItemId]) -> Result<usize> {
+        let mut locations = Vec::new();
+        for id in ids {
+            locations.extend(self.find_item(Id::from_message(Some(id))?));
+        }
+        locations.sort_unstable();
+        locations.dedup();
+        Ok(self.delete_items(&locations))
+    }
+
+    pub fn delete_matches(&mut self, filter: &Filter) -> Result<usize> {
+        let is_match = self.view.compile_filter(Some(filter))?;
+        let locations: Vec<_> = self
+            .view
+            .items
+            .scan_tenant(self.tenant.id)
+            .filter(is_match)
+            .collect();
+        Ok(self.delete_items(&locations))
+    }
+
+    pub fn delete_tenant(&mut self) -> usize {
+        let tenant_id = self.tenant.id;
+        let locations: Vec<_> = self.view.items.scan_tenant(tenant_id).collect();
+        let earlier_removal_count = self.index_removals.len();
+        let deleted_count = self.delete_items(&locations);
+        // Dropping the tenant's graphs whole avoids repairing them row by row.
+        self.index_removals.truncate(earlier_removal_count);
+        self.index_removals.push(IndexRemoval::Tenant { tenant_id });
+        self.tenant.release_id();
+        deleted_count
+    }
+
+    pub fn backfill_vectors(&mut self, entries: &[BackfillVector]) -> Result<usize> {
+        let mut checked_entries = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let id = Id::from_message(entry.id.as_ref())?;
+            let vector = require_field("vector", entry.vector.as_ref())?;
+            let generation_index = self
+                .view
+                .check_vector(vector)
+                .map_err(|error| add_id_context(error, id))?;
+            checked_entries.push((id, entry.version, generation_index, vector));
+        }
+        let mut attached_count = 0;
+        for (id, version, generation_index, vector) in checked_entries {
+            let is_current = |location: &Location| {
+                self.view.items.get_record(*location).version == version
+                    || is_enabled(Mutation::AcceptStaleBackfill)
+            };
+            if let Some(location) = self.find_item(id).filter(is_current) {
+                let location = self.detach_vector(id, location, generation_index);
+                self.attach_vector(location, generation_index, vector);
+                attached_count += 1;
+            }
+        }
+        Ok(attached_count)
+    }
+
+    /// Checks the vectors of `item`, and puts each at the index of its generation in `vectors`.
+    fn arrange_vectors<'v>(
+        &self,
+        item: &'v Item,
+        vectors: &mut [Option<&'v Vector>],
+    ) -> Result<()> {
+        for vector in &item.vectors {
+            vectors[self.view.check_vector(vector)?] = Some(vector);
+        }
+        let missing_index = std::iter::zip(&self.tenant.coverages, vectors)
+            .position(|(coverage, vector)| coverage.is_active && vector.is_none());
+        missing_index.map_or(Ok(()), |generation_index| {
+            let name = self.view.generations[generation_index].get_name();
+            Err(Error::invalid_argument(format!(
+                "a vector of the active generation {name:?} is missing"
+            )))
+        })
+    }
+
+    fn find_item(&self, id: Id<'_>) -> Option<Location> {
+        self.id_map.find_item(
+            &self.view.items,
+            Key {
+                tenant_id: self.tenant.id,
+                id,
+            },
+        )
+    }
+
+    /// Appends an item without vectors, and deletes the one that had its id.
+    fn replace_item(&mut self, id: Id<'_>, version: u64, payload: &[u8]) -> Location {
+        let key = Key {
+            tenant_id: self.tenant.id,
+            id,
+        };
+        let location = self.view.items.append_item(key, version, payload);
+        for generation in &mut self.view.generations {
+            generation.track_new_segments(&self.view.items);
+        }
+        self.tenant.item_count += 1;
+        if let Some(replaced) = self.id_map.insert_item(&self.view.items, location) {
+            self.delete_rows(replaced);
+        }
+        location
+    }
+
+    fn attach_vector(&mut self, item: Location, generation_index: usize, vector: &Vector) {
+        let mut values = std::mem::take(&mut self.values);
+        self.view.generations[generation_index].decode_vector(vector, &mut values);
+        self.attach_values(item, generation_index, &values);
+        self.values = values;
+    }
+
+    fn attach_values(&mut self, item: Location, generation_index: usize, values: &[f32]) {
+        self.view.generations[generation_index].attach_vector(&self.view.items, item, values);
+        self.tenant.coverages[generation_index].vector_count += 1;
+    }
+
+    /// Returns the location of the item without a vector of one generation. An item row never
+    /// changes its vector row, so an item that has one is copied with its version and its other
+    /// vectors.
+    fn detach_vector(&mut self, id: Id<'_>, item: Location, generation_index: usize) -> Location {
+        if self.view.generations[generation_index]
+            .find_vector(item)
+            .is_none()
+        {
+            return item;
+        }
+        let generations = self.view.generations.iter().enumerate();
+        let other_vectors: Vec<_> = generations
+            .filter(|(index, _)| *index != generation_index)
+            .filter_map(|(index, generation)| {
+                Some((
+                    index,
+                    generation
+                        .get_values(generation.find_vector(item)?)
+                        .to_vec(),
+                ))
+            })
+            .collect();
+        let payload = self.view.items.get_payload(item).to_vec();
+        let copy = self.replace_item(id, self.view.items.get_record(item).version, &payload);
+        for (index, values) in other_vectors {
+            self.attach_values(copy, index, &values);
+        }
+        copy
+    }
+
+    fn delete_items(&mut self, locations: &[Location]) -> usize {
+        for &location in locations {
+            self.id_map.remove_item(&self.view.items, location);
+            self.delete_rows(location);
+        }
+        locations.len()
+    }
+
+    /// Marks an item's row and its vector rows as dead.
+    fn delete_rows(&mut self, item: Location) {
+        self.view.items.delete_row(item);
+        self.tenant.item_count = self.tenant.item_count.saturating_sub(1);
+        for (generation, coverage) in self
+            .view
+            .generations
+            .iter_mut()
+            .zip(&mut self.tenant.coverages)
+        {
+            if let Some(vector) = generation.find_vector(item) {
+                generation.vectors.delete_row(vector);
+                coverage.vector_count = coverage.vector_count.saturating_sub(1);
+                self.index_removals.push(IndexRemoval::Row {
+                    generation_id: generation.metadata.id,
+                    tenant_id: self.tenant.id,
+                    row_number: generation.vectors.get_row_number(vector),
+                });
+            }
+        }
+    }
+}
+
+fn add_id_context(error: Error, id: Id<'_>) -> Error {
+    error.add_context(format_args!("id {}", id.to_message()))
+}

@@ -1,0 +1,164 @@
+//! Applies log entries. Every operation finishes its checks before its first change, so a refused
+//! write changes nothing.
+
+mod generations;
+mod items;
+mod tenants;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{
+    Error, Result, SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, WriteRequest,
+    WriteResponse, shard_command, shard_command_result,
+};
+use raftvec_mutation::{Mutation, is_enabled};
+
+use crate::ShardConfig;
+use crate::deduplication::{Admission, DeduplicationTable};
+use crate::id_map::IdMap;
+use crate::index_removal::IndexRemoval;
+use crate::view::{Scope, View, require_field};
+
+/// The newest view, and the state that exists only at the newest position.
+pub(crate) struct State {
+    pub view: View,
+    pub id_map: IdMap,
+    pub deduplication: DeduplicationTable,
+    /// Rows that died since the view was last published.
+    pub index_removals: Vec<IndexRemoval>,
+}
+
+impl State {
+    pub fn new(config: Arc<ShardConfig>) -> Self {
+        Self {
+            view: View::new(config),
+            id_map: IdMap::new(),
+            deduplication: DeduplicationTable::default(),
+            index_removals: Vec::new(),
+        }
+    }
+
+    /// Returns the encoded [`ShardCommandResult`], or no bytes for an entry without a command.
+    pub fn apply_entry(&mut self, log_index: u64, command: Option<&Bytes>) -> Bytes {
+        self.view.applied_index = log_index;
+        let result = command.map_or(Ok(Bytes::new()), |command| self.apply_command(command));
+        self.compact_tables();
+        result.unwrap_or_else(|error| encode_result(Err(error)))
+    }
+
+    fn apply_command(&mut self, command: &Bytes) -> Result<Bytes> {
+        let log_index = self.view.applied_index;
+        let command = decode_command(command).inspect_err(
+            |error| tracing::error!(log_index, %error, "log entry is not a valid command"),
+        )?;
+        match command {
+            shard_command::Kind::Write(request) => self.apply_write_once(&request),
+            shard_command::Kind::ExpireClientsThroughIndex(through_index) => {
+                // No client can observe a later index, so a later one would refuse every write.
+                self.deduplication
+                    .expire_clients(through_index.min(log_index));
+                Ok(encode_result(Ok(self.create_response())))
+            }
+        }
+    }
+
+    fn apply_write_once(&mut self, request: &WriteRequest) -> Result<Bytes> {
+        let write_id = request.write_id.as_ref();
+        let Some(write_id) = write_id.filter(|_| !is_enabled(Mutation::SkipDeduplication)) else {
+            return Ok(encode_result(self.apply_write(request)));
+        };
+        let log_index = self.view.applied_index;
+        let max_bytes = self.view.config.max_deduplication_bytes;
+        match self
+            .deduplication
+            .admit_write(write_id, log_index, max_bytes)?
+        {
+            Admission::Duplicate(result) => Ok(result),
+            Admission::New(client_id) => {
+                let result = encode_result(self.apply_write(request));
+                self.deduplication
+                    .record_result(client_id, write_id, log_index, result.clone());
+                Ok(result)
+            }
+        }
+    }
+
+    fn apply_write(&mut self, request: &WriteRequest) -> Result<WriteResponse> {
+        let operation = require_field("operation", request.operation.as_ref())?;
+        let scope = match operation {
+            Operation::DeclareTenant(_) => Scope::Layout,
+            Operation::ChangeGeneration(_) => Scope::Generations,
+            _ => Scope::Items,
+        };
+        let tenant = self.view.check_target(request.target.as_ref(), scope)?;
+        let mut response = self.create_response();
+        response.affected_count = match operation {
+            Operation::Upsert(upsert) => {
+                self.write_items(tenant, |writer| writer.upsert_items(&upsert.items))?
+            }
+            Operation::Delete(list) => {
+                self.write_items(tenant, |writer| writer.delete_ids(&list.ids))?
+            }
+            Operation::DeleteByFilter(filter) => {
+                self.write_items(tenant, |writer| writer.delete_matches(filter))?
+            }
+            Operation::Backfill(backfill) => {
+                self.write_items(tenant, |writer| writer.backfill_vectors(&backfill.vectors))?
+            }
+            Operation::DeleteTenant(_) => {
+                self.write_items(tenant, |writer| Ok(writer.delete_tenant()))?
+            }
+            Operation::DeclareTenant(declaration) => {
+                response.layout = Some(self.view.declare_tenant(tenant, declaration)?);
+                0
+            }
+            Operation::ChangeGeneration(change) => {
+                self.view.change_generation(tenant, change)?;
+                0
+            }
+        };
+        Ok(response)
+    }
+
+    fn create_response(&self) -> WriteResponse {
+        WriteResponse {
+            token: Some(self.view.create_token()),
+            ..WriteResponse::default()
+        }
+    }
+
+    fn compact_tables(&mut self) {
+        let View {
+            items, generations, ..
+        } = &mut self.view;
+        items.compact_segments(|rewrite| {
+            for generation in generations.iter_mut() {
+                generation.track_rewrite(rewrite);
+            }
+        });
+        for generation in generations {
+            generation.vectors.compact_segments(|_| {});
+        }
+    }
+}
+
+fn decode_command(bytes: &Bytes) -> Result<shard_command::Kind> {
+    let command = ShardCommand::decode(bytes.clone())
+        .map_err(|error| Error::invalid_argument(format!("command is malformed: {error}")))?;
+    if command.format_version != SHARD_COMMAND_FORMAT_VERSION {
+        return Err(Error::invalid_argument(format!(
+            "command has format_version={}; expected {SHARD_COMMAND_FORMAT_VERSION}",
+            command.format_version
+        )));
+    }
+    require_field("command kind", command.kind)
+}
+
+fn encode_result(result: Result<WriteResponse>) -> Bytes {
+    use shard_command_result::Kind;
+    let kind = Some(result.map_or_else(Kind::Refused, Kind::Applied));
+    ShardCommandResult { kind }.encode_to_vec().into()
+}

@@ -1,0 +1,60 @@
+//! Declares the layout of a tenant that spans shards.
+
+use raftvec_api::{DeclareTenant, Error, Result, TenantLayout};
+
+use crate::tenant::{Declaration, Tenant};
+use crate::view::View;
+
+impl View {
+    pub(super) fn declare_tenant(
+        &mut self,
+        name: &str,
+        request: &DeclareTenant,
+    ) -> Result<TenantLayout> {
+        if name.is_empty() || !self.is_home_shard(name) {
+            return Err(Error::invalid_argument(format!(
+                "shard {} is not the home shard of tenant {name:?}",
+                self.config.shard_index
+            )));
+        }
+        if let Some(tenant) = self.tenants.get(name) {
+            return get_existing_layout(name, tenant, request);
+        }
+        let (shard_indexes, shard_count) =
+            (&request.shard_indexes, self.config.spec.shard_count.max(1));
+        if shard_indexes.is_empty() || shard_indexes.iter().any(|&index| index >= shard_count) {
+            return Err(Error::invalid_argument(format!(
+                "shard_indexes is {shard_indexes:?}; expected one or more indexes below {shard_count}"
+            )));
+        }
+        let declaration = Declaration {
+            version: self.applied_index,
+            shard_indexes: shard_indexes.clone(),
+            expected_item_count: request.expected_item_count,
+        };
+        let mut tenant = self.get_tenant(name).into_owned();
+        let layout = tenant.declaration.insert(declaration).to_layout();
+        self.tenants.insert(name, tenant);
+        Ok(layout)
+    }
+}
+
+/// A router chooses the shards anew for each attempt, so only the size identifies a repetition.
+fn get_existing_layout(
+    name: &str,
+    tenant: &Tenant,
+    request: &DeclareTenant,
+) -> Result<TenantLayout> {
+    match &tenant.declaration {
+        Some(existing) if existing.expected_item_count == request.expected_item_count => {
+            Ok(existing.to_layout())
+        }
+        Some(existing) => Err(Error::already_exists(format!(
+            "tenant {name:?} is already declared with expected_item_count={}",
+            existing.expected_item_count
+        ))),
+        None => Err(Error::failed_precondition(format!(
+            "tenant {name:?} has been written; a declaration must precede the first write"
+        ))),
+    }
+}

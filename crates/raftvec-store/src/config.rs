@@ -1,0 +1,31 @@
+//! The identity and size limits of a shard.
+
+use raftvec_api::CollectionSpec;
+
+/// The identity and size limits of a shard. All replicas of a shard must use equal values.
+#[derive(Clone, Debug)]
+pub struct ShardConfig {
+    /// UUID of the collection.
+    pub collection_uuid: String,
+    /// The collection as it was created.
+    pub spec: CollectionSpec,
+    /// Index of the shard in the collection.
+    pub shard_index: u32,
+    /// Size at which a segment is sealed; at most 1 GiB.
+    pub segment_bytes: usize,
+    /// Size of the deduplication table at which writes that would enlarge it are refused.
+    pub max_deduplication_bytes: usize,
+}
+
+impl ShardConfig {
+    /// Creates a configuration with the default limits.
+    pub fn new(collection_uuid: impl Into<String>, spec: CollectionSpec, shard_index: u32) -> Self {
+        Self {
+            collection_uuid: collection_uuid.into(),
+            spec,
+            shard_index,
+            segment_bytes: 16 << 20,
+            max_deduplication_bytes: 256 << 20,
+        }
+    }
+}

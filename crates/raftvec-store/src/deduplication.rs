@@ -1,0 +1,174 @@
+//! Records the results of recent writes, so that a retry or a delayed request never applies twice.
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use raftvec_api::limits::CLIENT_ID_BYTES;
+use raftvec_api::{Error, ErrorCode, Result, WriteId};
+use serde::{Deserialize, Serialize};
+
+// Estimates of memory overhead. They decide refusals, so they must not depend on the build.
+const CLIENT_OVERHEAD_BYTES: usize = 128;
+const RESULT_OVERHEAD_BYTES: usize = 64;
+
+type ClientId = [u8; CLIENT_ID_BYTES];
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ClientRecord {
+    last_write_index: u64,
+    lowest_outstanding_sequence: u64,
+    /// Encoded results by ascending sequence number, from `lowest_outstanding_sequence`.
+    results: Vec<(u64, Bytes)>,
+}
+
+impl ClientRecord {
+    fn find_result(&self, sequence: u64) -> Option<&Bytes> {
+        let (found_sequence, result) = self.results.get(self.count_results_below(sequence))?;
+        (*found_sequence == sequence).then_some(result)
+    }
+
+    fn count_results_below(&self, sequence: u64) -> usize {
+        self.results
+            .partition_point(|(recorded, _)| *recorded < sequence)
+    }
+}
+
+fn sum_result_bytes(results: &[(u64, Bytes)]) -> usize {
+    results
+        .iter()
+        .map(|(_, result)| RESULT_OVERHEAD_BYTES + result.len())
+        .sum()
+}
+
+/// The stored part of the table. It clones in constant time.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ClientRecords {
+    clients: OrdMap<ClientId, ClientRecord>,
+    /// Records of writes at or before this log index may have been dropped.
+    expired_index: u64,
+}
+
+/// What to do with a write that has an id.
+pub(crate) enum Admission {
+    /// Apply the write, then call [`DeduplicationTable::record_result`].
+    New(ClientId),
+    /// Return the encoded result of the first attempt.
+    Duplicate(Bytes),
+}
+
+#[derive(Default)]
+pub(crate) struct DeduplicationTable {
+    records: ClientRecords,
+    total_bytes: usize,
+}
+
+impl DeduplicationTable {
+    pub fn from_records(records: ClientRecords) -> Self {
+        let clients = records.clients.values();
+        let total_bytes = clients
+            .map(|client| CLIENT_OVERHEAD_BYTES + sum_result_bytes(&client.results))
+            .sum();
+        Self {
+            records,
+            total_bytes,
+        }
+    }
+
+    pub fn get_records(&self) -> &ClientRecords {
+        &self.records
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.records.clients.len()
+    }
+
+    /// Decides whether the write in the entry at `log_index` applies. Errors are not recorded.
+    pub fn admit_write(
+        &mut self,
+        write_id: &WriteId,
+        log_index: u64,
+        max_bytes: usize,
+    ) -> Result<Admission> {
+        let client_id = ClientId::try_from(&*write_id.client_id).map_err(|_| {
+            let length = write_id.client_id.len();
+            Error::invalid_argument(format!(
+                "client_id has {length} bytes; expected {CLIENT_ID_BYTES}"
+            ))
+        })?;
+        let mut releases_results = false;
+        if let Some(client) = self.records.clients.get(&client_id) {
+            if let Some(result) = client.find_result(write_id.sequence) {
+                return Ok(Admission::Duplicate(result.clone()));
+            }
+            if write_id.sequence < client.lowest_outstanding_sequence {
+                // This is not a refusal, because an earlier attempt may have applied.
+                return Err(Error::outcome_unknown(format!(
+                    "sequence={} is below the client's lowest_outstanding_sequence={}",
+                    write_id.sequence, client.lowest_outstanding_sequence
+                )));
+            }
+            releases_results = client.count_results_below(write_id.lowest_outstanding_sequence) > 0;
+        }
+        self.check_not_expired(write_id, log_index)?;
+        if self.total_bytes >= max_bytes && !releases_results {
+            return Err(Error::overloaded(format!(
+                "the deduplication table has reached its limit of {max_bytes} bytes"
+            )));
+        }
+        Ok(Admission::New(client_id))
+    }
+
+    pub fn record_result(
+        &mut self,
+        client_id: ClientId,
+        write_id: &WriteId,
+        log_index: u64,
+        result: Bytes,
+    ) {
+        let client = self.records.clients.entry(client_id).or_insert_with(|| {
+            self.total_bytes += CLIENT_OVERHEAD_BYTES;
+            ClientRecord {
+                results: Vec::with_capacity(1),
+                ..ClientRecord::default()
+            }
+        });
+        client.last_write_index = log_index;
+        client.lowest_outstanding_sequence = client
+            .lowest_outstanding_sequence
+            .max(write_id.lowest_outstanding_sequence);
+        let released_count = client.count_results_below(client.lowest_outstanding_sequence);
+        self.total_bytes -= sum_result_bytes(client.results.drain(..released_count).as_slice());
+        self.total_bytes += RESULT_OVERHEAD_BYTES + result.len();
+        let result_index = client.count_results_below(write_id.sequence);
+        client
+            .results
+            .insert(result_index, (write_id.sequence, result));
+    }
+
+    /// Drops the clients whose last write is at or before `through_index`.
+    pub fn expire_clients(&mut self, through_index: u64) {
+        let clients = std::mem::take(&mut self.records.clients).into_iter();
+        *self = Self::from_records(ClientRecords {
+            clients: clients
+                .filter(|(_, client)| client.last_write_index > through_index)
+                .collect(),
+            expired_index: self.records.expired_index.max(through_index),
+        });
+    }
+
+    /// A write applies after its `observed_index`, so its record can have expired only if that is
+    /// below `expired_index`. The check covers clients that have a record too: a newer write may
+    /// have created the record again after it expired.
+    fn check_not_expired(&self, write_id: &WriteId, log_index: u64) -> Result<()> {
+        if write_id.observed_index >= self.records.expired_index {
+            return Ok(());
+        }
+        let message = format!(
+            "observed_index={} is below expired_index={}",
+            write_id.observed_index, self.records.expired_index
+        );
+        Err(Error {
+            applied_index: log_index,
+            ..Error::new(ErrorCode::ClientExpired, message)
+        })
+    }
+}

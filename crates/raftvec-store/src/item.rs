@@ -1,0 +1,225 @@
+//! The item table: its record, its keys, and scans of one tenant's items.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use bytemuck::{Pod, Zeroable};
+use raftvec_api::{Error, ItemId, Result, item_id};
+
+use crate::rows::{Location, ParseResult, Record, Segment, Table, TableSegment, ensure};
+
+/// A borrowed [`ItemId`] with the same order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Id<'a> {
+    Number(u64),
+    /// Not empty.
+    Text(&'a [u8]),
+}
+
+impl<'a> Id<'a> {
+    pub const MIN: Self = Self::Number(0);
+
+    pub fn from_message(id: Option<&'a ItemId>) -> Result<Self> {
+        match id.and_then(|id| id.kind.as_ref()) {
+            Some(item_id::Kind::Number(number)) => Ok(Self::Number(*number)),
+            Some(item_id::Kind::Text(text)) if !text.is_empty() => Ok(Self::Text(text.as_bytes())),
+            _ => Err(Error::invalid_argument("id is missing or empty")),
+        }
+    }
+
+    pub fn to_message(self) -> ItemId {
+        match self {
+            Self::Number(number) => number.into(),
+            Self::Text(text) => String::from_utf8_lossy(text).into_owned().into(),
+        }
+    }
+}
+
+/// Identifies an item within the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key<'a> {
+    pub tenant_id: u32,
+    pub id: Id<'a>,
+}
+
+/// The fixed-size part of an item. The row's data is the text id, if any, and then the payload.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct ItemRecord {
+    pub version: u64,
+    id_number: u64,
+    pub tenant_id: u32,
+    /// Zero if the id is a number.
+    id_text_bytes: u32,
+}
+
+impl Record for ItemRecord {
+    const MAGIC: [u8; 8] = *b"RVECITEM";
+
+    fn compute_key_order(segment: &Segment<Self>) -> Vec<u16> {
+        let mut offsets: Vec<_> = (0..=u16::MAX).take(segment.get_row_count()).collect();
+        offsets.sort_by_cached_key(|&offset| segment.get_key(offset.into()));
+        offsets
+    }
+}
+
+impl Segment<ItemRecord> {
+    pub fn get_key(&self, offset: usize) -> Key<'_> {
+        let record = &self.records[offset];
+        let id = match record.id_text_bytes {
+            0 => Id::Number(record.id_number),
+            length => Id::Text(&self.get_data(offset)[..length as usize]),
+        };
+        Key {
+            tenant_id: record.tenant_id,
+            id,
+        }
+    }
+
+    pub fn check_id_lengths(&self) -> ParseResult<()> {
+        for (offset, record) in self.records.iter().enumerate() {
+            ensure!(
+                record.id_text_bytes as usize <= self.get_data(offset).len(),
+                "id_text_bytes={} exceeds the data of the row at offset={offset}",
+                record.id_text_bytes
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the part of the key order from `start` to the end of its tenant.
+    fn find_key_range(&self, start: Key<'_>) -> &[u16] {
+        let get_key = |offset: &u16| self.get_key(usize::from(*offset));
+        let offsets = &self.key_order[self
+            .key_order
+            .partition_point(|offset| get_key(offset) < start)..];
+        &offsets[..offsets.partition_point(|offset| get_key(offset).tenant_id == start.tenant_id)]
+    }
+}
+
+impl TableSegment<ItemRecord> {
+    /// Iterates over the tenant's live rows that the key order omits: those of an unsealed segment.
+    fn iter_unordered_offsets(&self, tenant_id: u32) -> impl Iterator<Item = usize> {
+        let records = self.rows.records.iter().enumerate();
+        records
+            .skip(self.rows.key_order.len())
+            .filter(move |(offset, record)| {
+                record.tenant_id == tenant_id && self.liveness.is_live(*offset)
+            })
+            .map(|(offset, _)| offset)
+    }
+}
+
+pub(crate) type ItemTable = Table<ItemRecord>;
+
+/// A live row, and the offsets that follow it in its segment's key order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct MergeCursor<'a> {
+    id: Id<'a>,
+    location: Location,
+    remaining_offsets: &'a [u16],
+}
+
+impl ItemTable {
+    pub fn append_item(&mut self, key: Key<'_>, version: u64, payload: &[u8]) -> Location {
+        let (id_number, id_text) = match key.id {
+            Id::Number(number) => (number, &[][..]),
+            Id::Text(text) => (0, text),
+        };
+        let record = ItemRecord {
+            version,
+            id_number,
+            tenant_id: key.tenant_id,
+            id_text_bytes: id_text.len() as u32,
+        };
+        self.append_row(record, &[id_text, payload])
+    }
+
+    pub fn get_key(&self, location: Location) -> Key<'_> {
+        self.get_segment(location).get_key(location.offset)
+    }
+
+    pub fn get_payload(&self, location: Location) -> &[u8] {
+        let data = self.get_segment(location).get_data(location.offset);
+        &data[self.get_record(location).id_text_bytes as usize..]
+    }
+
+    /// Iterates over a tenant's live items, in an order that is the same on all replicas.
+    pub fn scan_tenant(&self, tenant_id: u32) -> impl Iterator<Item = Location> {
+        let segments = self.segments.iter().enumerate();
+        segments.flat_map(move |(segment_index, segment)| {
+            let ordered_offsets = segment.rows.find_key_range(Key {
+                tenant_id,
+                id: Id::MIN,
+            });
+            ordered_offsets
+                .iter()
+                .map(|&offset| usize::from(offset))
+                .filter(|&offset| segment.liveness.is_live(offset))
+                .chain(segment.iter_unordered_offsets(tenant_id))
+                .map(move |offset| Location {
+                    segment_index,
+                    offset,
+                })
+        })
+    }
+
+    /// Iterates in id order over the live items from `start` to the end of its tenant.
+    pub fn scan_tenant_from(&self, start: Key<'_>) -> impl Iterator<Item = Location> {
+        let mut cursors = Vec::new();
+        for (segment_index, segment) in self.segments.iter().enumerate() {
+            cursors.extend(self.seek_live_row(segment_index, segment.rows.find_key_range(start)));
+            let unordered_cursors = segment
+                .iter_unordered_offsets(start.tenant_id)
+                .map(|offset| {
+                    self.create_cursor(
+                        Location {
+                            segment_index,
+                            offset,
+                        },
+                        &[],
+                    )
+                });
+            cursors.extend(unordered_cursors.filter(|cursor| cursor.id >= start.id));
+        }
+        let mut heap: BinaryHeap<_> = cursors.into_iter().map(Reverse).collect();
+        std::iter::from_fn(move || {
+            let Reverse(cursor) = heap.pop()?;
+            if let Some(next) =
+                self.seek_live_row(cursor.location.segment_index, cursor.remaining_offsets)
+            {
+                heap.push(Reverse(next));
+            }
+            Some(cursor.location)
+        })
+    }
+
+    fn seek_live_row<'a>(
+        &'a self,
+        segment_index: usize,
+        offsets: &'a [u16],
+    ) -> Option<MergeCursor<'a>> {
+        let liveness = &self.segments[segment_index].liveness;
+        let mut remaining = offsets.iter();
+        let offset = usize::from(*remaining.find(|&&offset| liveness.is_live(offset.into()))?);
+        Some(self.create_cursor(
+            Location {
+                segment_index,
+                offset,
+            },
+            remaining.as_slice(),
+        ))
+    }
+
+    fn create_cursor<'a>(
+        &'a self,
+        location: Location,
+        remaining_offsets: &'a [u16],
+    ) -> MergeCursor<'a> {
+        MergeCursor {
+            id: self.get_key(location).id,
+            location,
+            remaining_offsets,
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! The state machine of one shard: items, tenants, generations, deduplication and snapshots.
+//!
+//! The state is a function of the log alone. It does not depend on the CPU, on how entries are
+//! batched, or on when snapshots are taken and restored. Only the vector indexes differ between
+//! replicas, and they never decide which items are visible. `docs/storage.md` describes the
+//! structure and the file formats.
+
+mod apply;
+mod config;
+mod deduplication;
+mod generation;
+mod id_map;
+mod index_removal;
+mod item;
+mod read;
+mod rows;
+mod shard;
+mod snapshot;
+mod tenant;
+mod view;
+
+pub use config::ShardConfig;
+pub use shard::{Shard, ShardStatistics};
+pub use snapshot::CapturedSnapshot;

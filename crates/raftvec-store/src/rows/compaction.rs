@@ -1,0 +1,115 @@
+//! Rewrites segments without their dead rows. Every decision depends on the table alone, so all
+//! replicas produce the same segments.
+
+use std::ops::Range;
+
+use super::table::RowTotals;
+use super::{Liveness, MAX_SEGMENT_ROW_COUNT, Record, Segment, Table, TableSegment};
+
+/// A table is compacted while more than one in this many bytes is dead.
+const BYTES_PER_DEAD_BYTE: usize = 5;
+/// A table may also hold one in this many bytes of a segment as dead bytes, so that a small table
+/// is not rewritten after every entry.
+const SEGMENT_BYTES_PER_SLACK_BYTE: usize = 16;
+/// Segments' worth of live rows that one entry copies in one table. A rewrite frees about a
+/// quarter of what it copies or more, so this keeps up with the largest request.
+const MAX_COPIED_SEGMENTS_PER_ENTRY: usize = 8;
+
+/// Adjacent segments that were replaced with one that holds their live rows in the same order, or
+/// with none if they had no live row.
+pub(crate) struct Rewrite<R> {
+    pub segment_indexes: Range<usize>,
+    pub old_segments: Vec<TableSegment<R>>,
+}
+
+impl<R: Record> TableSegment<R> {
+    fn get_dead_bytes(&self) -> usize {
+        self.rows.get_total_bytes() - self.live.bytes
+    }
+}
+
+impl<R: Record> Table<R> {
+    pub fn needs_compaction(&self) -> bool {
+        let dead_bytes = self.total_bytes - self.live.bytes;
+        dead_bytes > self.total_bytes / BYTES_PER_DEAD_BYTE + self.get_slack_bytes()
+    }
+
+    /// Does one log entry's share of compaction.
+    pub fn compact_segments(&mut self, mut on_rewrite: impl FnMut(&Rewrite<R>)) {
+        let mut copied_bytes = 0;
+        while self.needs_compaction()
+            && copied_bytes < MAX_COPIED_SEGMENTS_PER_ENTRY * self.segment_bytes
+            && let Some(segment_index) = self.find_sparsest_segment()
+        {
+            let (segment_indexes, live) = self.add_small_neighbors(segment_index);
+            on_rewrite(&self.rewrite_segments(segment_indexes, live));
+            copied_bytes += live.bytes;
+        }
+    }
+
+    fn get_slack_bytes(&self) -> usize {
+        self.segment_bytes / SEGMENT_BYTES_PER_SLACK_BYTE
+    }
+
+    /// Returns the segment with the highest fraction of dead bytes, which frees the most per byte
+    /// copied.
+    fn find_sparsest_segment(&self) -> Option<usize> {
+        let candidates = self.segments.iter().enumerate().filter(|(_, segment)| {
+            segment.rows.is_sealed || segment.get_dead_bytes() > self.get_slack_bytes()
+        });
+        candidates
+            .max_by_key(|(_, segment)| {
+                (segment.get_dead_bytes() << 16) / segment.rows.get_total_bytes()
+            })
+            .map(|(segment_index, _)| segment_index)
+    }
+
+    /// Extends a rewrite over adjacent sealed segments that are at most half full, while the
+    /// result fits one segment.
+    fn add_small_neighbors(&self, segment_index: usize) -> (Range<usize>, RowTotals) {
+        let mut live = self.segments[segment_index].live;
+        let mut try_add = |neighbor: &&TableSegment<R>| {
+            let fits =
+                |size: usize, sum: usize, limit: usize| size <= limit / 2 && sum + size <= limit;
+            let is_added = neighbor.rows.is_sealed
+                && fits(neighbor.live.bytes, live.bytes, self.segment_bytes)
+                && fits(
+                    neighbor.live.row_count,
+                    live.row_count,
+                    MAX_SEGMENT_ROW_COUNT,
+                );
+            if is_added {
+                live += neighbor.live;
+            }
+            is_added
+        };
+        let (earlier, later) = (
+            &self.segments[..segment_index],
+            &self.segments[segment_index + 1..],
+        );
+        let start = segment_index - earlier.iter().rev().take_while(&mut try_add).count();
+        let end = segment_index + 1 + later.iter().take_while(&mut try_add).count();
+        (start..end, live)
+    }
+
+    fn rewrite_segments(&mut self, segment_indexes: Range<usize>, live: RowTotals) -> Rewrite<R> {
+        let data_bytes = live.bytes - live.row_count * Segment::<R>::FIXED_ROW_BYTES;
+        let mut merged = Segment::with_capacity(live.row_count, data_bytes);
+        for segment in &self.segments[segment_indexes.clone()] {
+            for offset in segment.iter_live_offsets() {
+                merged.copy_row(&segment.rows, offset);
+            }
+            self.total_bytes -= segment.get_dead_bytes();
+        }
+        merged.seal();
+        let replacement =
+            (live.row_count > 0).then(|| TableSegment::new(merged, Liveness::default()));
+        Rewrite {
+            old_segments: self
+                .segments
+                .splice(segment_indexes.clone(), replacement)
+                .collect(),
+            segment_indexes,
+        }
+    }
+}

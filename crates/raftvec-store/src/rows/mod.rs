@@ -1,0 +1,26 @@
+//! Append-only tables of numbered rows. Items and each generation's vectors are such tables.
+
+mod column;
+mod compaction;
+mod liveness;
+mod segment;
+mod segment_file;
+mod table;
+
+pub(crate) use compaction::Rewrite;
+pub(crate) use liveness::Liveness;
+pub(crate) use segment::{MAX_SEGMENT_ROW_COUNT, Record, Segment};
+pub(crate) use table::{Location, Table, TableSegment};
+
+/// The outcome of parsing stored bytes. The error describes the check that failed.
+pub(crate) type ParseResult<T> = Result<T, String>;
+
+/// Returns a [`ParseResult`] error with a formatted message unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(format!($($message)+));
+        }
+    };
+}
+pub(crate) use ensure;

@@ -1,0 +1,223 @@
+//! A sequence of segments and the liveness of their rows.
+
+use std::iter::Sum;
+use std::ops::{AddAssign, SubAssign};
+use std::sync::Arc;
+
+use super::{Liveness, MAX_SEGMENT_ROW_COUNT, ParseResult, Record, Segment, ensure};
+
+/// Where a row is stored. Compaction changes a row's location, but never its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Location {
+    pub segment_index: usize,
+    pub offset: usize,
+}
+
+/// Sums over a set of rows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RowTotals {
+    pub row_count: usize,
+    pub bytes: usize,
+    pub checksum_sum: u64,
+}
+
+impl RowTotals {
+    fn from_row<R: Record>(segment: &Segment<R>, offset: usize) -> Self {
+        Self {
+            row_count: 1,
+            bytes: segment.get_row_bytes(offset),
+            checksum_sum: segment.checksums[offset].into(),
+        }
+    }
+}
+
+impl AddAssign for RowTotals {
+    fn add_assign(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.bytes += other.bytes;
+        self.checksum_sum = self.checksum_sum.wrapping_add(other.checksum_sum);
+    }
+}
+
+impl SubAssign for RowTotals {
+    fn sub_assign(&mut self, other: Self) {
+        self.row_count -= other.row_count;
+        self.bytes -= other.bytes;
+        self.checksum_sum = self.checksum_sum.wrapping_sub(other.checksum_sum);
+    }
+}
+
+impl Sum for RowTotals {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut totals = Self::default();
+        parts.for_each(|part| totals += part);
+        totals
+    }
+}
+
+/// A segment with the liveness of its rows at one log position.
+#[derive(Clone)]
+pub(crate) struct TableSegment<R> {
+    /// A copy of the first row's number, so that the search for a segment follows no pointer.
+    first_row_number: u64,
+    pub rows: Arc<Segment<R>>,
+    pub liveness: Liveness,
+    pub(super) live: RowTotals,
+}
+
+impl<R: Record> TableSegment<R> {
+    /// `rows` must not be empty.
+    pub fn new(rows: Segment<R>, liveness: Liveness) -> Self {
+        let live_offsets = (0..rows.get_row_count()).filter(|&offset| liveness.is_live(offset));
+        Self {
+            first_row_number: rows.row_numbers[0],
+            live: live_offsets
+                .map(|offset| RowTotals::from_row(&rows, offset))
+                .sum(),
+            rows: Arc::new(rows),
+            liveness,
+        }
+    }
+
+    pub fn iter_live_offsets(&self) -> impl Iterator<Item = usize> {
+        (0..self.rows.get_row_count()).filter(|&offset| self.liveness.is_live(offset))
+    }
+}
+
+/// Rows numbered in order of appending. A clone costs a few words per segment and is unaffected by
+/// later changes.
+#[derive(Clone)]
+pub(crate) struct Table<R> {
+    /// Not empty individually, and in ascending order of row numbers. Only the last may be unsealed.
+    pub segments: Vec<TableSegment<R>>,
+    pub next_row_number: u64,
+    pub live: RowTotals,
+    /// Size of all rows, live and dead.
+    pub total_bytes: usize,
+    pub(super) segment_bytes: usize,
+}
+
+impl<R: Record> Table<R> {
+    pub fn new(segment_bytes: usize) -> Self {
+        Self {
+            segments: Vec::new(),
+            next_row_number: 0,
+            live: RowTotals::default(),
+            total_bytes: 0,
+            segment_bytes,
+        }
+    }
+
+    pub fn from_segments(
+        segments: Vec<TableSegment<R>>,
+        next_row_number: u64,
+        segment_bytes: usize,
+    ) -> ParseResult<Self> {
+        ensure!(
+            next_row_number < 1 << 63,
+            "next_row_number={next_row_number} is out of range"
+        );
+        let mut upper_bound = next_row_number;
+        for segment in segments.iter().rev() {
+            let last_row_number = segment.rows.row_numbers[segment.rows.get_row_count() - 1];
+            ensure!(
+                last_row_number < upper_bound,
+                "a segment ends with row_number={last_row_number}; expected less than {upper_bound}"
+            );
+            upper_bound = segment.first_row_number;
+        }
+        Ok(Self {
+            live: segments.iter().map(|segment| segment.live).sum(),
+            total_bytes: segments
+                .iter()
+                .map(|segment| segment.rows.get_total_bytes())
+                .sum(),
+            segments,
+            next_row_number,
+            segment_bytes,
+        })
+    }
+
+    pub fn get_segment(&self, location: Location) -> &Segment<R> {
+        &self.segments[location.segment_index].rows
+    }
+
+    pub fn get_record(&self, location: Location) -> &R {
+        &self.get_segment(location).records[location.offset]
+    }
+
+    pub fn get_row_number(&self, location: Location) -> u64 {
+        self.get_segment(location).row_numbers[location.offset]
+    }
+
+    /// Returns `None` if the row is dead, compacted away or not yet appended.
+    pub fn find_live_row(&self, row_number: u64) -> Option<Location> {
+        let segment_index = self
+            .segments
+            .partition_point(|segment| segment.first_row_number <= row_number)
+            .checked_sub(1)?;
+        let segment = &self.segments[segment_index];
+        let offset = segment.rows.find_offset(row_number)?;
+        segment.liveness.is_live(offset).then_some(Location {
+            segment_index,
+            offset,
+        })
+    }
+
+    /// Appends a row whose data is the concatenation of `data_parts`.
+    pub fn append_row(&mut self, record: R, data_parts: &[&[u8]]) -> Location {
+        if self
+            .segments
+            .last()
+            .is_none_or(|segment| segment.rows.is_sealed)
+        {
+            self.open_segment();
+        }
+        let segment_index = self.segments.len() - 1;
+        let segment = &mut self.segments[segment_index];
+        let rows = Arc::make_mut(&mut segment.rows);
+        let offset = rows.append_row(self.next_row_number, record, data_parts);
+        if rows.get_total_bytes() >= self.segment_bytes
+            || rows.get_row_count() == MAX_SEGMENT_ROW_COUNT
+        {
+            rows.seal();
+        }
+        let totals = RowTotals::from_row(rows, offset);
+        segment.live += totals;
+        self.live += totals;
+        self.total_bytes += totals.bytes;
+        self.next_row_number += 1;
+        Location {
+            segment_index,
+            offset,
+        }
+    }
+
+    /// The row at `location` must be live.
+    pub fn delete_row(&mut self, location: Location) {
+        let segment = &mut self.segments[location.segment_index];
+        debug_assert!(segment.liveness.is_live(location.offset));
+        segment.liveness.mark_dead(location.offset);
+        let totals = RowTotals::from_row(&segment.rows, location.offset);
+        segment.live -= totals;
+        self.live -= totals;
+    }
+
+    /// The first segment grows by doubling, so a small table stays small. Later ones expect to
+    /// resemble their predecessor, which avoids the copying.
+    fn open_segment(&mut self) {
+        let (row_count, data_bytes) = self.segments.last().map_or((0, 0), |previous| {
+            (previous.rows.get_row_count(), previous.rows.data.len())
+        });
+        let rows = Segment::with_capacity(
+            row_count.next_power_of_two(),
+            data_bytes.next_power_of_two(),
+        );
+        self.segments.push(TableSegment {
+            first_row_number: self.next_row_number,
+            rows: Arc::new(rows),
+            liveness: Liveness::default(),
+            live: RowTotals::default(),
+        });
+    }
+}

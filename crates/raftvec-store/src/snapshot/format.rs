@@ -1,0 +1,62 @@
+//! The serialized structures that tie a snapshot's files together.
+
+use imbl::OrdSet;
+use raftvec_snapshot::FileRef;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::deduplication::ClientRecords;
+use crate::generation::GenerationMetadata;
+use crate::rows::{Liveness, ParseResult, ensure};
+use crate::tenant::TenantTable;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The shard's part of a manifest.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SnapshotRoot {
+    /// Holds a [`StoredState`].
+    pub state_file: FileRef,
+    pub indexes: Vec<StoredIndex>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredIndex {
+    pub generation_id: u64,
+    pub file: FileRef,
+}
+
+/// Everything that the log determines, apart from the rows. Its encoding is the same on all
+/// replicas at one position.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredState {
+    pub collection_uuid: String,
+    pub shard_index: u32,
+    pub applied_index: u64,
+    pub items: StoredTable,
+    pub generations: Vec<(GenerationMetadata, StoredTable)>,
+    pub dropped_generations: OrdSet<String>,
+    pub tenants: TenantTable,
+    pub clients: ClientRecords,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredTable {
+    pub next_row_number: u64,
+    pub segments: Vec<(FileRef, Liveness)>,
+}
+
+pub(super) fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(FORMAT_VERSION, value))
+        .expect("every stored collection has a known length")
+}
+
+pub(super) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> ParseResult<T> {
+    let describe_error = |error| format!("the shard state is malformed: {error}");
+    let (version, body) = postcard::take_from_bytes::<u32>(bytes).map_err(describe_error)?;
+    ensure!(
+        version == FORMAT_VERSION,
+        "the shard state has format_version={version}; expected {FORMAT_VERSION}"
+    );
+    postcard::from_bytes(body).map_err(describe_error)
+}

@@ -1,0 +1,193 @@
+//! Loads a snapshot and rebuilds the structures that it does not store.
+
+use std::sync::Arc;
+
+use raftvec_snapshot::{Error, FileRef, Manifest, Repository, Result};
+use rayon::prelude::*;
+
+use super::create_damage_error;
+use super::format::{SnapshotRoot, StoredState, StoredTable, decode_versioned};
+use super::index_file::restore_index;
+use crate::ShardConfig;
+use crate::apply::State;
+use crate::deduplication::DeduplicationTable;
+use crate::generation::{Generation, GenerationMetadata, check_generation_spec};
+use crate::id_map::IdMap;
+use crate::item::ItemTable;
+use crate::rows::{ParseResult, Record, Segment, Table, TableSegment, ensure};
+use crate::tenant::Tenant;
+use crate::view::View;
+
+pub(crate) fn restore_state(
+    config: &Arc<ShardConfig>,
+    repository: &Repository,
+    manifest: &Manifest,
+) -> Result<State> {
+    let root: SnapshotRoot =
+        decode_versioned(&manifest.contents.state).map_err(|reason| Error::Damaged {
+            path: format!(
+                "manifest at last_applied_index={}",
+                manifest.last_applied_index
+            )
+            .into(),
+            reason,
+        })?;
+    let loader = SnapshotLoader {
+        config,
+        repository,
+        state_file: root.state_file,
+    };
+    let stored = loader.load_stored_state(manifest.last_applied_index)?;
+    let mut view = loader.load_view(&stored)?;
+
+    let mut id_map = IdMap::new();
+    let indexes: Vec<_> = rayon::in_place_scope(|scope| {
+        scope.spawn(|_| id_map = IdMap::from_items(&view.items));
+        let generations = view.generations.iter();
+        generations
+            .map(|generation| restore_index(repository, &root.indexes, &view, generation))
+            .collect()
+    });
+    for (generation, index) in view.generations.iter_mut().zip(indexes) {
+        generation.index = Arc::new(index);
+    }
+    Ok(State {
+        view,
+        id_map,
+        deduplication: DeduplicationTable::from_records(stored.clients),
+        index_removals: Vec::new(),
+    })
+}
+
+struct SnapshotLoader<'a> {
+    config: &'a Arc<ShardConfig>,
+    repository: &'a Repository,
+    state_file: FileRef,
+}
+
+impl SnapshotLoader<'_> {
+    fn load_stored_state(&self, applied_index: u64) -> Result<StoredState> {
+        let file = self.repository.load_file(&self.state_file)?;
+        self.convert_result(parse_stored_state(&file.bytes, self.config, applied_index))
+    }
+
+    fn load_view(&self, stored: &StoredState) -> Result<View> {
+        let items = self.load_table(&stored.items, Segment::check_id_lengths)?;
+        let generations = stored.generations.iter();
+        let view = View {
+            config: self.config.clone(),
+            applied_index: stored.applied_index,
+            generations: generations
+                .map(|(metadata, vectors)| self.load_generation(metadata, vectors, &items))
+                .collect::<Result<_>>()?,
+            items,
+            dropped_generations: stored.dropped_generations.clone(),
+            tenants: stored.tenants.clone(),
+        };
+        self.convert_result(check_tenants(&view))?;
+        Ok(view)
+    }
+
+    fn load_generation(
+        &self,
+        metadata: &GenerationMetadata,
+        vectors: &StoredTable,
+        items: &ItemTable,
+    ) -> Result<Generation> {
+        let vectors = self.load_table(vectors, |segment| {
+            Segment::check_dimension(segment, metadata.spec.dimension)
+        })?;
+        let generation = Generation::new(metadata.clone(), vectors, items);
+        self.convert_result(generation.map_loaded_vectors(items))?;
+        Ok(generation)
+    }
+
+    fn load_table<R: Record>(
+        &self,
+        stored: &StoredTable,
+        check_rows: impl Fn(&Segment<R>) -> ParseResult<()> + Sync,
+    ) -> Result<Table<R>> {
+        let segments = stored.segments.par_iter().map(|(file, liveness)| {
+            let segment = Segment::load(self.repository, file)?;
+            check_rows(&segment)
+                .map_err(|reason| create_damage_error(self.repository, file, reason))?;
+            Ok(TableSegment::new(segment, liveness.clone()))
+        });
+        let segments = segments.collect::<Result<_>>()?;
+        self.convert_result(Table::from_segments(
+            segments,
+            stored.next_row_number,
+            self.config.segment_bytes,
+        ))
+    }
+
+    /// Reports a failed check as damage of the state file.
+    fn convert_result<T>(&self, result: ParseResult<T>) -> Result<T> {
+        result.map_err(|reason| create_damage_error(self.repository, &self.state_file, reason))
+    }
+}
+
+fn parse_stored_state(
+    bytes: &[u8],
+    config: &ShardConfig,
+    applied_index: u64,
+) -> ParseResult<StoredState> {
+    let stored: StoredState = decode_versioned(bytes)?;
+    let identity = (
+        &stored.collection_uuid,
+        stored.shard_index,
+        stored.applied_index,
+    );
+    let expected_identity = (&config.collection_uuid, config.shard_index, applied_index);
+    ensure!(
+        identity == expected_identity,
+        "(collection_uuid, shard_index, applied_index) is {identity:?}; expected {expected_identity:?}"
+    );
+    ensure!(
+        !stored.generations.is_empty(),
+        "the shard state has no generation"
+    );
+    for (metadata, _) in &stored.generations {
+        check_generation_spec(&metadata.spec).map_err(|error| error.message)?;
+    }
+    Ok(stored)
+}
+
+/// Checks the tenant records against the generations and the numbers of live rows.
+fn check_tenants(view: &View) -> ParseResult<()> {
+    for (name, tenant) in view.tenants.iter() {
+        ensure!(
+            tenant.coverages.len() == view.generations.len()
+                && tenant
+                    .coverages
+                    .iter()
+                    .all(|coverage| coverage.vector_count <= tenant.item_count),
+            "the coverage of tenant {name:?} does not match the generations or its item_count"
+        );
+    }
+    let check_sum = |field: &str, get_count: &dyn Fn(&Tenant) -> u64, row_count: usize| {
+        let sum = view
+            .tenants
+            .values()
+            .map(get_count)
+            .fold(0, u64::saturating_add);
+        ensure!(
+            sum == row_count as u64,
+            "the tenants' {field} sums to {sum}, but {row_count} rows are live"
+        );
+        Ok(())
+    };
+    for (index, generation) in view.generations.iter().enumerate() {
+        let row_count = generation.vectors.live.row_count;
+        check_sum(
+            "vector_count",
+            &|tenant| tenant.coverages[index].vector_count,
+            row_count,
+        )?;
+    }
+    check_sum(
+        "item_count",
+        &|tenant| tenant.item_count,
+        view.items.live.row_count,
+    )
+}

@@ -1,0 +1,112 @@
+//! Captures the state between two entries, and writes it later.
+
+use raftvec_index::IndexCapture;
+use raftvec_snapshot::{FileHandle, FileRef, Repository, Result, SnapshotContents, SnapshotFile};
+
+use super::format::{SnapshotRoot, StoredIndex, StoredState, StoredTable, encode_versioned};
+use super::index_file::save_index;
+use crate::apply::State;
+use crate::deduplication::ClientRecords;
+use crate::rows::{Record, Table};
+use crate::view::View;
+
+/// The state of a shard at one log position. Later entries do not affect it.
+pub struct CapturedSnapshot {
+    view: View,
+    clients: ClientRecords,
+    /// One for each generation of `view`, in the same order.
+    index_captures: Vec<IndexCapture>,
+}
+
+impl CapturedSnapshot {
+    pub(crate) fn new(state: &State) -> Self {
+        let view = state.view.clone();
+        let generations = view.generations.iter();
+        Self {
+            index_captures: generations
+                .map(|generation| generation.index.capture(view.applied_index))
+                .collect(),
+            clients: state.deduplication.get_records().clone(),
+            view,
+        }
+    }
+
+    /// Writes the files that `repository` lacks. The handles protect the snapshot's files from
+    /// garbage collection; keep them until its manifest is published.
+    pub fn write(self, repository: &Repository) -> Result<(SnapshotContents, Vec<FileHandle>)> {
+        let Self {
+            view,
+            clients,
+            index_captures,
+        } = self;
+        let mut writer = SnapshotWriter {
+            repository,
+            files: Vec::new(),
+            handles: Vec::new(),
+        };
+        // Indexes go first, because an index reuses no slot while its capture exists.
+        let mut indexes = Vec::new();
+        for (generation, capture) in view.generations.iter().zip(index_captures) {
+            let generation_id = generation.metadata.id;
+            let handle = save_index(repository, &view, generation_id, &capture)?;
+            indexes.push(StoredIndex {
+                generation_id,
+                file: writer.add_file(handle, true),
+            });
+        }
+        let state_file = writer.write_state(view, clients)?;
+        let contents = SnapshotContents {
+            state: encode_versioned(&SnapshotRoot {
+                state_file,
+                indexes,
+            })
+            .into(),
+            files: writer.files,
+        };
+        Ok((contents, writer.handles))
+    }
+}
+
+struct SnapshotWriter<'a> {
+    repository: &'a Repository,
+    files: Vec<SnapshotFile>,
+    handles: Vec<FileHandle>,
+}
+
+impl SnapshotWriter<'_> {
+    fn write_state(&mut self, view: View, clients: ClientRecords) -> Result<FileRef> {
+        let generations = view.generations.into_iter();
+        let state = StoredState {
+            collection_uuid: view.config.collection_uuid.clone(),
+            shard_index: view.config.shard_index,
+            applied_index: view.applied_index,
+            items: self.write_table(view.items)?,
+            generations: generations
+                .map(|generation| Ok((generation.metadata, self.write_table(generation.vectors)?)))
+                .collect::<Result<_>>()?,
+            dropped_generations: view.dropped_generations,
+            tenants: view.tenants,
+            clients,
+        };
+        let handle = self.repository.write_file(&[&encode_versioned(&state)])?;
+        Ok(self.add_file(handle, false))
+    }
+
+    fn write_table<R: Record>(&mut self, table: Table<R>) -> Result<StoredTable> {
+        let segments = table.segments.into_iter().map(|segment| {
+            let handle = segment.rows.save(self.repository)?;
+            Ok((self.add_file(handle, false), segment.liveness))
+        });
+        Ok(StoredTable {
+            next_row_number: table.next_row_number,
+            segments: segments.collect::<Result<_>>()?,
+        })
+    }
+
+    fn add_file(&mut self, handle: FileHandle, is_derived: bool) -> FileRef {
+        let file = handle.file_ref();
+        self.files.push(SnapshotFile { file, is_derived });
+        self.handles.push(handle);
+        file
+    }
+}

@@ -1,0 +1,127 @@
+//! The records of a shard's tenants.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use raftvec_api::{Error, Result, TenantLayout};
+use serde::{Deserialize, Serialize};
+
+/// The id of a tenant before its first upsert and after its deletion. No row has it.
+const UNUSED_TENANT_ID: u32 = 0;
+
+/// The immutable layout of a tenant that spans shards. Only its home shard has it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Declaration {
+    pub version: u64,
+    pub shard_indexes: Vec<u32>,
+    pub expected_item_count: u64,
+}
+
+impl Declaration {
+    pub fn to_layout(&self) -> TenantLayout {
+        TenantLayout {
+            version: self.version,
+            shard_indexes: self.shard_indexes.clone(),
+        }
+    }
+}
+
+/// The state of one generation for one tenant.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Coverage {
+    pub is_active: bool,
+    pub vector_count: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Tenant {
+    /// Names the tenant in rows and indexes. A deleted tenant gets a new one, because the
+    /// indexes keep the old one until earlier reads finish.
+    pub id: u32,
+    pub declaration: Option<Declaration>,
+    pub item_count: u64,
+    /// One for each generation of the view, in the same order.
+    pub coverages: Vec<Coverage>,
+}
+
+impl Tenant {
+    /// Creates the state of a tenant that has no record, given whether each generation is active.
+    pub fn new(activations: impl Iterator<Item = bool>) -> Self {
+        Self {
+            id: UNUSED_TENANT_ID,
+            declaration: None,
+            item_count: 0,
+            coverages: activations
+                .map(|is_active| Coverage {
+                    is_active,
+                    vector_count: 0,
+                })
+                .collect(),
+        }
+    }
+
+    /// The tenant must have no items.
+    pub fn release_id(&mut self) {
+        self.id = UNUSED_TENANT_ID;
+    }
+
+    pub fn get_missing_count(&self, generation_index: usize) -> u64 {
+        self.item_count
+            .saturating_sub(self.coverages[generation_index].vector_count)
+    }
+}
+
+/// Tenant records by name, in a persistent map that clones in constant time. A record is never
+/// removed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TenantTable {
+    records: OrdMap<Arc<str>, Arc<Tenant>>,
+    last_id: u32,
+}
+
+impl TenantTable {
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Tenant> {
+        self.records.get(name).map(Arc::as_ref)
+    }
+
+    /// Iterates in order of names.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Tenant)> {
+        self.records
+            .iter()
+            .map(|(name, tenant)| (&**name, &**tenant))
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Tenant> {
+        self.records.values().map(Arc::as_ref)
+    }
+
+    /// Creates or replaces a record.
+    pub fn insert(&mut self, name: &str, tenant: Tenant) {
+        self.records.insert(name.into(), Arc::new(tenant));
+    }
+
+    pub fn update_all(&mut self, update: impl Fn(&mut Tenant)) {
+        for (name, mut tenant) in std::mem::take(&mut self.records) {
+            update(Arc::make_mut(&mut tenant));
+            self.records.insert(name, tenant);
+        }
+    }
+
+    /// Gives `tenant` an id unless it has one. It must precede the tenant's first row.
+    pub fn assign_id(&mut self, tenant: &mut Tenant) -> Result<()> {
+        if tenant.id == UNUSED_TENANT_ID {
+            self.last_id = self.last_id.checked_add(1).ok_or_else(|| {
+                Error::failed_precondition(format!(
+                    "the shard has used all {} tenant ids",
+                    u32::MAX
+                ))
+            })?;
+            tenant.id = self.last_id;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! Everything that a read sees, at one log position, and the checks that reads and writes share.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use imbl::OrdSet;
+use raftvec_api::sharding::get_home_shard;
+use raftvec_api::{
+    Error, ErrorCode, Filter, FilterSubject, GenerationSpec, ItemId, Predicate, Result,
+    SessionToken, Target, Vector,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ShardConfig;
+use crate::generation::{Generation, GenerationMetadata};
+use crate::item::ItemTable;
+use crate::rows::{Location, Table};
+use crate::tenant::{Coverage, Declaration, Tenant, TenantTable};
+
+/// What an operation applies to, which decides how its target is checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    /// The items of one tenant.
+    Items,
+    /// The generations of one tenant, or of all if the target names none.
+    Generations,
+    /// The layout of one tenant.
+    Layout,
+}
+
+/// The shard at `applied_index`. A clone shares all rows and is unaffected by later entries.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub config: Arc<ShardConfig>,
+    pub applied_index: u64,
+    pub items: ItemTable,
+    pub generations: Vec<Generation>,
+    /// Names that can never be used again.
+    pub dropped_generations: OrdSet<String>,
+    pub tenants: TenantTable,
+}
+
+impl View {
+    pub fn new(config: Arc<ShardConfig>) -> Self {
+        let mut view = Self {
+            config: config.clone(),
+            applied_index: 0,
+            items: Table::new(config.segment_bytes),
+            generations: Vec::new(),
+            dropped_generations: OrdSet::new(),
+            tenants: TenantTable::default(),
+        };
+        for spec in &config.spec.generations {
+            view.push_generation(spec.clone(), true);
+        }
+        view
+    }
+
+    pub fn push_generation(&mut self, spec: GenerationSpec, is_active: bool) {
+        let metadata = GenerationMetadata {
+            id: (self.generations.len() + self.dropped_generations.len()) as u64,
+            spec,
+            is_active_by_default: is_active,
+        };
+        let vectors = Table::new(self.config.segment_bytes);
+        self.generations
+            .push(Generation::new(metadata, vectors, &self.items));
+        let coverage = Coverage {
+            is_active,
+            vector_count: 0,
+        };
+        self.tenants
+            .update_all(|tenant| tenant.coverages.push(coverage));
+    }
+
+    pub fn create_token(&self) -> SessionToken {
+        SessionToken::new(
+            &self.config.collection_uuid,
+            self.config.shard_index,
+            self.applied_index,
+        )
+    }
+
+    /// Returns a hash of all live rows, in time proportional to the number of generations.
+    pub fn compute_digest(&self) -> u64 {
+        let mut words = vec![self.items.live.checksum_sum];
+        for generation in &self.generations {
+            words.extend([generation.metadata.id, generation.vectors.live.checksum_sum]);
+        }
+        xxh3_64(bytemuck::cast_slice(&words))
+    }
+
+    /// Returns the tenant's record, or the state of an empty tenant if it has none.
+    pub fn get_tenant(&self, name: &str) -> Cow<'_, Tenant> {
+        let generations = self.generations.iter();
+        let activations = generations.map(|generation| generation.metadata.is_active_by_default);
+        self.tenants
+            .get(name)
+            .map_or_else(|| Cow::Owned(Tenant::new(activations)), Cow::Borrowed)
+    }
+
+    /// Returns the index in `generations` of the generation called `name`.
+    pub fn find_generation(&self, name: &str) -> Result<usize> {
+        let names = self.generations.iter().map(Generation::get_name);
+        names
+            .clone()
+            .position(|candidate| candidate == name)
+            .ok_or_else(|| {
+                let names: Vec<_> = names.collect();
+                Error::not_found(format!(
+                    "generation {name:?} does not exist; the collection has {names:?}"
+                ))
+            })
+    }
+
+    /// Returns the index of the generation of `vector`, after checking the dimension.
+    pub fn check_vector(&self, vector: &Vector) -> Result<usize> {
+        let generation_index = self.find_generation(&vector.generation)?;
+        self.generations[generation_index].check_dimension(vector)?;
+        Ok(generation_index)
+    }
+
+    pub fn is_home_shard(&self, tenant_name: &str) -> bool {
+        get_home_shard(tenant_name, self.config.spec.shard_count.max(1)) == self.config.shard_index
+    }
+
+    /// Checks that a request was routed correctly, and returns the name of its tenant.
+    pub fn check_target<'a>(&self, target: Option<&'a Target>, scope: Scope) -> Result<&'a str> {
+        let target = require_field("target", target)?;
+        let (collection, tenant) = (&self.config.spec.name, &target.tenant);
+        if !self.config.spec.multi_tenant && !tenant.is_empty() {
+            return Err(Error::invalid_argument(format!(
+                "tenant {tenant:?} is set, but collection {collection:?} has no tenants"
+            )));
+        }
+        if self.config.spec.multi_tenant && tenant.is_empty() && scope != Scope::Generations {
+            return Err(Error::invalid_argument(format!(
+                "tenant is missing, but collection {collection:?} has tenants"
+            )));
+        }
+        if scope != Scope::Layout && !tenant.is_empty() && self.is_home_shard(tenant) {
+            self.check_layout_version(target)?;
+        }
+        Ok(tenant)
+    }
+
+    fn check_layout_version(&self, target: &Target) -> Result<()> {
+        let routed_version = target
+            .route
+            .as_ref()
+            .map_or(0, |route| route.layout_version);
+        let tenant = self.tenants.get(&target.tenant);
+        let declaration = tenant.and_then(|tenant| tenant.declaration.as_ref());
+        let version = declaration.map_or(0, |declaration| declaration.version);
+        if routed_version == version {
+            return Ok(());
+        }
+        let message = format!(
+            "layout_version is {routed_version}, but tenant {:?} has version {version}",
+            target.tenant
+        );
+        Err(Error {
+            layout: declaration.map(Declaration::to_layout).map(Box::new),
+            ..Error::new(ErrorCode::StaleLayout, message)
+        })
+    }
+
+    /// Returns a function that tests whether the live item at a location matches `filter`.
+    pub fn compile_filter(&self, filter: Option<&Filter>) -> Result<impl Fn(&Location) -> bool> {
+        let predicate = filter.map(Predicate::compile).transpose()?;
+        for name in predicate.iter().flat_map(Predicate::list_generations) {
+            self.find_generation(name)
+                .map_err(|error| error.add_context("filter"))?;
+        }
+        Ok(move |&location: &Location| {
+            let item = StoredItem {
+                view: self,
+                location,
+            };
+            predicate
+                .as_ref()
+                .is_none_or(|predicate| predicate.matches(&item))
+        })
+    }
+}
+
+struct StoredItem<'a> {
+    view: &'a View,
+    location: Location,
+}
+
+impl FilterSubject for StoredItem<'_> {
+    fn get_id(&self) -> ItemId {
+        self.view.items.get_key(self.location).id.to_message()
+    }
+
+    fn get_payload(&self) -> &[u8] {
+        self.view.items.get_payload(self.location)
+    }
+
+    fn has_vector(&self, name: &str) -> bool {
+        let mut generations = self.view.generations.iter();
+        generations.any(|generation| {
+            generation.get_name() == name && generation.find_vector(self.location).is_some()
+        })
+    }
+}
+
+pub(crate) fn require_field<T>(field: &str, value: Option<T>) -> Result<T> {
+    value.ok_or_else(|| Error::invalid_argument(format!("{field} is missing")))
+}
+
+/// Fails with `GENERATION_INCOMPLETE` unless `missing_count` is zero.
+pub(crate) fn check_complete(generation_name: &str, missing_count: u64) -> Result<()> {
+    if missing_count == 0 {
+        return Ok(());
+    }
+    let message = format!("generation {generation_name:?} lacks vectors for {missing_count} items");
+    Err(Error {
+        missing_count,
+        ..Error::new(ErrorCode::GenerationIncomplete, message)
+    })
+}
