@@ -174,13 +174,15 @@ impl<L: Clone + Ord> Poll<'_, L> {
             .max()
     }
 
-    /// A replica that knows it lost data abstains, unless no quorum exists without its vote.
+    /// A replica that knows it lost data abstains, unless an election may depend on its vote: with
+    /// two voters, or during a membership change, when the new voter may refuse every candidate.
     fn should_abstain(&self) -> bool {
-        let is_in_every_quorum =
-            |voters: &&BTreeSet<NodeId>| voters.len() <= 2 && voters.contains(&self.config.node_id);
+        let voter_sets = self.get_voter_sets();
         self.local.disk_state == DiskState::DataLost
             && !self.is_forced
-            && !self.get_voter_sets().iter().any(is_in_every_quorum)
+            && voter_sets
+                .iter()
+                .all(|voters| voters.len() > 2 && *voters == voter_sets[0])
     }
 }
 

@@ -120,6 +120,22 @@ fn replica_that_lost_data_abstains_until_forced() {
 }
 
 #[test]
+fn replica_that_lost_data_votes_at_the_floor_during_a_membership_change() {
+    let mut replica = TestReplica::new(VOTERS, DataLost, Some(5));
+    replica.local.effective_membership = Some(Membership {
+        log_id: 5,
+        voter_sets: vec![[1, 2, 3].into(), [1, 2, 4].into()],
+        learners: BTreeSet::new(),
+    });
+    assert_eq!(
+        replica.poll_twice(&[2, 3, 4].map(|node_id| (node_id, Confirmed, Some(9)))),
+        START
+    );
+    assert!(replica.rejoin.may_vote(Some(&9)));
+    assert!(!replica.rejoin.may_vote(Some(&8)));
+}
+
+#[test]
 fn majority_that_lost_data_needs_the_override() {
     let mut replica = TestReplica::new(VOTERS, DataLost, Some(5));
     let peers = [(2, DataLost, Some(5)), (3, Confirmed, Some(5))];

@@ -14,6 +14,7 @@ fn create_static_scenario() -> Scenario {
         stages: vec![create_stage(&[&[0, 1, 2]], &[])],
         is_bootstrap: false,
         initial_leader: Some(2),
+        candidate_node: None,
         max_term: 2,
         max_proposals: 1,
         max_rollbacks: 1,
@@ -270,6 +271,7 @@ fn omitting_the_snapshot_position_loses_an_entry() {
 fn leader_that_removes_itself_loses_an_entry() {
     let scenario = Scenario {
         initial_leader: Some(2),
+        candidate_node: Some(3),
         max_proposals: 3,
         ..create_replacement_scenario()
     };

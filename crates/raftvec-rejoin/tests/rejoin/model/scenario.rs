@@ -29,6 +29,8 @@ pub struct Scenario {
     pub is_bootstrap: bool,
     /// A node that starts as the leader of term 1.
     pub initial_leader: Option<usize>,
+    /// Restricts later campaigns to one node.
+    pub candidate_node: Option<usize>,
     pub max_term: u8,
     /// The number of proposals, configuration changes included.
     pub max_proposals: u8,

@@ -89,7 +89,12 @@ impl GroupState {
                     .for_each(|peer| add_event(Event::RequestVote { peer })),
                 Role::Follower | Role::Stopped => {}
             }
-            if node.term < scenario.max_term && node.may_campaign(scenario, node_index) {
+            if node.term < scenario.max_term
+                && scenario
+                    .candidate_node
+                    .is_none_or(|index| index == node_index)
+                && node.may_campaign(scenario, node_index)
+            {
                 add_event(Event::Campaign);
             }
             if scenario.has_snapshots {
