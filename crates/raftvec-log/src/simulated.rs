@@ -47,10 +47,23 @@ struct MachineState {
     process: Weak<SharedLog>,
     is_full: bool,
     max_fsync_ms: u64,
+    /// How many more writes, syncs and marker updates succeed.
+    remaining_operation_count: Option<u64>,
+    is_halted: bool,
     rng: StdRng,
 }
 
 impl MachineState {
+    /// Counts an operation and returns whether it may run.
+    fn admit_operation(&mut self) -> bool {
+        match &mut self.remaining_operation_count {
+            Some(0) => self.is_halted = true,
+            Some(count) => *count -= 1,
+            None => {}
+        }
+        !self.is_halted
+    }
+
     fn sync_batch(&mut self) {
         for write in self.unsynced_batch.drain(..) {
             let group = self.image.groups.entry(write.group_id).or_default();
@@ -78,6 +91,8 @@ impl SimulatedLogDisk {
             process: Weak::new(),
             is_full: false,
             max_fsync_ms: MAX_FSYNC_MS,
+            remaining_operation_count: None,
+            is_halted: false,
             rng: StdRng::seed_from_u64(seed),
         };
         Self {
@@ -109,6 +124,7 @@ impl SimulatedLogDisk {
 
     async fn run_writer(self, shared: Arc<SharedLog>, wakeup: Arc<Notify>) {
         let is_killed = || self.machine.lock().process.as_ptr() != Arc::as_ptr(&shared);
+        let admit_operation = || !is_killed() && self.machine.lock().admit_operation();
         while !shared.is_drained() {
             _ = timeout(FLUSH_INTERVAL, wakeup.notified()).await;
             let Some(batch) = shared.take_batch() else {
@@ -119,14 +135,17 @@ impl SimulatedLogDisk {
                 sleep(FULL_DISK_RETRY_INTERVAL).await;
             }
             shared.is_disk_full.store(false, Ordering::Relaxed);
-            if is_killed() {
+            if !admit_operation() {
                 return;
             }
             sleep(self.start_write(&batch.writes)).await;
-            if is_killed() {
+            if !admit_operation() {
                 return;
             }
             self.machine.lock().sync_batch();
+            if !admit_operation() {
+                return;
+            }
             shared.complete_batch(batch);
         }
     }
@@ -142,6 +161,9 @@ impl SimulatedLogDisk {
     pub fn kill_process(&self) {
         let mut machine = self.machine.lock();
         machine.sync_batch();
+        if std::mem::take(&mut machine.is_halted) {
+            machine.remaining_operation_count = None;
+        }
         let process = std::mem::take(&mut machine.process);
         drop(machine);
         if let Some(shared) = process.upgrade() {
@@ -159,6 +181,17 @@ impl SimulatedLogDisk {
         }
         drop(machine);
         self.kill_process();
+    }
+
+    /// Stops the writer after `operation_count` more operations, in this or a later store. Each
+    /// batch takes three: write, fsync and marker update.
+    pub fn halt_after(&self, operation_count: u64) {
+        self.machine.lock().remaining_operation_count = Some(operation_count);
+    }
+
+    /// Returns whether the limit of [`Self::halt_after`] has stopped the writer.
+    pub fn is_halted(&self) -> bool {
+        self.machine.lock().is_halted
     }
 
     /// Returns a copy of the durable contents.

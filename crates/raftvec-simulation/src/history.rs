@@ -1,0 +1,183 @@
+//! The record of one run, and the checks of each event against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use raftvec_replication::NodeId;
+
+/// The content of a log entry: a unique number for a client's write.
+pub(crate) type WriteId = u64;
+/// The content of Raft's own entries.
+pub(crate) const NO_WRITE: WriteId = 0;
+
+pub(crate) type SharedHistory = Arc<Mutex<History>>;
+
+/// The promise that a run broke.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViolationKind {
+    /// A replica skipped an entry or applied one twice.
+    ApplyOrder,
+    /// Two different entries were applied at one index, or one write at two indexes.
+    Divergence,
+    /// A refused write was applied, or an acknowledged one was not.
+    WriteOutcome,
+    /// A read missed an entry that it had to see.
+    StaleRead,
+    /// The group did not recover after the faults stopped.
+    Liveness,
+    /// A task panicked.
+    Panic,
+}
+
+/// The first broken promise of a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The promise.
+    pub kind: ViolationKind,
+    /// The simulated time.
+    pub time_ms: u64,
+    /// The nodes, indexes and values involved.
+    pub description: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{:?} at time_ms={}: {}",
+            self.kind, self.time_ms, self.description
+        )
+    }
+}
+
+/// The result of one run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Absent if the run kept every promise.
+    pub violation: Option<Violation>,
+    /// How often each kind of event occurred.
+    pub event_counts: BTreeMap<&'static str, u64>,
+    /// A hash of every message and event with its time.
+    pub trace_digest: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub time_ms: u64,
+    /// The first content that any replica applied at each index.
+    applied_entries: Vec<WriteId>,
+    write_indexes: BTreeMap<WriteId, usize>,
+    refused_writes: BTreeSet<WriteId>,
+    /// By time, the number of entries that some client had observed.
+    observed_lengths: BTreeMap<u64, usize>,
+    /// By time of acknowledgement, the length of `applied_entries`.
+    acknowledgements: BTreeMap<u64, usize>,
+    violation: Option<Violation>,
+    event_counts: BTreeMap<&'static str, u64>,
+    trace: DefaultHasher,
+}
+
+impl History {
+    pub fn record_violation(&mut self, kind: ViolationKind, description: String) {
+        self.violation.get_or_insert(Violation {
+            kind,
+            time_ms: self.time_ms,
+            description,
+        });
+    }
+
+    pub fn has_violation(&self) -> bool {
+        self.violation.is_some()
+    }
+
+    pub fn count_events(&mut self, name: &'static str, count: u64) {
+        *self.event_counts.entry(name).or_default() += count;
+        self.extend_trace((name, count));
+    }
+
+    pub fn extend_trace(&mut self, event: impl Hash) {
+        (self.time_ms, event).hash(&mut self.trace);
+    }
+
+    /// Returns the number of entries applied anywhere at the first acknowledgement after `time_ms`.
+    pub fn get_length_acknowledged_after(&self, time_ms: u64) -> Option<usize> {
+        self.acknowledgements
+            .range(time_ms + 1..)
+            .next()
+            .map(|(_, &length)| length)
+    }
+
+    /// Checks an entry that a replica applied or restored, directly after entry `index - 1`.
+    pub fn check_entry(&mut self, node_id: NodeId, index: usize, write_id: WriteId) {
+        if let Some(&expected) = self.applied_entries.get(index) {
+            if expected != write_id {
+                let description = format!(
+                    "node_id={node_id} has write_id={write_id} at index={index}, expected {expected}"
+                );
+                self.record_violation(ViolationKind::Divergence, description);
+            }
+            return;
+        }
+        self.applied_entries.push(write_id);
+        if write_id != NO_WRITE
+            && let Some(first_index) = self.write_indexes.insert(write_id, index)
+        {
+            let description =
+                format!("write_id={write_id} is at indexes {first_index} and {index}");
+            self.record_violation(ViolationKind::Divergence, description);
+        }
+        self.check_refusal(write_id);
+    }
+
+    pub fn record_acknowledgement(&mut self, write_id: WriteId, index: usize) {
+        self.count_events("writes_acknowledged", 1);
+        if self.applied_entries.get(index) != Some(&write_id) {
+            let description =
+                format!("write_id={write_id} was acknowledged with another entry's index={index}");
+            self.record_violation(ViolationKind::WriteOutcome, description);
+        }
+        self.acknowledgements
+            .insert(self.time_ms, self.applied_entries.len());
+        self.record_observation(index + 1);
+    }
+
+    pub fn record_refusal(&mut self, write_id: WriteId) {
+        self.count_events("writes_refused", 1);
+        self.refused_writes.insert(write_id);
+        self.check_refusal(write_id);
+    }
+
+    fn check_refusal(&mut self, write_id: WriteId) {
+        if self.refused_writes.contains(&write_id)
+            && let Some(index) = self.write_indexes.get(&write_id)
+        {
+            let description = format!("refused write_id={write_id} was applied at index={index}");
+            self.record_violation(ViolationKind::WriteOutcome, description);
+        }
+    }
+
+    /// Records that a client has seen the first `length` entries.
+    pub fn record_observation(&mut self, length: usize) {
+        if length > self.get_observed_length(self.time_ms) {
+            self.observed_lengths.insert(self.time_ms, length);
+        }
+    }
+
+    pub fn get_observed_length(&self, time_ms: u64) -> usize {
+        self.observed_lengths
+            .range(..=time_ms)
+            .next_back()
+            .map_or(0, |(_, &length)| length)
+    }
+
+    pub fn create_report(&self) -> Report {
+        Report {
+            violation: self.violation.clone(),
+            event_counts: self.event_counts.clone(),
+            trace_digest: self.trace.finish(),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The ordinary checks catch each deliberate bug.
+
+use raftvec_mutation::{Mutation, enable_on_thread};
+use raftvec_simulation::{CrashKind, Plan, Report, Storage, ViolationKind, run_plan};
+
+use crate::crash_sweep::Sweep;
+
+fn iter_random_reports() -> impl Iterator<Item = Report> {
+    (0..500).map(|seed| run_plan(&Plan::generate(seed)))
+}
+
+/// `reports` is lazy, so its runs happen with the mutation enabled.
+fn assert_mutation_is_caught(
+    mutation: Mutation,
+    expected_kind: ViolationKind,
+    mut reports: impl Iterator<Item = Report>,
+) {
+    let _guard = enable_on_thread(mutation);
+    let run_index = reports.position(|report| {
+        report
+            .violation
+            .is_some_and(|violation| violation.kind == expected_kind)
+    });
+    println!("{mutation:?}: run_index={run_index:?}");
+    assert!(
+        run_index.is_some(),
+        "{mutation:?} caused no {expected_kind:?} violation"
+    );
+}
+
+#[test]
+fn acknowledging_before_fsync_loses_an_entry() {
+    assert_mutation_is_caught(
+        Mutation::AcknowledgeBeforeFsync,
+        ViolationKind::Divergence,
+        iter_random_reports(),
+    );
+}
+
+#[test]
+fn trimming_before_the_snapshot_is_durable_prevents_recovery() {
+    let sweep = Sweep::create_for_snapshots(1);
+    let reports = sweep
+        .iter_reports(CrashKind::PowerLoss, Storage::Snapshots)
+        .take(500);
+    assert_mutation_is_caught(
+        Mutation::TrimBeforeSnapshotDurable,
+        ViolationKind::Liveness,
+        reports,
+    );
+}
+
+#[test]
+fn snapshot_position_that_is_too_high_skips_an_entry() {
+    assert_mutation_is_caught(
+        Mutation::SnapshotPositionTooHigh,
+        ViolationKind::ApplyOrder,
+        iter_random_reports(),
+    );
+}
+
+#[test]
+fn snapshot_position_that_is_too_low_repeats_an_entry() {
+    assert_mutation_is_caught(
+        Mutation::SnapshotPositionTooLow,
+        ViolationKind::ApplyOrder,
+        iter_random_reports(),
+    );
+}
+
+#[test]
+fn serving_before_catch_up_answers_a_stale_read() {
+    assert_mutation_is_caught(
+        Mutation::ServeBeforeCatchUp,
+        ViolationKind::StaleRead,
+        iter_random_reports(),
+    );
+}

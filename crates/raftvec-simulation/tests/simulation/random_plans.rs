@@ -1,0 +1,45 @@
+//! Generated plans.
+
+use std::collections::BTreeMap;
+
+use raftvec_simulation::{Plan, run_plan, run_seeds};
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_kind_of_event() {
+    let mut total_counts = BTreeMap::<_, u64>::new();
+    run_seeds(0..64, |seed, report| {
+        assert_eq!(report.violation, None, "seed={seed}");
+        for (name, count) in report.event_counts {
+            *total_counts.entry(name).or_default() += count;
+        }
+    });
+    let expected_events = [
+        "crashes_at_storage_operation",
+        "disks_damaged",
+        "membership_changes",
+        "reads_answered",
+        "reads_refused",
+        "repairs",
+        "replicas_with_trimmed_log",
+        "snapshots_installed",
+        "writes_acknowledged",
+        "writes_refused",
+        "writes_unknown",
+    ];
+    for name in expected_events {
+        assert!(
+            total_counts.get(name) > Some(&0),
+            "no {name} in {total_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn seed_reproduces_every_message_on_any_thread() {
+    let mut reports = BTreeMap::new();
+    run_seeds(100..112, |seed, report| _ = reports.insert(seed, report));
+    for (&seed, report) in &reports {
+        assert_eq!(run_plan(&Plan::generate(seed)), *report, "seed={seed}");
+    }
+    assert_ne!(reports[&100].trace_digest, reports[&101].trace_digest);
+}
