@@ -63,14 +63,15 @@ impl Instance {
         !matches!(response, Ok(true) | Err(TransportError::Timeout))
     }
 
+    /// Uses the log rather than Raft's metrics, which can lag behind a new leader's first requests.
     pub fn is_leading_with(&self, vote: Vote) -> bool {
-        self.raft.is_leader() && self.log.get_vote() == Some(vote)
+        self.log.get_vote() == Some(vote) && self.initial_vote != Some(vote)
     }
 
     /// Elects the first leader of a new or completely restarted group.
     pub async fn campaign_after_start(&self) {
         if self.group.get_leader().is_none() {
-            self.campaign_in_turn(self.log.get_vote(), None).await;
+            self.campaign_in_turn(self.initial_vote, None).await;
         }
     }
 

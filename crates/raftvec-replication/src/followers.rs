@@ -24,14 +24,8 @@ pub(crate) struct Followers {
 }
 
 impl Followers {
-    /// The pin never moves back: heartbeats report the old position during a snapshot transfer.
-    pub fn renew_pin(&self, node_id: NodeId, next_index: u64) {
-        let mut pins = self.pins.lock();
-        let next_index = pins
-            .get(&node_id)
-            .map_or(0, |pin| pin.next_index)
-            .max(next_index);
-        pins.insert(
+    pub fn set_pin(&self, node_id: NodeId, next_index: u64) {
+        self.pins.lock().insert(
             node_id,
             LogPin {
                 next_index,
@@ -40,8 +34,16 @@ impl Followers {
         );
     }
 
-    pub fn remove_pin(&self, node_id: NodeId) {
-        self.pins.lock().remove(&node_id);
+    /// The pin never moves back: heartbeats report the old position during a snapshot transfer.
+    pub fn advance_pin(&self, node_id: NodeId, next_index: u64) {
+        let renewed_at = Instant::now();
+        let mut pins = self.pins.lock();
+        let pin = pins.entry(node_id).or_insert(LogPin {
+            next_index,
+            renewed_at,
+        });
+        pin.next_index = pin.next_index.max(next_index);
+        pin.renewed_at = renewed_at;
     }
 
     /// Lists the pins whose entries have not been released for trimming.

@@ -112,9 +112,11 @@ impl Group {
 
     /// Stops serving reads until the replica has caught up again.
     pub fn enter_recovery_phase(&self, phase: ReplicaPhase) {
-        self.diagnostics.lock().recovery_phase = phase;
+        let previous_phase = std::mem::replace(&mut self.diagnostics.lock().recovery_phase, phase);
         self.gate.close();
-        tracing::info!(group_id = self.group_id, %phase, "replica changed its phase");
+        if phase != previous_phase {
+            tracing::info!(%phase, "replica changed its phase");
+        }
     }
 
     pub fn set_overridable_wait(&self, description: Option<String>) {

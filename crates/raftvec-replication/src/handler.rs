@@ -11,7 +11,7 @@ use crate::instance::Instance;
 use crate::protocol::{
     AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
 };
-use crate::raft::{LogId, TypeConfig};
+use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
 use crate::{ClusterId, NodeId};
 
 /// An error whose message is returned to the peer.
@@ -102,20 +102,20 @@ impl Instance {
                 }
                 encode_message(&self.confirm_read_index().await?)
             }
-            RaftRequest::WatchLeader(vote) => {
-                let change = self.group.wait_for_leader_change(Some(vote));
-                let is_leading = self.is_leading_with(vote)
-                    && (tokio::time::timeout(LONG_POLL_DURATION, change)
-                        .await
-                        .is_err()
-                        || self.is_leading_with(vote));
-                encode_message(&is_leading)
-            }
+            RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
         })
     }
 
+    async fn watch_leadership(&self, vote: Vote) -> bool {
+        if self.is_leading_with(vote) {
+            let change = self.group.wait_for_leader_change(Some(vote));
+            _ = tokio::time::timeout(LONG_POLL_DURATION, change).await;
+        }
+        self.is_leading_with(vote)
+    }
+
     fn check_may_vote(&self, request: &VoteRequest<TypeConfig>) -> Result<(), Rejection> {
-        let candidate_position = request.last_log_id.map(crate::raft::get_log_position);
+        let candidate_position = request.last_log_id.map(get_log_position);
         if self.rejoin.lock().may_vote(candidate_position.as_ref()) {
             return Ok(());
         }
@@ -131,12 +131,8 @@ impl Instance {
             self.check_history(request.prev_log_id.into_iter().chain(entry_ids))?;
         }
         let disk_space = &self.group.services.disk_space;
-        if request
-            .entries
-            .iter()
-            .any(|entry| crate::raft::get_command(entry).is_some())
-            && disk_space.is_exhausted()
-        {
+        let has_command = request.entries.iter().find_map(get_command).is_some();
+        if has_command && disk_space.is_exhausted() {
             return Err("the follower's disk is full".into());
         }
         if !request.entries.is_empty() {

@@ -12,7 +12,7 @@ use crate::NodeId;
 use crate::error::Failure;
 use crate::followers::Followers;
 use crate::group::Group;
-use crate::raft::{Applier, LogPosition, Raft, RaftLog, start_raft};
+use crate::raft::{Applier, LogPosition, Raft, RaftLog, Vote, start_raft};
 use crate::read_index::ReadRounds;
 use crate::snapshot::{SaveHistory, SnapshotOffer};
 
@@ -22,6 +22,8 @@ pub(crate) struct Instance {
     pub log: Arc<RaftLog>,
     pub applier: Arc<Applier>,
     pub rejoin: Mutex<Rejoin<LogPosition>>,
+    /// The stored vote when Raft started. A replica never resumes the leadership of this vote.
+    pub initial_vote: Option<Vote>,
     pub followers: Arc<Followers>,
     pub read_rounds: ReadRounds,
     /// One permit for each byte that may wait in a proposal.
@@ -55,6 +57,7 @@ impl Instance {
     ) -> Result<Self, Failure> {
         let followers = Arc::new(Followers::default());
         Ok(Self {
+            initial_vote: log.get_vote(),
             raft: start_raft(&group, &log, &applier, &followers).await?,
             proposal_capacity: Semaphore::new(group.host.config.max_unapplied_bytes as usize),
             group,
@@ -68,7 +71,7 @@ impl Instance {
         })
     }
 
-    /// Runs the background work until Raft stops or a file is found damaged.
+    /// Runs the background work until Raft or the log store stops.
     pub async fn run_until_failure(&self) -> Failure {
         let serve = async {
             match self.confirm_disk().await {

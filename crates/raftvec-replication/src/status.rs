@@ -122,9 +122,9 @@ impl Group {
             status.is_confirmed = instance.is_confirmed();
             status.snapshot_index = instance.applier.get_snapshot_index();
         }
-        status.waiting_for = diagnostics
-            .overridable_wait
-            .or_else(|| self.describe_wait(&status));
+        let is_fetching = status.phase == ReplicaPhase::FetchingSnapshot;
+        let recovery_wait = diagnostics.overridable_wait.filter(|_| !is_fetching);
+        status.waiting_for = recovery_wait.or_else(|| self.describe_wait(&status));
         status
     }
 

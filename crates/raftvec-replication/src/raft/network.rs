@@ -118,9 +118,8 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
             is_disk_full,
         } = response?;
         followers.set_disk_full(self.target, is_disk_full);
-        match &result {
-            Ok(matching) => followers.renew_pin(self.target, matching.next_index()),
-            Err(_) => followers.remove_pin(self.target),
+        if let Ok(matching) = &result {
+            followers.advance_pin(self.target, matching.next_index());
         }
         Ok(result.map_err(Into::into))
     }
@@ -170,12 +169,11 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         };
         let installation = async {
             loop {
-                let request = RaftRequest::OfferSnapshot(offer.clone());
-                let response = self.send_request(request, LONG_POLL_DURATION).await?;
                 self.network
                     .followers
-                    .renew_pin(self.target, offer.meta.last_log_id.next_index());
-                if let Some(response) = response {
+                    .set_pin(self.target, offer.meta.last_log_id.next_index());
+                let request = RaftRequest::OfferSnapshot(offer.clone());
+                if let Some(response) = self.send_request(request, LONG_POLL_DURATION).await? {
                     return Ok(response);
                 }
             }

@@ -114,7 +114,7 @@ impl LocalState {
     }
 
     async fn has_log_id(&self, log_id: LogId) -> Result<bool, Failure> {
-        if self.log.get_summary().purged == Some(log_id) {
+        if self.log.get_committed() >= Some(log_id) {
             return Ok(true);
         }
         let entries = self.log.read_batch(log_id.index..log_id.index + 1).await?;

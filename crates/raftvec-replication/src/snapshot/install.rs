@@ -44,16 +44,11 @@ impl Instance {
         }
         let gate = &self.group.gate;
         if gate.get_applied_index() < offer.get_index() {
-            // The first response is immediate, because it makes the leader pin its log.
-            let is_first_offer = self
-                .snapshot_offer
-                .send_replace(Some(offer.clone()))
-                .is_none();
+            self.snapshot_offer.send_replace(Some(offer.clone()));
             let applied = gate.wait_for_applied_index(offer.get_index());
-            if is_first_offer
-                || tokio::time::timeout(LONG_POLL_DURATION, applied)
-                    .await
-                    .is_err()
+            if tokio::time::timeout(LONG_POLL_DURATION, applied)
+                .await
+                .is_err()
             {
                 return Ok(None);
             }

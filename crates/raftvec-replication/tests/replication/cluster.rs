@@ -20,7 +20,16 @@ use crate::command_list::CommandList;
 
 pub const GROUP_ID: GroupId = 7;
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// Creates a host whose address is its node id.
+pub fn start_host(network: &MemoryNetwork, options: HostOptions) -> ReplicaHost {
+    let address = options.node_id.to_string();
+    let host = ReplicaHost::new(options);
+    network.register_handler(&address, Service::Raft, host.get_raft_handler());
+    network.register_handler(&address, Service::Transfer, host.get_transfer_handler());
+    host
+}
 
 pub struct Node {
     pub log_disk: SimulatedLogDisk,
@@ -83,22 +92,18 @@ impl Cluster {
             state: Arc::default(),
             host: None,
         });
-        let address = node_id.to_string();
-        let host = ReplicaHost::new(HostOptions {
+        let options = HostOptions {
             cluster_id: self.cluster_id,
             node_id,
             log_store: node.log_disk.open_store(),
             file_system: node.file_system.clone(),
             snapshot_directory: "/snapshots".into(),
-            transport: self.network.create_transport(&address),
+            transport: self.network.create_transport(&node_id.to_string()),
             address_resolver: Arc::new(|node_id: NodeId| Some(node_id.to_string())),
             executor: BlockingExecutor::Inline,
             config: self.config.clone(),
-        });
-        self.network
-            .register_handler(&address, Service::Raft, host.get_raft_handler());
-        self.network
-            .register_handler(&address, Service::Transfer, host.get_transfer_handler());
+        };
+        let host = start_host(&self.network, options);
         node.state = Arc::default();
         host.open_replica(
             GROUP_ID,

@@ -5,6 +5,7 @@ mod command_list;
 mod membership;
 mod mutations;
 mod reads;
+mod real_storage;
 mod rejoin;
 mod repair;
 mod resources;

@@ -139,3 +139,17 @@ async fn proposals_that_timed_out_still_count_toward_the_queue_limit() {
     assert_eq!(result, Err(Refusal::Overloaded.into()));
     assert!(cluster.get_status(leader).log_bytes < 2 << 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_is_elected_when_fsync_is_slower_than_the_election_timeout() {
+    let mut cluster = Cluster::start().await;
+    for node in cluster.nodes.values() {
+        node.log_disk.set_max_fsync_ms(3000);
+    }
+    for _ in 0..10 {
+        let leader = cluster.wait_for_leader().await;
+        cluster.restart_node(leader).await;
+        cluster.assert_converged().await;
+        cluster.write_commands(1).await;
+    }
+}

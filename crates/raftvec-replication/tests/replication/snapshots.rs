@@ -1,8 +1,11 @@
 //! Saving, trimming and transfer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raftvec_replication::{RecoveryWork, ReplicationConfig};
+use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -160,4 +163,46 @@ async fn power_loss_at_every_file_operation_of_an_installation_loses_nothing() {
         cluster.kill_node(leader).await;
         cluster.restore_disk(leader, old_disk);
     }
+}
+
+/// Delays every request, like a slow link.
+struct SlowHandler(Arc<dyn Handler>);
+
+#[async_trait::async_trait]
+impl Handler for SlowHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        sleep(Duration::from_secs(1)).await;
+        self.0.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_that_outlasts_several_snapshots_is_needed_only_once() {
+    let config = ReplicationConfig {
+        recovery_budget: Duration::from_micros(100),
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with(3, config).await;
+    let [leader, follower, donor] = cluster.get_roles().await;
+    for node_id in [leader, donor] {
+        let handler = Arc::new(SlowHandler(
+            cluster.get_host(node_id).get_transfer_handler(),
+        ));
+        cluster
+            .network
+            .register_handler(&node_id.to_string(), Service::Transfer, handler);
+    }
+    cluster.write_commands(300).await;
+    cluster.wipe_node(follower).await;
+    cluster.start_node(follower);
+    let saved_count = cluster.get_status(leader).snapshots_saved;
+    while !cluster.get_replica(follower).is_serving() {
+        assert!(
+            cluster.write_commands(1).await < 5000,
+            "the transfer does not converge"
+        );
+    }
+    assert!(cluster.get_status(leader).snapshots_saved > saved_count + 3);
+    assert_eq!(cluster.get_status(follower).snapshots_installed, 1);
+    cluster.assert_converged().await;
 }
