@@ -1,0 +1,123 @@
+//! The options of `raftvec serve`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use raftvec_cluster::ClusterConfig;
+use raftvec_log::LogConfig;
+use raftvec_replication::ReplicationConfig;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The options of one node.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeConfig {
+    /// Name of this node, unique in the cluster
+    #[arg(long)]
+    pub name: String,
+    /// Failure domain; the replicas of a shard are placed in different racks
+    #[arg(long, default_value = "default")]
+    pub rack: String,
+    /// Directory for the log and the snapshots
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Address of the HTTP API
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6333")]
+    pub http_addr: String,
+    /// Address of the gRPC API
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6334")]
+    pub grpc_addr: String,
+    /// Address for traffic between nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6335")]
+    pub peer_addr: String,
+    /// Peer addresses of a few nodes of the cluster; use the same list on every node
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub join: Vec<String>,
+    /// Directory with ca.pem, node.pem and node.key, as `raftvec certs` writes it
+    #[arg(long, value_name = "DIR")]
+    pub tls_dir: Option<PathBuf>,
+    /// File with the API key that clients must send
+    #[arg(long, value_name = "FILE")]
+    pub api_key_file: Option<PathBuf>,
+    /// HTTP address that others use to reach this node [default: --http-addr]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise_http_addr: Option<String>,
+    /// gRPC address that others use to reach this node [default: --grpc-addr]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise_grpc_addr: Option<String>,
+    /// Peer address that others use to reach this node [default: --peer-addr]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise_peer_addr: Option<String>,
+    /// Directory on tmpfs for the markers that prove that the disk is current; it must survive a
+    /// restart of the process [default: under /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    pub runtime_dir: Option<PathBuf>,
+    /// Save a snapshot when a restart would repeat this much work
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..),
+        default_value_t = ReplicationConfig::default().recovery_budget.as_millis() as u64)]
+    pub recovery_budget_ms: u64,
+    /// Replace the replicas of a node that has been unreachable for this long
+    #[arg(long, value_name = "SECONDS",
+        default_value_t = ClusterConfig::default().replace_delay.as_secs())]
+    pub replace_delay_s: u64,
+}
+
+impl NodeConfig {
+    pub(crate) fn build_cluster_config(&self) -> anyhow::Result<ClusterConfig> {
+        Ok(ClusterConfig {
+            name: self.name.clone(),
+            rack: self.rack.clone(),
+            http_address: select_advertised_address(
+                "http",
+                &self.http_addr,
+                &self.advertise_http_addr,
+            )?,
+            grpc_address: select_advertised_address(
+                "grpc",
+                &self.grpc_addr,
+                &self.advertise_grpc_addr,
+            )?,
+            peer_address: select_advertised_address(
+                "peer",
+                &self.peer_addr,
+                &self.advertise_peer_addr,
+            )?,
+            join_addresses: self.join.clone(),
+            data_directory: self.data_dir.clone(),
+            replace_delay: Duration::from_secs(self.replace_delay_s),
+            replication: ReplicationConfig {
+                recovery_budget: Duration::from_millis(self.recovery_budget_ms),
+                ..ReplicationConfig::default()
+            },
+        })
+    }
+
+    pub(crate) fn build_log_config(&self) -> anyhow::Result<LogConfig> {
+        let data_directory = std::path::absolute(&self.data_dir)
+            .with_context(|| format!("--data-dir {:?} is invalid", self.data_dir))?;
+        let runtime_directory = self.runtime_dir.clone().unwrap_or_else(|| {
+            let path_hash = xxh3_64(data_directory.as_os_str().as_encoded_bytes());
+            format!("/dev/shm/raftvec-{path_hash:016x}").into()
+        });
+        Ok(LogConfig::new(
+            data_directory.join("log"),
+            runtime_directory,
+        ))
+    }
+}
+
+fn select_advertised_address(
+    port_name: &str,
+    listen_address: &str,
+    advertised_address: &Option<String>,
+) -> anyhow::Result<String> {
+    let address = advertised_address.as_deref().unwrap_or(listen_address);
+    ensure!(
+        !address
+            .parse::<SocketAddr>()
+            .is_ok_and(|address| address.ip().is_unspecified()),
+        "others cannot connect to {address}; set --advertise-{port_name}-addr to this node's address"
+    );
+    Ok(address.to_owned())
+}

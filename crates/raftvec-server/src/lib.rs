@@ -1,0 +1,33 @@
+//! A raftvec node: replicas behind gRPC and HTTP.
+
+mod admin_service;
+mod admission;
+mod config;
+mod connector;
+mod credentials;
+mod data_service;
+mod index_workers;
+mod leader_tasks;
+mod link_throttle;
+mod listeners;
+mod metrics;
+mod monitoring_routes;
+mod node;
+mod read_pool;
+mod shard_machine;
+mod shard_service;
+
+pub use config::NodeConfig;
+pub use credentials::{
+    CA_CERTIFICATE_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE, read_api_key, read_credential_file,
+};
+pub use node::run_node;
+
+type ClusterNode = raftvec_cluster::ClusterNode<shard_machine::ShardMachine>;
+type ShardReplica = raftvec_cluster::ShardReplica<shard_machine::ShardMachine>;
+
+/// Returns the number of cores that the process may use.
+fn get_core_count() -> usize {
+    static CORE_COUNT: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    *CORE_COUNT.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+}

@@ -1,0 +1,134 @@
+//! Delays writes while a shard has many unlinked vectors, which every query has to scan.
+
+use std::time::Duration;
+
+use raftvec_api::{Error, Result};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+/// Unlinked vector values, of one byte each in the index, that a core scans in about 1 ms.
+const UNLINKED_VALUE_LIMIT: u64 = 24 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_DELAY: Duration = Duration::from_secs(2);
+/// After this long without a write, the next one measures the backlog anew.
+const IDLE_RESET_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The vectors that a write adds.
+#[derive(Clone, Copy, Default)]
+pub struct VectorLoad {
+    pub vector_count: u64,
+    pub max_dimension: u64,
+}
+
+/// Above the limit, admits a write once the backlog is below what it was at the previous
+/// admission. Writes then continue at most of the linking rate while the backlog shrinks, even
+/// when a whole index is being rebuilt.
+#[derive(Default)]
+pub struct LinkThrottle {
+    threshold: Mutex<Option<Threshold>>,
+}
+
+struct Threshold {
+    unlinked_count: u64,
+    used_at: Instant,
+}
+
+impl LinkThrottle {
+    /// Waits until `load` may be written, or refuses it after [`MAX_DELAY`].
+    pub async fn admit_write(
+        &self,
+        load: VectorLoad,
+        get_unlinked_count: impl Fn() -> u64,
+    ) -> Result<()> {
+        let Some(limit) = UNLINKED_VALUE_LIMIT.checked_div(load.max_dimension) else {
+            return Ok(());
+        };
+        let admission = async {
+            let mut state = self.threshold.lock().await;
+            state.take_if(|threshold| threshold.used_at.elapsed() > IDLE_RESET_INTERVAL);
+            let used_at = Instant::now();
+            let unlinked_count = state
+                .as_ref()
+                .map_or(u64::MAX, |threshold| threshold.unlinked_count);
+            let threshold = state.insert(Threshold {
+                unlinked_count,
+                used_at,
+            });
+            while get_unlinked_count() > limit.max(threshold.unlinked_count) {
+                sleep(POLL_INTERVAL).await;
+            }
+            threshold.unlinked_count = get_unlinked_count()
+                .min(limit.max(threshold.unlinked_count))
+                .saturating_sub(load.vector_count.div_ceil(4));
+        };
+        timeout(MAX_DELAY, admission).await.map_err(|_| {
+            Error::overloaded(format!(
+                "the shard has {} vectors that wait for indexing",
+                get_unlinked_count()
+            ))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use raftvec_api::ErrorCode;
+
+    use super::*;
+
+    const LOAD: VectorLoad = VectorLoad {
+        vector_count: 1_000,
+        max_dimension: 128,
+    };
+    const LIMIT: u64 = UNLINKED_VALUE_LIMIT / 128;
+
+    /// Writes as fast as possible for 20 s while 10,000 vectors are linked each second. Returns
+    /// the vectors written and the final backlog.
+    async fn simulate_writes(initial_backlog: u64) -> (u64, u64) {
+        let throttle = LinkThrottle::default();
+        let start = Instant::now();
+        let written_count = Cell::new(0);
+        let get_backlog = || {
+            (initial_backlog + written_count.get())
+                .saturating_sub(start.elapsed().as_millis() as u64 * 10)
+        };
+        while start.elapsed() < Duration::from_secs(20) {
+            throttle.admit_write(LOAD, get_backlog).await.unwrap();
+            written_count.set(written_count.get() + LOAD.vector_count);
+        }
+        (written_count.get(), get_backlog())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_stops_at_the_limit() {
+        let (_, backlog) = simulate_writes(0).await;
+        assert!(backlog.abs_diff(LIMIT) <= LOAD.vector_count, "{backlog}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_continue_while_a_large_backlog_shrinks() {
+        let (written_count, backlog) = simulate_writes(3_000_000).await;
+        assert!(
+            written_count > 150_000 && backlog < 2_970_000,
+            "{written_count} {backlog}"
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_linking_refuses_vectors_but_not_deletes() {
+        let throttle = LinkThrottle::default();
+        throttle.admit_write(LOAD, || LIMIT).await.unwrap();
+        for _ in 0..10 {
+            let error = throttle.admit_write(LOAD, || LIMIT + 1).await.unwrap_err();
+            assert_eq!(error.code(), ErrorCode::Overloaded);
+        }
+        assert_eq!(
+            throttle
+                .admit_write(VectorLoad::default(), || LIMIT + 1)
+                .await,
+            Ok(())
+        );
+    }
+}

@@ -1,0 +1,112 @@
+//! Binds the node's three ports and serves routes on them.
+
+use std::net::ToSocketAddrs;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Server, ServerTlsConfig};
+
+use crate::NodeConfig;
+use crate::credentials::Credentials;
+
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// Frees the connections of clients that disappeared without closing them.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// After a pause, a node finds all the requests that its callers have since cancelled. The
+/// library's default of 20 would close the connection, and fail the other requests on it.
+const MAX_CANCELLED_STREAM_COUNT: usize = 16_384;
+
+pub struct Listeners {
+    pub http: TcpListener,
+    pub grpc: TcpListener,
+    pub peer: TcpListener,
+}
+
+impl Listeners {
+    pub async fn bind(config: &NodeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+        Ok(Self {
+            http: bind_listener("--http-addr", &config.http_addr, credentials).await?,
+            grpc: bind_listener("--grpc-addr", &config.grpc_addr, credentials).await?,
+            peer: bind_listener("--peer-addr", &config.peer_addr, credentials).await?,
+        })
+    }
+}
+
+async fn bind_listener(
+    flag: &str,
+    address: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<TcpListener> {
+    let describe_failure = || format!("cannot listen on {flag} {address:?}");
+    let socket_address = address
+        .to_socket_addrs()
+        .with_context(describe_failure)?
+        .next()
+        .with_context(describe_failure)?;
+    credentials.check_listen_address(flag, socket_address)?;
+    TcpListener::bind(socket_address)
+        .await
+        .with_context(describe_failure)
+}
+
+/// Serves gRPC until `stop` is cancelled and the requests in progress have finished.
+pub async fn serve_grpc(
+    listener: TcpListener,
+    routes: Router,
+    tls: Option<ServerTlsConfig>,
+    stop: CancellationToken,
+) -> anyhow::Result<()> {
+    let mut server = Server::builder()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .http2_max_pending_accept_reset_streams(Some(MAX_CANCELLED_STREAM_COUNT));
+    if let Some(tls) = tls {
+        server = server.tls_config(tls)?;
+    }
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    Ok(server
+        .add_routes(routes.into())
+        .serve_with_incoming_shutdown(incoming, stop.cancelled())
+        .await?)
+}
+
+/// Serves HTTP until `stop` is cancelled and the requests in progress have finished.
+pub async fn serve_http(
+    listener: TcpListener,
+    routes: Router,
+    tls: Option<RustlsConfig>,
+    stop: CancellationToken,
+) -> anyhow::Result<()> {
+    let handle = axum_server::Handle::new();
+    let server = axum_server::from_tcp(listener.into_std()?)?.handle(handle.clone());
+    tokio::spawn(async move {
+        stop.cancelled().await;
+        handle.graceful_shutdown(None);
+    });
+    let service = routes.into_make_service();
+    match tls {
+        Some(tls) => {
+            server
+                .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor::new()))
+                .serve(service)
+                .await?
+        }
+        None => {
+            server
+                .acceptor(NoDelayAcceptor::new())
+                .serve(service)
+                .await?
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! The HTTP routes for health probes and metrics.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+
+use crate::ClusterNode;
+use crate::metrics::{RequestMetrics, encode_metrics};
+
+const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// These routes need no API key, so they reveal nothing but their status code.
+pub fn build_probe_routes(cluster: ClusterNode) -> Router {
+    Router::new()
+        .route("/livez", get(async || "live\n"))
+        .route("/readyz", get(report_readiness))
+        .with_state(cluster)
+}
+
+async fn report_readiness(State(cluster): State<ClusterNode>) -> (StatusCode, &'static str) {
+    if cluster.is_ready() {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
+}
+
+pub fn build_metrics_route(cluster: ClusterNode, metrics: Arc<RequestMetrics>) -> Router {
+    let report_metrics = async move || {
+        (
+            [(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)],
+            encode_metrics(&metrics, &cluster.list_replicas()),
+        )
+    };
+    Router::new().route("/metrics", get(report_metrics))
+}

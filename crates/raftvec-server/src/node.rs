@@ -1,0 +1,221 @@
+//! Assembles a node, runs it and stops it in order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use axum::Router;
+use futures::future::OptionFuture;
+use raftvec_api::admin_server::AdminServer;
+use raftvec_api::data_server::DataServer;
+use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_client::{Client, GrpcConfig, GrpcConnector, build_channel};
+use raftvec_cluster::{ClusterConfig, NodeResources};
+use raftvec_log::LogStore;
+use raftvec_snapshot::OsFileSystem;
+use raftvec_transfer::BlockingExecutor;
+use raftvec_transport::{GrpcTransport, TransportError, create_peer_service};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+use crate::admin_service::AdminService;
+use crate::admission::{Protocol, add_admission_layer};
+use crate::connector::ForwardingConnector;
+use crate::credentials::{Credentials, TlsIdentity};
+use crate::data_service::DataService;
+use crate::index_workers::start_index_workers;
+use crate::leader_tasks::run_leader_tasks;
+use crate::listeners::{Listeners, serve_grpc, serve_http};
+use crate::metrics::RequestMetrics;
+use crate::monitoring_routes::{build_metrics_route, build_probe_routes};
+use crate::shard_machine::ShardMachine;
+use crate::shard_service::ShardService;
+use crate::{ClusterNode, NodeConfig};
+
+/// Time that requests in progress get to finish when the node stops.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs a node until `shutdown_signal` completes or the node fails.
+pub async fn run_node(
+    config: NodeConfig,
+    shutdown_signal: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let credentials = Credentials::load(&config)?;
+    let listeners = Listeners::bind(&config, &credentials).await?;
+    let cluster_config = config.build_cluster_config()?;
+    let peer_config = GrpcConfig {
+        tls: credentials
+            .tls
+            .as_ref()
+            .map(TlsIdentity::build_peer_client_config),
+        api_key: None,
+        use_peer_address: true,
+        // Nodes on one machine would otherwise all connect from 127.0.0.1.
+        local_ip: Some(listeners.peer.local_addr()?.ip()).filter(|ip| ip.is_loopback()),
+    };
+    let log_store = LogStore::open(&config.build_log_config()?)?;
+    install_abort_hook();
+    let node = Node::start(cluster_config, peer_config, log_store.clone())?;
+
+    let stop = CancellationToken::new();
+    let _stop_on_return = stop.drop_guard_ref();
+    start_index_workers(&node.cluster, &stop)?;
+    tokio::spawn(
+        stop.clone()
+            .run_until_cancelled_owned(run_leader_tasks(node.cluster.clone())),
+    );
+    let mut servers = node.start_servers(listeners, &credentials, &stop).await?;
+    tracing::info!(
+        name = config.name,
+        http = config.http_addr,
+        grpc = config.grpc_addr,
+        peer = config.peer_addr,
+        "node is listening"
+    );
+
+    tokio::select! {
+        () = shutdown_signal => {}
+        reason = node.cluster.wait_for_fatal_error() => bail!(reason),
+        Some(result) = servers.join_next() => return result?.context("a listener failed"),
+    }
+    tracing::info!("node is handing over leadership and stopping");
+    // The handover needs the peer port, and requests in progress then go to the new leaders.
+    node.cluster.shutdown().await;
+    stop.cancel();
+    if tokio::time::timeout(DRAIN_TIMEOUT, servers.join_all())
+        .await
+        .is_err()
+    {
+        tracing::warn!("closing connections that are still open after {DRAIN_TIMEOUT:?}");
+    }
+    log_store.close();
+    Ok(())
+}
+
+/// A panic may leave a state machine half updated. The cluster tolerates a crash, but not a
+/// replica that continues from such a state. The log store handles its own panics, both while it
+/// opens and on its threads, because it must first revoke its markers.
+fn install_abort_hook() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        if !std::thread::current()
+            .name()
+            .is_some_and(|name| name.starts_with("log-"))
+        {
+            std::process::abort();
+        }
+    }));
+}
+
+struct Node {
+    cluster: ClusterNode,
+    metrics: Arc<RequestMetrics>,
+    data_service: DataService,
+}
+
+impl Node {
+    fn start(
+        config: ClusterConfig,
+        peer_config: GrpcConfig,
+        log_store: LogStore,
+    ) -> anyhow::Result<Self> {
+        let peer_address = config.peer_address.clone();
+        let peers = GrpcConnector::new(peer_config.clone())?;
+        let transport = GrpcTransport::new(move |address| {
+            build_channel(address, peer_config.tls.as_ref(), peer_config.local_ip)
+                .map_err(|error| TransportError::Unreachable(error.message))
+        });
+        let resources = NodeResources {
+            log_store,
+            file_system: Arc::new(OsFileSystem),
+            transport: Arc::new(transport),
+            executor: BlockingExecutor::ThreadPool,
+            shard_factory: Arc::new(|collection, shard_index| {
+                Arc::new(ShardMachine::new(collection, shard_index))
+            }),
+        };
+        let cluster = ClusterNode::start(config, resources)?;
+        let metrics = Arc::new(RequestMetrics::new());
+        let shards = Arc::new(ShardService::new(cluster.clone(), metrics.clone()));
+        let connector = ForwardingConnector {
+            cluster: cluster.clone(),
+            peer_address: peer_address.clone(),
+            shards: shards.clone(),
+            peers,
+        };
+        let router = Client::with_connector([peer_address], Arc::new(connector));
+        Ok(Self {
+            cluster,
+            metrics,
+            data_service: DataService { shards, router },
+        })
+    }
+
+    async fn start_servers(
+        &self,
+        listeners: Listeners,
+        credentials: &Credentials,
+        stop: &CancellationToken,
+    ) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
+        let tls = credentials.tls.as_ref();
+        let http_tls = OptionFuture::from(tls.map(TlsIdentity::build_http_server_config))
+            .await
+            .transpose()
+            .context("the certificate or key in --tls-dir is invalid")?;
+        let http_routes = self.build_http_routes(credentials.api_key.clone());
+        let grpc_routes = self.build_grpc_routes(credentials.api_key.clone());
+        // Peers authenticate by certificate. Their own messages bypass admission, so that client
+        // load cannot cause an election.
+        let peer_routes = Routes::from(self.build_grpc_routes(None))
+            .add_service(create_peer_service(|service| {
+                self.cluster.get_handler(service)
+            }))
+            .into_axum_router();
+
+        let mut servers = JoinSet::new();
+        servers.spawn(serve_http(
+            listeners.http,
+            http_routes,
+            http_tls,
+            stop.clone(),
+        ));
+        servers.spawn(serve_grpc(
+            listeners.grpc,
+            grpc_routes,
+            tls.map(TlsIdentity::build_grpc_server_config),
+            stop.clone(),
+        ));
+        servers.spawn(serve_grpc(
+            listeners.peer,
+            peer_routes,
+            tls.map(TlsIdentity::build_peer_server_config),
+            stop.clone(),
+        ));
+        Ok(servers)
+    }
+
+    fn build_grpc_routes(&self, api_key: Option<String>) -> Router {
+        let data_server =
+            DataServer::new(self.data_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let admin_server = AdminServer::new(AdminService {
+            cluster: self.cluster.clone(),
+        });
+        let routes = Routes::new(data_server).add_service(admin_server);
+        add_admission_layer(routes.into_axum_router(), Protocol::Grpc, api_key)
+    }
+
+    fn build_http_routes(&self, api_key: Option<String>) -> Router {
+        let cluster = self.cluster.clone();
+        let routes = raftvec_http::build_router(self.data_service.router.clone(), move || {
+            cluster.get_node_id()
+        })
+        .merge(build_metrics_route(
+            self.cluster.clone(),
+            self.metrics.clone(),
+        ));
+        add_admission_layer(routes, Protocol::Http, api_key)
+            .merge(build_probe_routes(self.cluster.clone()))
+    }
+}

@@ -1,0 +1,70 @@
+//! Connects a shard's store to the replication and cluster layers.
+
+use bytes::Bytes;
+use raftvec_api::Collection;
+use raftvec_replication::{RecoveryWork, SnapshotWriter, StateMachine};
+use raftvec_snapshot::{Manifest, Repository};
+use raftvec_store::{Shard, ShardConfig};
+
+use crate::get_core_count;
+use crate::link_throttle::LinkThrottle;
+
+pub struct ShardMachine {
+    pub shard: Shard,
+    pub link_throttle: LinkThrottle,
+}
+
+impl ShardMachine {
+    pub fn new(collection: &Collection, shard_index: u32) -> Self {
+        let spec = collection.spec.clone().unwrap_or_default();
+        Self {
+            shard: Shard::new(ShardConfig::new(&collection.uuid, spec, shard_index)),
+            link_throttle: LinkThrottle::default(),
+        }
+    }
+}
+
+impl StateMachine for ShardMachine {
+    fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Vec<Bytes> {
+        self.shard.apply(entries)
+    }
+
+    fn capture_snapshot(&self) -> Box<dyn SnapshotWriter> {
+        let snapshot = self.shard.capture_snapshot();
+        Box::new(move |repository: &Repository| snapshot.write(repository))
+    }
+
+    fn restore(
+        &self,
+        repository: &Repository,
+        manifest: &Manifest,
+    ) -> raftvec_snapshot::Result<()> {
+        self.shard.restore(repository, manifest)
+    }
+
+    fn reset(&self) {
+        self.shard.reset();
+    }
+
+    fn estimate_recovery_work(&self) -> RecoveryWork {
+        let statistics = self.shard.get_statistics();
+        RecoveryWork {
+            unsaved_duration: statistics.unsaved_link_duration / get_core_count() as u32,
+            has_pending_work: statistics.unlinked_count > 0,
+        }
+    }
+
+    fn get_digests(&self) -> Vec<(u64, u64)> {
+        self.shard.get_digests()
+    }
+}
+
+impl raftvec_cluster::ShardMachine for ShardMachine {
+    fn get_item_count(&self) -> u64 {
+        self.shard.get_statistics().item_count
+    }
+
+    fn get_unlinked_count(&self) -> u64 {
+        self.shard.get_unlinked_count()
+    }
+}

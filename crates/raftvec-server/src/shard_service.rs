@@ -1,0 +1,212 @@
+//! Answers routed requests from this node's own replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use raftvec_api::{
+    Error, ErrorCode, ReadRequest, ReadResponse, Result, SHARD_COMMAND_FORMAT_VERSION,
+    ShardCommand, ShardCommandResult, Target, Vector, WriteRequest, WriteResponse,
+    generation_change, read_request, shard_command, shard_command_result, write_request,
+};
+use raftvec_cluster::ShardMachine as _;
+use raftvec_mutation::Mutation;
+use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
+
+use crate::link_throttle::VectorLoad;
+use crate::metrics::{RequestKind, RequestMetrics};
+use crate::read_pool::ReadPool;
+use crate::{ClusterNode, ShardReplica, get_core_count};
+
+const DEFAULT_MAX_STALENESS_MS: u64 = 2_000;
+/// Time that a read waits for its replica to catch up before it is refused.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time that a write waits for a majority before its outcome is reported as unknown.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct ShardService {
+    cluster: ClusterNode,
+    metrics: Arc<RequestMetrics>,
+    lookup_pool: ReadPool,
+    /// Runs the reads that may visit every item of a tenant, so that they cannot fill the queue
+    /// of the others.
+    scan_pool: ReadPool,
+}
+
+impl ShardService {
+    pub fn new(cluster: ClusterNode, metrics: Arc<RequestMetrics>) -> Self {
+        Self {
+            cluster,
+            metrics,
+            lookup_pool: ReadPool::new(2 * get_core_count(), LOOKUP_QUEUE_TIMEOUT),
+            scan_pool: ReadPool::new(get_core_count(), SCAN_QUEUE_TIMEOUT),
+        }
+    }
+
+    /// Commits a validated write, if this node leads its shard.
+    pub async fn write(&self, request: WriteRequest) -> Result<WriteResponse> {
+        self.metrics
+            .observe_request(RequestKind::Write, self.commit_write(request))
+            .await
+    }
+
+    /// Evaluates a validated read, once the replica is as current as the read requires.
+    pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
+        self.metrics
+            .observe_request(RequestKind::Read, self.evaluate_read(request))
+            .await
+    }
+
+    async fn commit_write(&self, request: WriteRequest) -> Result<WriteResponse> {
+        let shard = self.find_replica(&request.target)?;
+        let leader = shard.replica.get_leader();
+        if leader != self.cluster.get_node_id() {
+            return Err(convert_propose_error(ProposeError::NotLeader { leader }));
+        }
+        if shard.replica.is_disk_full() && !frees_space(&request) {
+            return Err(convert_propose_error(ProposeError::Refused(
+                Refusal::DiskFull,
+            )));
+        }
+        let machine = &shard.machine;
+        machine
+            .link_throttle
+            .admit_write(measure_vector_load(&request), || {
+                machine.get_unlinked_count()
+            })
+            .await?;
+        propose_command(&shard, shard_command::Kind::Write(request)).await
+    }
+
+    async fn evaluate_read(&self, request: ReadRequest) -> Result<ReadResponse> {
+        let shard = self.find_replica(&request.target)?;
+        let permit = shard
+            .replica
+            .wait_for_read(select_consistency(&shard, &request), CATCH_UP_TIMEOUT)
+            .await
+            .map_err(|error| Error::unavailable(error.to_string()))?;
+        let pool = if may_scan(&request) {
+            &self.scan_pool
+        } else {
+            &self.lookup_pool
+        };
+        pool.run_read(move || {
+            let _permit = permit;
+            shard.machine.shard.read(&request)
+        })
+        .await
+    }
+
+    fn find_replica(&self, target: &Option<Target>) -> Result<Arc<ShardReplica>> {
+        let route = target.as_ref().and_then(|target| target.route.as_ref());
+        let route = route.ok_or_else(|| Error::invalid_argument("target.route is missing"))?;
+        self.cluster
+            .get_replica(&route.collection_uuid, route.shard_index)
+    }
+}
+
+/// Replicates a command and returns the result of applying it.
+pub async fn propose_command(
+    shard: &ShardReplica,
+    kind: shard_command::Kind,
+) -> Result<WriteResponse> {
+    let command = ShardCommand {
+        format_version: SHARD_COMMAND_FORMAT_VERSION,
+        kind: Some(kind),
+    }
+    .encode_to_vec();
+    let result = shard
+        .replica
+        .propose(command.into(), COMMIT_TIMEOUT)
+        .await
+        .map_err(convert_propose_error)?;
+    match ShardCommandResult::decode(result).map(|result| result.kind) {
+        Ok(Some(shard_command_result::Kind::Applied(response))) => Ok(response),
+        Ok(Some(shard_command_result::Kind::Refused(error))) => Err(error),
+        _ => Err(Error::outcome_unknown("the shard returned no result")),
+    }
+}
+
+fn convert_propose_error(error: ProposeError) -> Error {
+    let (code, leader_node_id) = match error {
+        ProposeError::NotLeader { leader } => (ErrorCode::NotLeader, leader),
+        ProposeError::Refused(Refusal::NoMajority) => (ErrorCode::Unavailable, None),
+        ProposeError::Refused(Refusal::Overloaded) => (ErrorCode::Overloaded, None),
+        ProposeError::Refused(Refusal::DiskFull) => (ErrorCode::DiskFull, None),
+        ProposeError::Refused(Refusal::TooLarge { .. }) => (ErrorCode::InvalidArgument, None),
+        ProposeError::Unknown(_) => (ErrorCode::OutcomeUnknown, None),
+    };
+    Error {
+        leader_node_id,
+        ..Error::new(code, error.to_string())
+    }
+}
+
+fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsistency {
+    let tenant = request.target.as_ref().map_or("", |target| &target.tenant);
+    // A token need not cover a tenant's declaration, since its items may all be on other shards.
+    // Only a linearizable read can therefore conclude that an unknown tenant is empty.
+    let knows_tenant = tenant.is_empty() || shard.machine.shard.has_tenant(tenant);
+    match request.get_token_position(&shard.collection.uuid, shard.shard_index) {
+        Some(index) if knows_tenant => ReadConsistency::Session {
+            index: if raftvec_mutation::is_enabled(Mutation::IgnoreSessionToken) {
+                0
+            } else {
+                index
+            },
+            max_staleness: Duration::from_millis(
+                request.max_staleness_ms.unwrap_or(DEFAULT_MAX_STALENESS_MS),
+            ),
+        },
+        _ => ReadConsistency::Linearizable,
+    }
+}
+
+fn may_scan(request: &ReadRequest) -> bool {
+    use read_request::Operation;
+    match &request.operation {
+        Some(Operation::Query(query)) => query.exact || query.filter.is_some(),
+        Some(Operation::Count(count)) => count.filter.is_some(),
+        Some(Operation::Scroll(_)) => true,
+        Some(Operation::Get(_) | Operation::Describe(_)) | None => false,
+    }
+}
+
+fn frees_space(request: &WriteRequest) -> bool {
+    use generation_change::Kind;
+    use write_request::Operation;
+    match &request.operation {
+        Some(Operation::Delete(_) | Operation::DeleteByFilter(_) | Operation::DeleteTenant(_)) => {
+            true
+        }
+        Some(Operation::ChangeGeneration(change)) => {
+            matches!(change.kind, Some(Kind::Deactivate(_) | Kind::Drop(_)))
+        }
+        _ => false,
+    }
+}
+
+fn measure_vector_load(request: &WriteRequest) -> VectorLoad {
+    use write_request::Operation;
+    let mut load = VectorLoad::default();
+    let add_vector = |vector: &Vector| {
+        load.vector_count += 1;
+        load.max_dimension = load.max_dimension.max(vector.dimension() as u64);
+    };
+    match &request.operation {
+        Some(Operation::Upsert(upsert)) => upsert
+            .items
+            .iter()
+            .flat_map(|item| &item.vectors)
+            .for_each(add_vector),
+        Some(Operation::Backfill(backfill)) => backfill
+            .vectors
+            .iter()
+            .flat_map(|entry| &entry.vector)
+            .for_each(add_vector),
+        _ => {}
+    }
+    load
+}

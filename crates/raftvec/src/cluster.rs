@@ -1,0 +1,125 @@
+//! `raftvec cluster`: the commands that manage nodes.
+
+use reqwest::Method;
+use serde_json::json;
+
+use crate::admin_client::AdminClient;
+use crate::status_report::format_cluster_status;
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Form a cluster from the started nodes; needed once
+    Init {
+        #[command(flatten)]
+        client: AdminClient,
+    },
+    /// Show every node and replica, and what each waits for
+    Status {
+        #[command(flatten)]
+        client: AdminClient,
+        /// Print JSON instead of tables
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start to move every replica off a node
+    Drain {
+        #[command(flatten)]
+        client: AdminClient,
+        /// Name of the node
+        name: String,
+        /// End the drain, so that the node receives replicas again
+        #[arg(long)]
+        cancel: bool,
+    },
+    /// Remove a node that holds no replica
+    Remove {
+        #[command(flatten)]
+        client: AdminClient,
+        /// Name of the node
+        name: String,
+    },
+    /// Let replicas rejoin without a voter that is lost for good; may lose acknowledged writes
+    ForceRejoin {
+        #[command(flatten)]
+        client: AdminClient,
+        /// Collection whose replicas wait [default: the catalog]
+        #[arg(long)]
+        collection: Option<String>,
+        /// Index of one shard [default: every shard]
+        #[arg(long, requires = "collection")]
+        shard: Option<u32>,
+        /// Confirm that writes which only the lost voter holds may be discarded
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> {
+    let output = match command {
+        ClusterCommand::Init { client } => {
+            let result = client
+                .send_request(Method::POST, &["cluster", "init"], None)
+                .await?;
+            let cluster_id = result["cluster_id"].as_str().unwrap_or_default();
+            if result["already_initialized"] == true {
+                format!("Cluster {cluster_id} was already initialized.")
+            } else {
+                format!("Initialized cluster {cluster_id}.")
+            }
+        }
+        ClusterCommand::Status { client, json } => {
+            let result = client.send_request(Method::GET, &["cluster"], None).await?;
+            if json {
+                format!("{result:#}")
+            } else {
+                format_cluster_status(&serde_json::from_value(result)?)
+            }
+        }
+        ClusterCommand::Drain {
+            client,
+            name,
+            cancel,
+        } => {
+            let path = ["cluster", "nodes", &name, "drain"];
+            let result = client
+                .send_request(Method::POST, &path, Some(json!({ "cancel": cancel })))
+                .await?;
+            let state = if cancel {
+                "is no longer draining"
+            } else {
+                "is draining"
+            };
+            format!(
+                "Node {name} {state}. Replicas on it: {}.",
+                result["remaining_replica_count"]
+            )
+        }
+        ClusterCommand::Remove { client, name } => {
+            client
+                .send_request(Method::DELETE, &["cluster", "nodes", &name], None)
+                .await?;
+            format!("Removed node {name}.")
+        }
+        ClusterCommand::ForceRejoin {
+            client,
+            collection,
+            shard,
+            accept_data_loss,
+        } => {
+            let body = json!({
+                "collection": collection.unwrap_or_default(),
+                "shard_index": shard,
+                "accept_data_loss": accept_data_loss,
+            });
+            let result = client
+                .send_request(Method::POST, &["cluster", "force-rejoin"], Some(body))
+                .await?;
+            format!(
+                "Replicas that stopped waiting: {}.",
+                result["replica_count"]
+            )
+        }
+    };
+    println!("{output}");
+    Ok(())
+}

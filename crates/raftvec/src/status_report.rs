@@ -1,0 +1,128 @@
+//! The text form of `raftvec cluster status`.
+
+use comfy_table::{Table, presets};
+use raftvec_api::{ClusterStatus, Node, NodeStatus, ReplicaStatus};
+
+/// Returns a table of the nodes, a table of the replicas, and the moves in progress.
+pub fn format_cluster_status(status: &ClusterStatus) -> String {
+    let nodes: Vec<_> = status
+        .nodes
+        .iter()
+        .filter_map(|status| Some((status.node.as_ref()?, status)))
+        .collect();
+    let get_node_name = |node_id: Option<u64>| {
+        nodes
+            .iter()
+            .find(|(node, _)| Some(node.id) == node_id)
+            .map_or("none", |(node, _)| &node.name)
+    };
+    let mut sections = vec![
+        format!(
+            "Cluster {}, catalog leader: {}",
+            status.cluster_id,
+            get_node_name(status.catalog_leader_node_id)
+        ),
+        format_node_table(&nodes),
+        format_replica_table(&nodes),
+    ];
+    if !status.moves.is_empty() {
+        let rows = status.moves.iter().map(|replica_move| {
+            [
+                format_group_name(&replica_move.collection, replica_move.shard_index),
+                get_node_name(replica_move.source_node_id).to_owned(),
+                get_node_name(Some(replica_move.target_node_id)).to_owned(),
+            ]
+        });
+        sections.push(format_table(["MOVING", "FROM", "TO"], rows));
+    }
+    sections.join("\n\n")
+}
+
+fn format_node_table(nodes: &[(&Node, &NodeStatus)]) -> String {
+    let rows = nodes.iter().map(|(node, status)| {
+        let state = match (status.reachable, status.draining) {
+            (true, false) => "up",
+            (true, true) => "draining",
+            (false, false) => "unreachable",
+            (false, true) => "unreachable, draining",
+        };
+        [
+            &node.name,
+            &node.rack,
+            &node.http_address,
+            state,
+            &status.waiting_for,
+        ]
+        .map(str::to_owned)
+    });
+    format_table(["NODE", "RACK", "HTTP", "STATE", "WAITING FOR"], rows)
+}
+
+fn format_replica_table(nodes: &[(&Node, &NodeStatus)]) -> String {
+    let mut replicas: Vec<(&ReplicaStatus, &Node)> = nodes
+        .iter()
+        .flat_map(|&(node, status)| {
+            status
+                .catalog_replica
+                .iter()
+                .chain(&status.replicas)
+                .map(move |replica| (replica, node))
+        })
+        .collect();
+    replicas.sort_by_key(|&(replica, node)| (&replica.collection, replica.shard_index, node.id));
+    let rows = replicas.into_iter().map(|(replica, node)| {
+        let role = match (replica.is_leader, replica.may_vote) {
+            (true, _) => "leader",
+            (false, true) => "follower",
+            (false, false) => "non-voting",
+        };
+        [
+            format_group_name(&replica.collection, replica.shard_index),
+            node.name.clone(),
+            role.to_owned(),
+            replica.phase.clone(),
+            replica.applied_index.to_string(),
+            replica.snapshot_index.to_string(),
+            replica.item_count.to_string(),
+            replica.unlinked_count.to_string(),
+            replica.waiting_for.clone(),
+        ]
+    });
+    format_table(
+        [
+            "SHARD",
+            "NODE",
+            "ROLE",
+            "PHASE",
+            "APPLIED",
+            "SNAPSHOT",
+            "ITEMS",
+            "UNLINKED",
+            "WAITING FOR",
+        ],
+        rows,
+    )
+}
+
+fn format_group_name(collection: &str, shard_index: u32) -> String {
+    if collection.is_empty() {
+        "catalog".to_owned()
+    } else {
+        format!("{collection}/{shard_index}")
+    }
+}
+
+fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table
+        .load_preset(presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}
