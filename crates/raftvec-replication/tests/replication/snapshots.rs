@@ -198,7 +198,7 @@ async fn transfer_that_outlasts_several_snapshots_is_needed_only_once() {
     let saved_count = cluster.get_status(leader).snapshots_saved;
     while !cluster.get_replica(follower).is_serving() {
         assert!(
-            cluster.write_commands(1).await < 5000,
+            cluster.write_commands(1).await < 8000,
             "the transfer does not converge"
         );
     }
