@@ -129,6 +129,12 @@ impl Group {
     }
 
     fn describe_wait(&self, status: &ReplicaStatus) -> Option<String> {
+        if self.services.disk_space.is_full() {
+            let reserve_bytes = self.host.config.disk_reserve_bytes;
+            return Some(format!(
+                "waiting for {reserve_bytes} bytes of free disk space"
+            ));
+        }
         match (status.phase, status.leader) {
             (ReplicaPhase::FetchingSnapshot, _) => {
                 let report = self.transfer_progress.get_report();

@@ -24,6 +24,8 @@ async fn full_disk_refuses_writes_keeps_its_snapshots_and_recovers_without_a_res
     let manifests = cluster.list_files(leader, ".manifest");
     set_free_space(&cluster, leader, 0).await;
     assert!(cluster.get_host(leader).is_disk_full());
+    let waiting_for = cluster.get_status(leader).waiting_for;
+    assert!(waiting_for.unwrap().contains("disk space"));
     assert_eq!(
         cluster.propose_on(leader, "refused").await,
         Err(Refusal::DiskFull.into())
