@@ -13,8 +13,8 @@ pub struct ShardConfig {
     pub shard_index: u32,
     /// Size at which a segment is sealed; at most 1 GiB.
     pub segment_bytes: usize,
-    /// Size of the deduplication table at which writes that would enlarge it are refused.
-    pub max_deduplication_bytes: usize,
+    /// Results in the deduplication table at which writes that would add one are refused.
+    pub max_recorded_result_count: usize,
 }
 
 impl ShardConfig {
@@ -25,7 +25,7 @@ impl ShardConfig {
             spec,
             shard_index,
             segment_bytes: 16 << 20,
-            max_deduplication_bytes: 256 << 20,
+            max_recorded_result_count: 1_000_000,
         }
     }
 }

@@ -6,14 +6,10 @@ use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::{Error, ErrorCode, Result, WriteId};
 use serde::{Deserialize, Serialize};
 
-// Estimates of memory overhead. They decide refusals, so they must not depend on the build.
-const CLIENT_OVERHEAD_BYTES: usize = 128;
-const RESULT_OVERHEAD_BYTES: usize = 64;
-
 type ClientId = [u8; CLIENT_ID_BYTES];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct ClientRecord {
+struct ClientRecord {
     last_write_index: u64,
     lowest_outstanding_sequence: u64,
     /// Encoded results by ascending sequence number, from `lowest_outstanding_sequence`.
@@ -30,13 +26,6 @@ impl ClientRecord {
         self.results
             .partition_point(|(recorded, _)| *recorded < sequence)
     }
-}
-
-fn sum_result_bytes(results: &[(u64, Bytes)]) -> usize {
-    results
-        .iter()
-        .map(|(_, result)| RESULT_OVERHEAD_BYTES + result.len())
-        .sum()
 }
 
 /// The stored part of the table. It clones in constant time.
@@ -58,18 +47,18 @@ pub(crate) enum Admission {
 #[derive(Default)]
 pub(crate) struct DeduplicationTable {
     records: ClientRecords,
-    total_bytes: usize,
+    /// The limit counts results rather than bytes, because the length of an error message may
+    /// differ between releases that must make the same decisions.
+    result_count: usize,
 }
 
 impl DeduplicationTable {
     pub fn from_records(records: ClientRecords) -> Self {
         let clients = records.clients.values();
-        let total_bytes = clients
-            .map(|client| CLIENT_OVERHEAD_BYTES + sum_result_bytes(&client.results))
-            .sum();
+        let result_count = clients.map(|client| client.results.len()).sum();
         Self {
             records,
-            total_bytes,
+            result_count,
         }
     }
 
@@ -86,7 +75,7 @@ impl DeduplicationTable {
         &mut self,
         write_id: &WriteId,
         log_index: u64,
-        max_bytes: usize,
+        max_result_count: usize,
     ) -> Result<Admission> {
         let client_id = ClientId::try_from(&*write_id.client_id).map_err(|_| {
             let length = write_id.client_id.len();
@@ -109,9 +98,9 @@ impl DeduplicationTable {
             releases_results = client.count_results_below(write_id.lowest_outstanding_sequence) > 0;
         }
         self.check_not_expired(write_id, log_index)?;
-        if self.total_bytes >= max_bytes && !releases_results {
+        if self.result_count >= max_result_count && !releases_results {
             return Err(Error::overloaded(format!(
-                "the deduplication table has reached its limit of {max_bytes} bytes"
+                "the deduplication table has reached its limit of {max_result_count} results"
             )));
         }
         Ok(Admission::New(client_id))
@@ -124,20 +113,21 @@ impl DeduplicationTable {
         log_index: u64,
         result: Bytes,
     ) {
-        let client = self.records.clients.entry(client_id).or_insert_with(|| {
-            self.total_bytes += CLIENT_OVERHEAD_BYTES;
-            ClientRecord {
+        let client = self
+            .records
+            .clients
+            .entry(client_id)
+            .or_insert_with(|| ClientRecord {
                 results: Vec::with_capacity(1),
                 ..ClientRecord::default()
-            }
-        });
+            });
         client.last_write_index = log_index;
         client.lowest_outstanding_sequence = client
             .lowest_outstanding_sequence
             .max(write_id.lowest_outstanding_sequence);
         let released_count = client.count_results_below(client.lowest_outstanding_sequence);
-        self.total_bytes -= sum_result_bytes(client.results.drain(..released_count).as_slice());
-        self.total_bytes += RESULT_OVERHEAD_BYTES + result.len();
+        client.results.drain(..released_count);
+        self.result_count = self.result_count - released_count + 1;
         let result_index = client.count_results_below(write_id.sequence);
         client
             .results

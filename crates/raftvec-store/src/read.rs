@@ -1,7 +1,5 @@
 //! Evaluates reads on one view.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
@@ -14,7 +12,7 @@ use raftvec_index::{Neighbor, RowFilter, search_exact};
 use crate::generation::Generation;
 use crate::item::{Id, Key};
 use crate::rows::Location;
-use crate::tenant::Tenant;
+use crate::tenant::{Declaration, Tenant};
 use crate::view::{View, check_complete, require_field};
 
 /// Size of a response's repeated elements. The rest of a message is for its other fields.
@@ -129,8 +127,7 @@ impl View {
         let mut description = Description {
             item_count: named_tenant.item_count,
             generations: self.describe_generations(&named_tenant),
-            tenants: Vec::new(),
-            declared_item_counts: self.sum_declared_item_counts(),
+            ..Description::default()
         };
         let mut size = ResponseSize::default();
         for (name, tenant) in self.select_named_tenants(tenant_name) {
@@ -141,6 +138,9 @@ impl View {
             };
             if tenant_name.is_empty() {
                 add_to_totals(&mut description, &status);
+            }
+            if let Some(declaration) = &tenant.declaration {
+                add_declared_items(&mut description, declaration);
             }
             if describe.list_tenants {
                 description.tenants.push(size.add_element(status)?);
@@ -177,23 +177,6 @@ impl View {
                 unlinked_count: 0,
             })
             .collect()
-    }
-
-    fn sum_declared_item_counts(&self) -> BTreeMap<u32, u64> {
-        let mut item_counts = BTreeMap::<u32, u64>::new();
-        for declaration in self
-            .tenants
-            .values()
-            .filter_map(|tenant| tenant.declaration.as_ref())
-        {
-            let shard_count = declaration.shard_indexes.len() as u64;
-            for &shard_index in &declaration.shard_indexes {
-                let item_count = item_counts.entry(shard_index).or_default();
-                *item_count = item_count
-                    .saturating_add(declaration.expected_item_count.div_ceil(shard_count));
-            }
-        }
-        item_counts
     }
 
     fn find_neighbors(
@@ -259,5 +242,16 @@ fn add_to_totals(description: &mut Description, tenant: &TenantStatus) {
     for (total, status) in description.generations.iter_mut().zip(&tenant.generations) {
         total.active &= status.active;
         total.missing_count += status.missing_count;
+    }
+}
+
+fn add_declared_items(description: &mut Description, declaration: &Declaration) {
+    let shard_count = declaration.shard_indexes.len() as u64;
+    for &shard_index in &declaration.shard_indexes {
+        let total = description
+            .declared_item_counts
+            .entry(shard_index)
+            .or_default();
+        *total = total.saturating_add(declaration.expected_item_count.div_ceil(shard_count));
     }
 }

@@ -86,6 +86,13 @@ impl Repository {
         self.lock_state().files.contains(file)
     }
 
+    /// Pins `file` without reading it. Returns `None` unless [`Repository::has_file`] holds.
+    pub fn pin_existing_file(&self, file: &FileRef) -> Option<FileHandle> {
+        // Pinning first keeps garbage collection from removing the file after the check.
+        let handle = self.pin_file(*file);
+        self.has_file(file).then_some(handle)
+    }
+
     /// Returns the number of files that any operation has quarantined since the repository was
     /// opened. When it rises, a snapshot may need repair.
     pub fn get_quarantine_count(&self) -> u64 {

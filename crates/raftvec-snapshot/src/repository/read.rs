@@ -146,10 +146,9 @@ impl Repository {
         file: &FileRef,
         read: impl FnOnce(&Path) -> std::result::Result<T, ReadFailure>,
     ) -> Result<(T, FileHandle)> {
-        let handle = self.pin_file(*file);
-        if !self.has_file(file) {
-            return Err(Error::MissingFile { file: *file });
-        }
+        let handle = self
+            .pin_existing_file(file)
+            .ok_or(Error::MissingFile { file: *file })?;
         let path = self.get_file_path(file);
         let error = match read(&path) {
             Ok(value) => return Ok((value, handle)),

@@ -71,10 +71,10 @@ impl State {
             return Ok(encode_result(self.apply_write(request)));
         };
         let log_index = self.view.applied_index;
-        let max_bytes = self.view.config.max_deduplication_bytes;
+        let max_result_count = self.view.config.max_recorded_result_count;
         match self
             .deduplication
-            .admit_write(write_id, log_index, max_bytes)?
+            .admit_write(write_id, log_index, max_result_count)?
         {
             Admission::Duplicate(result) => Ok(result),
             Admission::New(client_id) => {

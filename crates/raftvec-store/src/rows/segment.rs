@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use bytemuck::Pod;
-use raftvec_snapshot::FileHandle;
+use raftvec_snapshot::FileRef;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::column::Column;
@@ -36,8 +36,9 @@ pub(crate) struct Segment<R> {
     pub key_order: Column<u16>,
     /// A sealed segment never changes.
     pub is_sealed: bool,
-    /// The file with exactly these rows, once it is written or loaded.
-    pub(super) file: OnceLock<FileHandle>,
+    /// The file with exactly these rows, once it is written or loaded. It is not pinned, so that a
+    /// snapshot that fails on a full disk releases its space.
+    pub(super) file: OnceLock<FileRef>,
 }
 
 impl<R: Record> Segment<R> {

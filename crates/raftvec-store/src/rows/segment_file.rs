@@ -26,10 +26,12 @@ struct Header {
 impl<R: Record> Segment<R> {
     /// Returns the segment's file, which is written only if `repository` lacks it.
     pub fn save(&self, repository: &Repository) -> Result<FileHandle> {
-        if let Some(handle) = self.file.get()
-            && repository.has_file(&handle.file_ref())
+        if let Some(handle) = self
+            .file
+            .get()
+            .and_then(|file| repository.pin_existing_file(file))
         {
-            return Ok(handle.clone());
+            return Ok(handle);
         }
         let header = Header {
             magic: R::MAGIC,
@@ -43,14 +45,14 @@ impl<R: Record> Segment<R> {
         self.verify_row_checksums()
             .map_err(|reason| create_damage_error(repository, &FileRef::compute(&parts), reason))?;
         let handle = repository.write_file(&parts)?;
-        self.file.get_or_init(|| handle.clone());
+        self.file.get_or_init(|| handle.file_ref());
         Ok(handle)
     }
 
     /// Loads a segment whose columns point into the file.
     pub fn load(repository: &Repository, file: &FileRef) -> Result<Self> {
         let loaded = repository.load_file(file)?;
-        Self::parse_file(loaded.bytes, loaded.handle)
+        Self::parse_file(loaded.bytes, *file)
             .map_err(|reason| create_damage_error(repository, file, reason))
     }
 
@@ -84,7 +86,7 @@ impl<R: Record> Segment<R> {
         Ok(())
     }
 
-    fn parse_file(bytes: Bytes, handle: FileHandle) -> ParseResult<Self> {
+    fn parse_file(bytes: Bytes, file: FileRef) -> ParseResult<Self> {
         let mut remaining = bytes;
         let header = take_column::<Header>(&mut remaining, "header", 1)?[0];
         ensure!(
@@ -102,7 +104,7 @@ impl<R: Record> Segment<R> {
             key_order: take_column(&mut remaining, "key_order", header.key_order_count)?,
             data: take_column(&mut remaining, "data", header.data_bytes)?,
             is_sealed: header.is_sealed != 0,
-            file: handle.into(),
+            file: file.into(),
         };
         ensure!(
             remaining.is_empty(),

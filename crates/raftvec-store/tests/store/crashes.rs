@@ -1,0 +1,168 @@
+//! Crashes, failed syncs and a full disk at each point of saving, compaction and restore.
+//!
+//! Compaction itself performs no I/O. Its output is written by the next snapshot, and its input is
+//! deleted by the garbage collection of a later one.
+
+use std::sync::Arc;
+
+use raftvec_snapshot::CrashMode;
+
+use crate::model::CheckedReplica;
+use crate::support::*;
+
+const SNAPSHOT_COUNT: usize = 5;
+const ENTRIES_PER_SNAPSHOT: usize = 25;
+const CRASH_MODES: [CrashMode; 3] = [
+    CrashMode::KillProcess,
+    CrashMode::DropUnsynced,
+    CrashMode::TearUnsynced,
+];
+
+struct Scenario {
+    reference: CheckedReplica,
+    expected_files: Vec<FileRef>,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let mut reference = CheckedReplica::new(1, 4_096);
+        let mut has_compacted = false;
+        for _ in 0..SNAPSHOT_COUNT * ENTRIES_PER_SNAPSHOT {
+            let before = reference.replica.shard.get_statistics();
+            reference.apply_random_write();
+            let after = reference.replica.shard.get_statistics();
+            has_compacted |=
+                after.item_count > before.item_count && after.row_bytes < before.row_bytes;
+        }
+        assert!(has_compacted);
+        Self {
+            expected_files: reference.replica.compute_state_files(),
+            reference,
+        }
+    }
+
+    /// Starts from the newest snapshot, which must cover `durable_index`, and applies the rest of
+    /// the log with a snapshot at each interval. Each one that is published raises `durable_index`.
+    fn run_process(
+        &self,
+        file_system: &Arc<SimulatedFileSystem>,
+        durable_index: &mut u64,
+    ) -> raftvec_snapshot::Result<Replica> {
+        let repository = open_repository(file_system)?;
+        let replica = Replica::from_config(self.reference.replica.config.clone());
+        if let Some(snapshot) = repository.get_newest_snapshot() {
+            replica.shard.restore(&repository, snapshot.manifest())?;
+        }
+        let restored_index = replica.shard.get_applied_index();
+        assert!(
+            restored_index >= *durable_index,
+            "the snapshot at index {durable_index} is lost"
+        );
+        for entries in
+            self.reference.replica.log[restored_index as usize..].chunks(ENTRIES_PER_SNAPSHOT)
+        {
+            replica.shard.apply(entries);
+            *durable_index = replica.try_save(&repository)?.manifest().last_applied_index;
+        }
+        Ok(replica)
+    }
+
+    /// Finishes the log, then starts once more to check what that left on the disk.
+    fn check_recovery(&mut self, file_system: &Arc<SimulatedFileSystem>, mut durable_index: u64) {
+        self.run_process(file_system, &mut durable_index).unwrap();
+        let replica = self
+            .run_process(
+                &file_system.crash(CrashMode::DropUnsynced),
+                &mut durable_index,
+            )
+            .unwrap();
+        self.reference.check_reads(&replica.shard);
+        assert_eq!(replica.compute_state_files(), self.expected_files);
+    }
+}
+
+#[test]
+fn crash_at_each_operation_and_again_during_recovery_loses_nothing() {
+    let mut scenario = Scenario::new();
+    let file_system = SimulatedFileSystem::new(0);
+    scenario.run_process(&file_system, &mut 0).unwrap();
+    for operation_count in 0..file_system.get_operation_count() {
+        for mode in CRASH_MODES {
+            println!("operation_count={operation_count} mode={mode:?}");
+            let (mut file_system, mut durable_index) =
+                (SimulatedFileSystem::new(operation_count), 0);
+            for halt_count in [operation_count, operation_count % 13] {
+                file_system.halt_after(halt_count);
+                let result = scenario.run_process(&file_system, &mut durable_index);
+                assert!(result.is_ok() || file_system.is_halted());
+                file_system = file_system.crash(mode);
+            }
+            scenario.check_recovery(&file_system, durable_index);
+        }
+    }
+}
+
+#[test]
+fn snapshot_that_is_retried_after_each_failed_sync_is_durable() {
+    let mut scenario = Scenario::new();
+    for sync_count in 0.. {
+        println!("sync_count={sync_count}");
+        let file_system = SimulatedFileSystem::new(sync_count);
+        let repository = open_repository(&file_system).unwrap();
+        file_system.fail_sync_after(sync_count);
+        let replica = Replica::from_config(scenario.reference.replica.config.clone());
+        let has_failed = scenario
+            .reference
+            .replica
+            .log
+            .chunks(ENTRIES_PER_SNAPSHOT)
+            .any(|entries| {
+                replica.shard.apply(entries);
+                replica.try_save(&repository).is_err()
+            });
+        if has_failed {
+            replica.try_save(&repository).unwrap();
+            scenario.check_recovery(
+                &file_system.crash(CrashMode::DropUnsynced),
+                replica.shard.get_applied_index(),
+            );
+        } else if sync_count >= file_system.get_operation_count() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn full_disk_keeps_the_previous_snapshot_and_saving_resumes() {
+    let mut replica = Replica::new(&["a"]);
+    let file_system = SimulatedFileSystem::new(0);
+    let repository = open_repository(&file_system).unwrap();
+    replica.write(upsert_ids(0..500, &["a"]));
+    replica.try_save(&repository).unwrap();
+    replica.write(upsert_ids(250..1_000, &["a"]));
+    let count_saved_items = || {
+        let snapshot = repository.get_newest_snapshot().unwrap();
+        replica
+            .try_restore(&repository, snapshot.manifest())
+            .unwrap()
+            .list_items()
+            .len()
+    };
+    let initial_capacity = file_system.get_used_bytes();
+    for capacity in (initial_capacity..).step_by(3_000) {
+        file_system.set_capacity(capacity);
+        let Err(error) = replica.try_save(&repository) else {
+            assert!(capacity > initial_capacity);
+            break;
+        };
+        assert!(error.is_disk_full(), "{error}");
+        repository.collect_garbage().unwrap();
+        assert_eq!(
+            file_system.get_used_bytes(),
+            initial_capacity,
+            "the failed snapshot keeps disk space"
+        );
+        assert_eq!(count_saved_items(), 500);
+    }
+    assert_eq!(count_saved_items(), 1_000);
+}

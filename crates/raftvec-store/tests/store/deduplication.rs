@@ -1,0 +1,128 @@
+//! Retries, delayed requests, expiry and the table's size limit.
+
+use crate::support::*;
+
+fn create_id(
+    client: u8,
+    sequence: u64,
+    lowest_outstanding_sequence: u64,
+    observed_index: u64,
+) -> Option<WriteId> {
+    Some(WriteId {
+        client_id: vec![client; 16].into(),
+        sequence,
+        lowest_outstanding_sequence,
+        observed_index,
+    })
+}
+
+fn upsert_one(replica: &mut Replica, write_id: Option<WriteId>) -> Result<WriteResponse> {
+    replica.try_write_with_id(upsert_ids([1], &["a"]), write_id)
+}
+
+fn expire_clients(replica: &mut Replica, through_index: u64) {
+    replica
+        .apply_command(encode_command(
+            shard_command::Kind::ExpireClientsThroughIndex(through_index),
+        ))
+        .unwrap();
+}
+
+#[test]
+fn retry_after_a_restore_returns_the_first_result_and_does_not_undo_a_delete() {
+    let mut replica = Replica::new(&["a"]);
+    let first_result = upsert_one(&mut replica, create_id(1, 1, 1, 0));
+    replica.write(delete_ids([1]));
+    let mut replica = replica.save_and_restore();
+    assert_eq!(
+        upsert_one(&mut replica, create_id(1, 1, 1, 0)),
+        first_result
+    );
+    assert_eq!(replica.count_items(None), Ok(0));
+}
+
+#[test]
+fn refused_write_stays_refused_after_it_becomes_valid() {
+    let mut replica = Replica::new(&["a"]);
+    let upsert = upsert_ids([1], &["a", "b"]);
+    let error = replica
+        .try_write_with_id(upsert.clone(), create_id(1, 1, 1, 0))
+        .unwrap_err();
+    replica.write(change_generation(Change::Add(create_spec("b"))));
+    assert_eq!(
+        replica.try_write_with_id(upsert, create_id(1, 1, 1, 0)),
+        Err(error)
+    );
+}
+
+#[test]
+fn abandoned_sequence_never_applies_but_an_outstanding_one_does() {
+    let mut replica = Replica::new(&["a"]);
+    replica
+        .try_write_with_id(delete_ids([1]), create_id(1, 3, 2, 0))
+        .unwrap();
+    let error = upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
+    assert_eq!(
+        (error.code(), replica.count_items(None)),
+        (ErrorCode::OutcomeUnknown, Ok(0))
+    );
+    upsert_one(&mut replica, create_id(1, 2, 1, 0)).unwrap();
+    assert_eq!(replica.count_items(None), Ok(1));
+    upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
+}
+
+#[test]
+fn expired_write_does_not_apply_even_after_its_client_returns() {
+    let mut replica = Replica::new(&["a"]);
+    upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap();
+    expire_clients(&mut replica, 1);
+    assert_eq!(replica.shard.get_client_count(), 0);
+    let mut replica = replica.save_and_restore();
+    let error = upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
+    assert_eq!(
+        (error.code(), error.applied_index),
+        (ErrorCode::ClientExpired, 3)
+    );
+
+    replica
+        .try_write_with_id(delete_ids([1]), create_id(1, 2, 1, error.applied_index))
+        .unwrap();
+    let error = upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
+    assert_eq!(
+        (error.code(), replica.count_items(None)),
+        (ErrorCode::ClientExpired, Ok(0))
+    );
+}
+
+#[test]
+fn expiry_keeps_the_results_of_later_writes() {
+    let mut replica = Replica::new(&["a"]);
+    upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap();
+    let result = upsert_one(&mut replica, create_id(2, 1, 1, 0));
+    expire_clients(&mut replica, 1);
+    assert_eq!(replica.shard.get_client_count(), 1);
+    assert_eq!(upsert_one(&mut replica, create_id(2, 1, 1, 0)), result);
+}
+
+#[test]
+fn full_table_refuses_new_clients_and_evicts_nothing() {
+    let mut replica = Replica::from_config(ShardConfig {
+        max_recorded_result_count: 10,
+        ..create_config(&["a"])
+    });
+    let mut write_as_each_client = || {
+        Vec::from_iter((0..20).map(|client| upsert_one(&mut replica, create_id(client, 1, 1, 0))))
+    };
+    let results = write_as_each_client();
+    assert_eq!(
+        results[19].as_ref().unwrap_err().code(),
+        ErrorCode::Overloaded
+    );
+    assert_eq!(write_as_each_client(), results);
+    for sequence in 2..100 {
+        upsert_one(&mut replica, create_id(0, sequence, sequence, 0)).unwrap();
+    }
+    expire_clients(&mut replica, u64::MAX);
+    let observed_index = replica.shard.get_applied_index();
+    upsert_one(&mut replica, create_id(19, 2, 2, observed_index)).unwrap();
+}

@@ -1,0 +1,171 @@
+//! Seeded fuzzing of the log entry, segment, state and index parsers. Altered files are stored with
+//! valid checksums, so that they reach the parsers.
+
+use rand::seq::IndexedRandom;
+
+use crate::model::CheckedReplica;
+use crate::support::*;
+
+fn get_case_count() -> u64 {
+    std::env::var("RAFTVEC_FUZZ_CASES").map_or(3_000, |text| text.parse().unwrap())
+}
+
+fn mutate_bytes(original: &[u8], random: &mut Random) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for _ in 0..random.random_range(1..=2) {
+        // Half of the changes go to the start, where the headers are.
+        let limit = if random.random_bool(0.5) {
+            bytes.len().min(64)
+        } else {
+            bytes.len()
+        };
+        let start = random.random_range(0..=limit);
+        let end = bytes.len().min(start + random.random_range(1..=8));
+        match random.random_range(0..10) {
+            0 => bytes.truncate(start),
+            1 => bytes.insert(start, random.random()),
+            2 => drop(bytes.drain(start..end)),
+            3 => bytes[start..end].fill(0),
+            4 => bytes[start..end].fill(u8::MAX),
+            5 => random.fill(&mut bytes[start..end]),
+            _ if start < end => bytes[start] ^= 1 << random.random_range(0..8),
+            _ => {}
+        }
+    }
+    bytes
+}
+
+fn create_reference(entry_count: usize) -> Replica {
+    let mut reference = CheckedReplica::new(2, 2_048);
+    (0..entry_count).for_each(|_| reference.apply_random_write());
+    let declaration = DeclareTenant {
+        expected_item_count: 9,
+        shard_indexes: vec![0],
+    };
+    reference
+        .replica
+        .select_tenant("declared")
+        .write(Write::DeclareTenant(declaration));
+    reference.replica
+}
+
+/// Reads may fail or return altered values, but must not panic.
+fn run_reads(replica: &mut Replica) {
+    let description = replica.select_tenant("").get_description();
+    for tenant in &description.tenants {
+        let mut operations = vec![
+            Read::Scroll(Scroll {
+                limit: 1_000,
+                projection: FULL_PROJECTION,
+                ..Scroll::default()
+            }),
+            Read::Get(Get {
+                ids: (0..50).map(ItemId::from).collect(),
+                projection: FULL_PROJECTION,
+            }),
+            Read::Count(Count {
+                filter: Some(Filter::match_any("group", [1_i64])),
+            }),
+        ];
+        for spec in description
+            .generations
+            .iter()
+            .flat_map(|status| &status.spec)
+        {
+            let query = create_query(create_vector(&spec.name, 0));
+            operations.extend([
+                Read::Query(query.clone()),
+                Read::Query(Query {
+                    exact: true,
+                    ..query
+                }),
+            ]);
+        }
+        for operation in operations {
+            let _ = replica.select_tenant(&tenant.name).read(operation);
+        }
+    }
+}
+
+#[test]
+fn altered_log_entries_apply_or_are_refused_without_effect() {
+    let commands: Vec<_> = create_reference(200)
+        .log
+        .into_iter()
+        .flat_map(|(_, command)| command)
+        .collect();
+    for seed in 0..get_case_count() / 50 {
+        println!("seed={seed}");
+        let (mut replica, mut random) = (Replica::new(&["g0"]), Random::seed_from_u64(seed));
+        for command in &commands {
+            let digest = replica.get_digest();
+            if replica
+                .apply_command(mutate_bytes(command, &mut random).into())
+                .is_err()
+            {
+                assert_eq!(replica.get_digest(), digest);
+                let _ = replica.apply_command(command.clone());
+            }
+        }
+        run_reads(&mut replica);
+        assert_eq!(
+            replica.save_and_restore().get_digest(),
+            replica.get_digest()
+        );
+    }
+}
+
+#[test]
+fn altered_snapshots_are_rejected_or_usable() {
+    let (original, later_log) = (create_reference(60), create_reference(80).log);
+    let repository = create_repository();
+    let snapshot = original.try_save(&repository).unwrap();
+    let state_file = list_files(&snapshot, false).pop().unwrap();
+    let load_bytes = |file| repository.load_file(&file).unwrap().bytes;
+    let mut restored_count = 0;
+    for seed in 0..get_case_count() {
+        println!("seed={seed}");
+        let mut random = Random::seed_from_u64(seed);
+        let any_file = snapshot
+            .manifest()
+            .contents
+            .files
+            .choose(&mut random)
+            .unwrap()
+            .file;
+        let file = if seed % 3 == 0 { state_file } else { any_file };
+        let altered = repository
+            .write_file(&[&mutate_bytes(&load_bytes(file), &mut random)])
+            .unwrap();
+        let state_bytes = replace_file_reference(&load_bytes(state_file), file, altered.file_ref());
+        let altered_state = repository.write_file(&[&state_bytes]).unwrap();
+        let manifest = replace_in_manifest(snapshot.manifest(), file, altered.file_ref());
+        let mut manifest = replace_in_manifest(&manifest, state_file, altered_state.file_ref());
+        if seed % 10 == 1 {
+            manifest.contents.state = mutate_bytes(&manifest.contents.state, &mut random).into();
+        }
+        if let Ok(mut replica) = original.try_restore(&repository, &manifest) {
+            run_reads(&mut replica);
+            replica.replay_log(&later_log);
+            replica.finish_maintenance();
+            run_reads(&mut replica);
+            let _ = replica.try_save(&create_repository());
+            restored_count += 1;
+        }
+        repository.collect_garbage().unwrap();
+    }
+    println!("restored_count={restored_count}");
+    assert!(0 < restored_count && restored_count < get_case_count());
+}
+
+#[test]
+fn command_of_another_format_version_is_refused() {
+    let command = ShardCommand {
+        format_version: 2,
+        kind: Some(shard_command::Kind::ExpireClientsThroughIndex(0)),
+    };
+    let error = Replica::new(&["a"])
+        .apply_command(command.encode_to_vec().into())
+        .unwrap_err();
+    assert!(error.message.contains("format_version=2"), "{error}");
+}

@@ -1,0 +1,14 @@
+//! Tests of the shard state machine through its public interface.
+
+mod compaction;
+mod concurrency;
+mod crashes;
+mod deduplication;
+mod fuzz;
+mod generations;
+mod items;
+mod model;
+mod search;
+mod snapshots;
+mod support;
+mod tenants;

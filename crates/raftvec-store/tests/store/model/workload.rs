@@ -1,0 +1,98 @@
+//! Random operations, most of which are valid in the model's state.
+
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::reference::Model;
+use crate::support::*;
+
+pub const TENANT_NAMES: [&str; 3] = [TENANT, "globex", "initech"];
+
+pub fn draw_id(random: &mut Random) -> ItemId {
+    match random.random_range(0..120_u64) {
+        0 => u64::MAX.into(),
+        number if number % 3 == 0 => format!("é-{number}").into(),
+        number => (number - 1).into(),
+    }
+}
+
+pub fn draw_filter(random: &mut Random, model: &Model) -> Filter {
+    match random.random_range(0..3) {
+        0 => Filter::match_any("group", [random.random_range(0..4_i64)]),
+        1 => Filter::has_id((0..30).map(|_| draw_id(random))),
+        _ => !Filter::has_vector(model.generations.choose(random).unwrap()),
+    }
+}
+
+/// Returns a write and the name of its tenant.
+pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
+    let tenant = *TENANT_NAMES.choose(random).unwrap();
+    let batch = 0..random.random_range(0..25);
+    let operation = match random.random_range(0..100) {
+        0..45 => upsert_items(batch.map(|_| draw_item(random, model, tenant))),
+        45..55 => Write::Delete(IdList {
+            ids: batch.map(|_| draw_id(random)).collect(),
+        }),
+        55..59 => Write::DeleteByFilter(draw_filter(random, model)),
+        59 => Write::DeleteTenant(DeleteTenant {}),
+        60..80 => draw_backfill(random, model, tenant),
+        _ => {
+            let (tenant, change) = draw_change(random, model, tenant);
+            return (tenant, change_generation(change));
+        }
+    };
+    (tenant, operation)
+}
+
+fn draw_item(random: &mut Random, model: &Model, tenant: &str) -> Item {
+    let is_active = |name: &str| model.tenants[tenant].active_generations.contains(name);
+    let mut generations: Vec<_> = model.generations.iter().map(String::as_str).collect();
+    generations.retain(|name| random.random_bool(if is_active(name) { 0.997 } else { 0.9 }));
+    generations.shuffle(random);
+    let mut item = create_item(draw_id(random), random.random::<u32>().into(), &generations);
+    match (random.random_range(0..400), item.vectors.first_mut()) {
+        (0, Some(vector)) => vector.values.truncate(4),
+        (1, Some(vector)) => vector.generation = "unknown".into(),
+        (2..40, _) => item.payload.clear(),
+        _ => {}
+    }
+    item
+}
+
+fn draw_backfill(random: &mut Random, model: &Model, tenant: &str) -> Write {
+    let generation = model.generations.choose(random).unwrap();
+    let items = &model.tenants[tenant].items;
+    let mut ids: Vec<_> = (0..5).map(|_| draw_id(random)).collect();
+    ids.extend(
+        items
+            .values()
+            .filter(|item| item.find_vector(generation).is_none())
+            .flat_map(|item| item.id.clone()),
+    );
+    let vectors = ids.into_iter().map(|id| BackfillVector {
+        version: items.get(&id).map_or(1, |item| item.version)
+            - u64::from(random.random_bool(0.05)),
+        id: Some(id),
+        vector: Some(create_vector(generation, random.random())),
+    });
+    Write::Backfill(Backfill {
+        vectors: vectors.collect(),
+    })
+}
+
+fn draw_change(random: &mut Random, model: &Model, tenant: &'static str) -> (&'static str, Change) {
+    let used_count = model.generations.len() + model.dropped_generations.len();
+    let name = match random.random_range(0..8) {
+        0 => format!("g{}", random.random_range(0..used_count)),
+        _ => model.generations.choose(random).unwrap().clone(),
+    };
+    let scope = if random.random_bool(0.5) { tenant } else { "" };
+    match random.random_range(0..8) {
+        0 | 1 if model.generations.len() < 3 => {
+            ("", Change::Add(create_spec(&format!("g{used_count}"))))
+        }
+        0 => ("", Change::Add(create_spec(&name))),
+        1..4 => (scope, Change::Activate(name)),
+        4..6 => (scope, Change::Deactivate(name)),
+        _ => ("", Change::Drop(name)),
+    }
+}
