@@ -1,0 +1,56 @@
+//! Embedding models.
+
+use std::array;
+
+use rand::RngExt;
+use rand_distr::StandardNormal;
+
+use crate::{Latent, Stream, compute_score, create_rng};
+
+/// A random projection. Vectors of models with different seeds are unrelated.
+pub struct Model {
+    axes: Vec<Latent>,
+}
+
+impl Model {
+    /// Creates a model whose vectors have `dimension` values.
+    pub fn new(seed: u64, dimension: usize) -> Self {
+        let mut rng = create_rng(Stream::Model, &[seed]);
+        let axes = (0..dimension).map(|_| array::from_fn(|_| rng.sample(StandardNormal)));
+        Self {
+            axes: axes.collect(),
+        }
+    }
+
+    /// Returns the number of values in each vector.
+    pub fn get_dimension(&self) -> usize {
+        self.axes.len()
+    }
+
+    /// Returns the unit-length vector of `latent`.
+    pub fn embed(&self, latent: &Latent) -> Vec<f32> {
+        let mut vector: Vec<f32> = self
+            .axes
+            .iter()
+            .map(|axis| compute_score(axis, latent))
+            .collect();
+        let scale = compute_score(&vector, &vector).sqrt().recip();
+        vector.iter_mut().for_each(|value| *value *= scale);
+        vector
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Corpus;
+
+    #[test]
+    fn vectors_have_unit_length_and_models_are_unrelated() {
+        let (_, latent) = Corpus::new(1, 10, 1).generate_query(0);
+        let [old, new] = [1, 2].map(|seed| Model::new(seed, 777).embed(&latent));
+        assert_eq!(old.len(), 777);
+        assert!((compute_score(&old, &old) - 1.0).abs() < 1e-5);
+        assert!(compute_score(&old, &new).abs() < 0.2);
+    }
+}
