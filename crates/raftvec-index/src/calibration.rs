@@ -15,6 +15,8 @@ const SERVING_COST_RATIO: usize = 30;
 const SHIFTED_SERVING_COST_RATIO: usize = 3;
 /// A calibration is repeated once the changes since reach this fraction of its node count.
 const MAX_AGE: f32 = 0.5;
+/// The beam capacity for queries that the calibration does not describe, in calibrated widths.
+const CONSERVATIVE_FACTOR: f32 = 12.0;
 
 /// When a graph search may stop.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,23 @@ pub(crate) struct SearchEffort {
     pub low_contrast: f32,
     /// The contrast at which the widening stops.
     pub high_contrast: f32,
+}
+
+impl SearchEffort {
+    /// Returns whether a hard query may stop with a beam of this contrast and capacity.
+    pub fn suffices_for_hard_query(self, contrast: f32, capacity: usize) -> bool {
+        contrast >= self.high_contrast
+            || (contrast >= self.low_contrast && self.is_conservative(capacity))
+    }
+
+    /// Returns whether any query may stop while the workload is shifted.
+    pub fn suffices_for_shifted_workload(self, contrast: f32, capacity: usize) -> bool {
+        contrast >= self.high_contrast && self.is_conservative(capacity)
+    }
+
+    fn is_conservative(self, capacity: usize) -> bool {
+        capacity as f32 >= CONSERVATIVE_FACTOR * self.beam_width
+    }
 }
 
 /// The result of measuring one set of queries.

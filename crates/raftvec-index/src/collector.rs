@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use ordered_float::OrderedFloat;
 
 use crate::graph::Candidate;
-use crate::quantizer::EncodedQuery;
+use crate::quantizer::{EncodedQuery, Record};
 use crate::slots::Slots;
 
 const PREFETCH_SLOT_COUNT: usize = 32;
@@ -38,40 +38,50 @@ impl<'a> Collector<'a> {
 
     /// Scans the searchable slots below `slot_count`. `accepts` is evaluated only for those that are
     /// near enough to be kept.
-    pub fn scan_table(&mut self, slot_count: u32, accepts: &impl Fn(u32) -> bool) {
-        let slots = self.slots;
-        let searchable = (0..slot_count).filter(|&slot| slots.get_state(slot).is_searchable());
-        self.scan_slots(searchable, accepts);
+    pub fn scan_table(&mut self, slot_count: u32, accepts: &dyn Fn(u32) -> bool) {
+        self.slots.estimate_all_distances(
+            self.query,
+            slot_count,
+            #[inline(always)]
+            |slot, record, distance| {
+                self.offer_slot(slot, record, distance, accepts);
+            },
+        );
     }
 
     /// Like `scan_table`, for slots that need not be contiguous.
-    pub fn scan_list(&mut self, slots: &[u32], accepts: &impl Fn(u32) -> bool) {
+    pub fn scan_list(&mut self, slots: &[u32], accepts: &dyn Fn(u32) -> bool) {
         for block in slots.chunks(PREFETCH_SLOT_COUNT) {
             self.slots.prefetch_records(block);
-            self.scan_slots(block.iter().copied(), accepts);
+            self.slots.estimate_distances(
+                self.query,
+                block,
+                #[inline(always)]
+                |slot, record, distance| {
+                    self.offer_slot(slot, record, distance, accepts);
+                },
+            );
         }
-    }
-
-    fn scan_slots(&mut self, slots: impl Iterator<Item = u32>, accepts: &impl Fn(u32) -> bool) {
-        let query = self.query;
-        self.slots
-            .estimate_distances(query, slots, |slot, record, distance| {
-                let error = query.compute_error_bound(record, distance);
-                if !self.is_beyond_threshold(distance - error) && accepts(slot) {
-                    self.add_slot(slot, distance, error);
-                }
-            });
     }
 
     /// Adds slots that are already accepted.
     pub fn add_matches(&mut self, matches: &[Candidate]) {
         for &Candidate { slot, distance } in matches {
-            let error = self
-                .query
-                .compute_error_bound(self.slots.get_record(slot), distance);
-            if !self.is_beyond_threshold(distance - error) {
-                self.add_slot(slot, distance, error);
-            }
+            self.offer_slot(slot, self.slots.get_record(slot), distance, &|_| true);
+        }
+    }
+
+    #[inline(always)]
+    fn offer_slot(
+        &mut self,
+        slot: u32,
+        record: Record,
+        distance: f32,
+        accepts: &dyn Fn(u32) -> bool,
+    ) {
+        let error = self.query.compute_error_bound(record, distance);
+        if !self.is_beyond_threshold(distance - error) {
+            self.add_if_accepted(slot, distance, error, accepts);
         }
     }
 
@@ -81,8 +91,18 @@ impl<'a> Collector<'a> {
         lower_bound > self.threshold
     }
 
+    #[cold]
     #[inline(never)]
-    fn add_slot(&mut self, slot: u32, distance: f32, error: f32) {
+    fn add_if_accepted(
+        &mut self,
+        slot: u32,
+        distance: f32,
+        error: f32,
+        accepts: &dyn Fn(u32) -> bool,
+    ) {
+        if !accepts(slot) {
+            return;
+        }
         self.candidates.push((slot, distance - error));
         let upper_bound = distance + error;
         if upper_bound.is_finite() && upper_bound < self.threshold {

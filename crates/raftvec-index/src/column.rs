@@ -1,5 +1,8 @@
 //! A growable array whose elements never move, so that readers need no lock.
 
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::slice::ChunksExact;
 use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU32, AtomicU64, Ordering};
 
 use memmap2::MmapMut;
@@ -109,6 +112,22 @@ impl<T: Element> Column<T> {
         let offset = (slot as usize - get_chunk_start(chunk_index)) * self.stride;
         // SAFETY: the chunk is aligned, initialized, contains this slot, and lives as long as self.
         unsafe { std::slice::from_raw_parts(chunk.add(offset), self.stride) }
+    }
+
+    /// Returns the reserved slots below `slot_count` and their elements, one chunk at a time.
+    pub fn iter_chunks(
+        &self,
+        slot_count: u32,
+    ) -> impl Iterator<Item = (Range<u32>, ChunksExact<'_, T>)> {
+        (0..CHUNK_COUNT).map_while(move |index| {
+            let slots =
+                get_chunk_start(index) as u32..slot_count.min(get_chunk_start(index + 1) as u32);
+            let chunk = NonNull::new(self.chunks[index].load(Ordering::Acquire))?;
+            // SAFETY: the chunk is aligned, initialized, contains `slots`, and lives as long as self.
+            let elements =
+                unsafe { std::slice::from_raw_parts(chunk.as_ptr(), slots.len() * self.stride) };
+            Some((slots, elements.chunks_exact(self.stride)))
+        })
     }
 
     /// Reserves the first slots and overwrites them with `bytes`, in parallel.

@@ -1,15 +1,13 @@
 //! The cost model that chooses between a scan and a graph search.
 //!
-//! The unit of cost is the scan of one row, about 4 ns at 128 dimensions.
+//! The unit of cost is the scan of one row, about 7 ns at 128 dimensions.
 
-/// No graph search uses a narrower beam.
-pub(crate) const MIN_BEAM_WIDTH: usize = 16;
 /// A table gets a graph once a search with this beam width is cheaper than a scan.
 const BREAK_EVEN_BEAM_WIDTH: usize = 64;
 /// About 20 distances at random addresses, and the beam's bookkeeping.
 const EXPANSION_COST: usize = 128;
 /// One filter call, about 300 ns, takes as long as scanning this many code bytes.
-const FILTER_COST_BYTES: f64 = 10_000.0;
+const FILTER_COST_BYTES: f64 = 5_500.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CostModel {

@@ -9,8 +9,6 @@ use crate::table::{Table, TableState};
 use crate::workload::QueryReport;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
 
-/// The beam capacity for queries that the calibration does not describe, in calibrated widths.
-const CONSERVATIVE_FACTOR: usize = 12;
 const RERANK_PREFETCH_COUNT: usize = 16;
 
 pub(crate) struct SearchRequest<'a, R> {
@@ -28,19 +26,6 @@ struct GraphPlan {
     /// Whether recent queries were harder than the calibrated ones.
     is_workload_shifted: bool,
     linked_count: usize,
-}
-
-impl GraphPlan {
-    /// Returns whether a search may stop. `is_hard` describes the query at the calibrated width.
-    fn is_satisfied(&self, is_hard: bool, contrast: f32, capacity: usize) -> bool {
-        let is_wide = (capacity / CONSERVATIVE_FACTOR) as f32 >= self.effort.beam_width;
-        let has_high_contrast = contrast >= self.effort.high_contrast;
-        if self.is_workload_shifted {
-            is_wide && has_high_contrast
-        } else {
-            !is_hard || has_high_contrast || (is_wide && contrast >= self.effort.low_contrast)
-        }
-    }
 }
 
 impl<R: RowSource> SearchRequest<'_, R> {
@@ -129,9 +114,16 @@ impl<R: RowSource> SearchRequest<'_, R> {
             let is_hard = *report
                 .is_hard
                 .get_or_insert(contrast < plan.effort.low_contrast);
-            if plan.is_satisfied(is_hard, contrast, search.get_capacity())
-                && is_order_reliable(table, query, &matches)
-            {
+            let is_sufficient = if plan.is_workload_shifted {
+                plan.effort
+                    .suffices_for_shifted_workload(contrast, search.get_capacity())
+            } else {
+                !is_hard
+                    || plan
+                        .effort
+                        .suffices_for_hard_query(contrast, search.get_capacity())
+            };
+            if is_sufficient && is_order_reliable(table, query, &matches) {
                 return Some(matches);
             }
             beam_width += beam_width.div_ceil(2);

@@ -4,7 +4,8 @@
 //! The crate keeps this *reuse invariant*: a reader holds a [`Pin`](crate::table::Pin), and reads
 //! only the records of slots that it saw in a searchable state, in the link queue, among the entry
 //! points or as the target of an edge while holding it. The sweep frees a slot only after it has
-//! removed all those references and every earlier pin has been dropped.
+//! removed all those references and every earlier pin has been dropped. Records are written under
+//! the table's lock, so its holder may read any.
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 
@@ -26,6 +27,16 @@ pub(crate) enum SlotState {
 }
 
 impl SlotState {
+    #[inline(always)]
+    fn load(state: &AtomicU8) -> Self {
+        match state.load(Ordering::Acquire) {
+            0 => Self::Free,
+            1 => Self::Unlinked,
+            2 => Self::Linked,
+            _ => Self::Deleted,
+        }
+    }
+
     #[inline(always)]
     pub fn is_searchable(self) -> bool {
         matches!(self, Self::Unlinked | Self::Linked)
@@ -73,12 +84,7 @@ impl Slots {
 
     #[inline(always)]
     pub fn get_state(&self, slot: u32) -> SlotState {
-        match self.states.get(slot)[0].load(Ordering::Acquire) {
-            0 => SlotState::Free,
-            1 => SlotState::Unlinked,
-            2 => SlotState::Linked,
-            _ => SlotState::Deleted,
-        }
+        SlotState::load(&self.states.get(slot)[0])
     }
 
     pub fn is_linked(&self, slot: u32) -> bool {
@@ -104,10 +110,7 @@ impl Slots {
 
     #[inline(always)]
     pub fn get_record(&self, slot: u32) -> Record<'_> {
-        let words = self.records.get(slot);
-        // SAFETY: `AtomicU32` has the layout of `u32`. Only `fill_slot` writes a record, to a free
-        // slot, and by the reuse invariant no reader refers to a free slot.
-        Record(unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), words.len()) })
+        view_record(self.records.get(slot))
     }
 
     #[inline(always)]
@@ -129,13 +132,64 @@ impl Slots {
     pub fn estimate_distances(
         &self,
         query: &EncodedQuery,
-        slots: impl Iterator<Item = u32>,
+        slots: &[u32],
+        consume: impl FnMut(u32, Record, f32),
+    ) {
+        let records = slots.iter().map(
+            #[inline(always)]
+            |&slot| (slot, self.get_record(slot)),
+        );
+        self.estimate_record_distances(query, records, consume);
+    }
+
+    /// Like `estimate_distances`, for all searchable slots below `slot_count`.
+    #[inline(always)]
+    pub fn estimate_all_distances(
+        &self,
+        query: &EncodedQuery,
+        slot_count: u32,
+        mut consume: impl FnMut(u32, Record, f32),
+    ) {
+        for ((slots, states), (_, records)) in self
+            .states
+            .iter_chunks(slot_count)
+            .zip(self.records.iter_chunks(slot_count))
+        {
+            let mut items = slots.zip(states).zip(records);
+            let searchable = std::iter::from_fn(
+                #[inline(always)]
+                || {
+                    loop {
+                        let ((slot, state), words) = items.next()?;
+                        if SlotState::load(&state[0]).is_searchable() {
+                            return Some((slot, view_record(words)));
+                        }
+                    }
+                },
+            );
+            self.estimate_record_distances(
+                query,
+                searchable,
+                #[inline(always)]
+                |slot, record, distance| {
+                    consume(slot, record, distance);
+                },
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn estimate_record_distances<'a>(
+        &self,
+        query: &EncodedQuery,
+        records: impl Iterator<Item = (u32, Record<'a>)>,
         mut consume: impl FnMut(u32, Record, f32),
     ) {
         self.multiply_records(
             query.get_record(),
-            slots.map(|slot| (slot, slot)),
-            |slot, record, product| {
+            records,
+            #[inline(always)]
+            move |slot, record, product| {
                 consume(slot, record, query.estimate_distance(record, product));
             },
         );
@@ -150,25 +204,46 @@ impl Slots {
         mut consume: impl FnMut(T, f32),
     ) {
         let origin = self.get_record(origin);
-        self.multiply_records(origin, items, |item, record, product| {
-            consume(item, origin.estimate_squared_distance(record, product));
-        });
+        let records = items.map(
+            #[inline(always)]
+            |(slot, item)| (item, self.get_record(slot)),
+        );
+        self.multiply_records(
+            origin,
+            records,
+            #[inline(always)]
+            move |item, record, product| {
+                consume(item, origin.estimate_squared_distance(record, product));
+            },
+        );
     }
 
+    /// The closures on this path need `inline(always)` to become part of the kernel's loop.
     #[inline(always)]
-    fn multiply_records<T>(
+    fn multiply_records<'a, T>(
         &self,
         origin: Record,
-        items: impl Iterator<Item = (u32, T)>,
+        records: impl Iterator<Item = (T, Record<'a>)>,
         mut consume: impl FnMut(T, Record, i32),
     ) {
-        let codes = items.map(|(slot, item)| {
-            let record = self.get_record(slot);
-            ((item, record), record.get_code())
-        });
-        self.kernel
-            .multiply_codes(origin.get_code(), codes, |(item, record), product| {
+        let codes = records.map(
+            #[inline(always)]
+            |(item, record)| ((item, record), record.get_code()),
+        );
+        self.kernel.multiply_codes(
+            origin.get_code(),
+            codes,
+            #[inline(always)]
+            move |(item, record), product| {
                 consume(item, record, product);
-            });
+            },
+        );
     }
+}
+
+#[inline(always)]
+fn view_record(words: &[AtomicU32]) -> Record<'_> {
+    // SAFETY: `AtomicU32` has the layout of `u32`. Only `fill_slot` writes a record, to a free slot,
+    // and by the reuse invariant no reader refers to that slot meanwhile.
+    Record(unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), words.len()) })
 }

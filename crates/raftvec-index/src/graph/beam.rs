@@ -222,14 +222,12 @@ impl<'a> BeamSearch<'a> {
 
         let mut entries = [Entry::default(); MAX_DEGREE];
         let mut index = 0;
-        self.graph.slots.estimate_distances(
-            self.query,
-            unvisited.iter().copied(),
-            |slot, _, distance| {
+        self.graph
+            .slots
+            .estimate_distances(self.query, unvisited, |slot, _, distance| {
                 entries[index] = Entry::new(slot, distance);
                 index += 1;
-            },
-        );
+            });
         for &entry in &entries[..count] {
             if self
                 .buffers

@@ -4,10 +4,11 @@ use rand::prelude::*;
 
 use super::prune::EdgeCandidate;
 use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
-use crate::planner::MIN_BEAM_WIDTH;
 use crate::quantizer::EncodedQuery;
 
-const LINK_BEAM_WIDTH: usize = 96;
+const LINK_BEAM_WIDTH: usize = 64;
+/// Narrower than any query's beam, so a query expands every node that this search does.
+const ANCHOR_BEAM_WIDTH: usize = 16;
 /// Leaves most of a list to the edges that pruning selects.
 const MAX_ANCHOR_COUNT: usize = 8;
 const MAX_ANCHOR_DEPTH: usize = 64;
@@ -33,13 +34,13 @@ impl Graph<'_> {
 
     /// Replaces the lost anchor of `slot`. The result is as for `link_node`.
     pub fn anchor_node(&self, slot: u32) -> bool {
-        self.add_anchor(slot, &self.find_nearest_nodes(slot, MIN_BEAM_WIDTH))
+        self.add_anchor(slot, &self.find_nearest_nodes(slot, ANCHOR_BEAM_WIDTH))
     }
 
-    /// Adds an anchor to `slot` if the narrowest search for its own vector does not reach it.
+    /// Adds an anchor to `slot` if a narrow search for its own vector does not reach it.
     /// Returns false if that search ends in another cluster, so that `slot` should be an entry point.
     pub fn ensure_findable(&self, slot: u32) -> bool {
-        let nearest = self.find_nearest_nodes(slot, MIN_BEAM_WIDTH);
+        let nearest = self.find_nearest_nodes(slot, ANCHOR_BEAM_WIDTH);
         let mut edges = nearest
             .iter()
             .flat_map(|node| self.adjacency.iter_edges(node.slot));

@@ -9,13 +9,14 @@ use super::Progress;
 use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, SAMPLE_SIZE, SearchEffort};
 use crate::collector::Collector;
 use crate::graph::BeamSearch;
-use crate::planner::MIN_BEAM_WIDTH;
 use crate::search::rerank_rows;
 use crate::table::Table;
 use crate::{Neighbor, RowSource};
 
 /// The lower confidence bound of the mean recall must reach this. The promise is 0.95.
 const TARGET_RECALL: f32 = 0.96;
+/// A narrower beam often reaches the target, but leaves no margin for an unusual query.
+const MIN_BEAM_WIDTH: usize = 32;
 const STANDARD_ERROR_COUNT: f32 = 2.0;
 /// A query that reaches this recall for every k is not measured with wider beams.
 const SATURATED_RECALL: f32 = 0.99;
@@ -172,12 +173,40 @@ impl Measurement {
 
     /// Returns the effort and the mean recall of a beam width, if it is sufficient.
     fn evaluate_width(&self, width_index: usize, k_index: usize) -> Option<(SearchEffort, f32)> {
-        let (recalls, mut contrasts): (Vec<f32>, Vec<f32>) = self
-            .curves
-            .iter()
-            .filter_map(|curve| curve.get(width_index).or(curve.last()))
-            .map(|by_k| (by_k[k_index].recall, by_k[k_index].contrast))
-            .unzip();
+        let curves = self.curves.iter().filter(|curve| !curve.is_empty());
+        let get_observation =
+            |curve: &Curve, index: usize| curve[index.min(curve.len() - 1)][k_index];
+        let mut contrasts: Vec<f32> = curves
+            .clone()
+            .map(|curve| get_observation(curve, width_index).contrast)
+            .collect();
+        contrasts.sort_unstable_by(f32::total_cmp);
+        let get_quantile = |quantile: f32| {
+            contrasts
+                .get((contrasts.len() as f32 * quantile) as usize)
+                .copied()
+        };
+        let effort = SearchEffort {
+            beam_width: self.beam_widths[width_index] as f32,
+            low_contrast: get_quantile(LOW_CONTRAST_QUANTILE)?,
+            high_contrast: get_quantile(HIGH_CONTRAST_QUANTILE)?,
+        };
+
+        // Follows a curve to the width at which a search with this effort would stop.
+        let replay_search = |curve: &Curve| {
+            let first = get_observation(curve, width_index);
+            if first.contrast >= effort.low_contrast {
+                return first.recall;
+            }
+            let last_index = (width_index..curve.len()).find(|&index| {
+                effort.suffices_for_hard_query(
+                    curve[index][k_index].contrast,
+                    self.beam_widths[index],
+                )
+            });
+            get_observation(curve, last_index.unwrap_or(curve.len())).recall
+        };
+        let recalls: Vec<f32> = curves.map(replay_search).collect();
         let count = recalls.len() as f32;
         let mean = recalls.iter().sum::<f32>() / count;
         let variance = recalls
@@ -187,13 +216,6 @@ impl Measurement {
             / count;
         // The last term allows for one query with recall 0 that the sample happened not to contain.
         let lower_bound = mean - STANDARD_ERROR_COUNT * (variance / count).sqrt() - 1.0 / count;
-
-        contrasts.sort_unstable_by(f32::total_cmp);
-        let effort = SearchEffort {
-            beam_width: self.beam_widths[width_index] as f32,
-            low_contrast: *contrasts.get((count * LOW_CONTRAST_QUANTILE) as usize)?,
-            high_contrast: *contrasts.get((count * HIGH_CONTRAST_QUANTILE) as usize)?,
-        };
         (lower_bound >= TARGET_RECALL).then_some((effort, mean))
     }
 }

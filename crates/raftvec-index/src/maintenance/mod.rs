@@ -88,7 +88,7 @@ fn run_job<T>(
 const STEP_BUDGET: usize = 300_000;
 /// Cost of reading one edge list, in the unit of `STEP_BUDGET`.
 const LIST_COST: usize = 8;
-/// Cost of a search with the narrowest beam, in the unit of `STEP_BUDGET`.
+/// Cost of a search for an anchor, in the unit of `STEP_BUDGET`.
 const SEARCH_COST: usize = 2500;
 
 /// Passes items to `process`, which returns their cost, until `STEP_BUDGET` is spent. Returns

@@ -14,6 +14,10 @@ fn recall_holds_after_deleting_the_nearest_rows() {
     let (mut recall_before_repair, mut recall_after_repair) = (0.0, 0.0);
     for query in queries.chunks(1) {
         let mut fixture = original.reload();
+        // Ordinary queries end the conservative searches that follow a load.
+        for ordinary_query in generator.sample_clustered(100) {
+            fixture.search(&ordinary_query, 10, None);
+        }
         fixture.remove_rows(
             fixture
                 .search_exact(&query[0], 2000, None)
@@ -22,6 +26,7 @@ fn recall_holds_after_deleting_the_nearest_rows() {
         );
         recall_before_repair += fixture.measure_recall(query, 10, None) / queries.len() as f64;
         fixture.finish_maintenance();
+        fixture.assert_graph_is_connected();
         recall_after_repair += fixture.measure_recall(query, 10, None) / queries.len() as f64;
     }
     println!("recall before repair {recall_before_repair:.4}, after {recall_after_repair:.4}");
@@ -59,6 +64,7 @@ fn recall_and_memory_hold_through_200_rounds_of_churn() {
         fixture.finish_maintenance();
         fixture.assert_recall(&generator.sample_clustered(60), 10, None);
         assert!(fixture.get_memory_bytes() < initial_bytes * 12 / 10);
+        fixture.assert_graph_is_connected();
     }
     assert!(fixture.get_beam_width(10).unwrap() < 2.0 * initial_width);
     fixture

@@ -81,6 +81,7 @@ fn searches_and_saves_are_correct_during_writes_and_parallel_maintenance() {
     });
     let fixture = shared.into_inner();
     fixture.finish_maintenance();
+    fixture.assert_graph_is_connected();
     fixture.assert_recall(
         &Generator::new(DIMENSION, 1).sample_clustered(500),
         10,

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::prelude::*;
 
+use crate::graph::{Edge, SlotSet};
 use crate::planner::CostModel;
+use crate::slots::SlotState;
 use crate::*;
 
 pub const TENANT: u32 = 7;
@@ -231,6 +233,27 @@ impl Fixture {
             recall >= MIN_RECALL,
             "recall={recall} is less than {MIN_RECALL}"
         );
+    }
+
+    /// Asserts that no edge leads to a free slot, and that a path leads to every linked one.
+    pub fn assert_graph_is_connected(&self) {
+        let table = self.index.get_tenant(TENANT).unwrap().get_tables().current;
+        let state = table.state.lock();
+        let mut reached = SlotSet::default();
+        let mut pending = state.entry_points.to_vec();
+        while let Some(slot) = pending.pop() {
+            if reached.insert(slot) {
+                pending.extend(table.adjacency.iter_edges(slot).map(Edge::get_target));
+            }
+        }
+        for slot in 0..state.slot_count {
+            let forbidden = if reached.contains(slot) {
+                SlotState::Free
+            } else {
+                SlotState::Linked
+            };
+            assert_ne!(table.slots.get_state(slot), forbidden, "slot={slot}");
+        }
     }
 
     /// Returns those of `rows` that a search for their own vector does not return.

@@ -85,6 +85,7 @@ fn duplicates_and_outliers_are_found_and_do_not_hide_other_rows() {
     }
     fixture.finish_maintenance();
     assert!(fixture.get_beam_width(10).is_some());
+    fixture.assert_graph_is_connected();
     assert_eq!(fixture.list_unfindable_rows(outlier_rows), [0; 0]);
     fixture.assert_recall(&generator.sample_clustered(200), 10, None);
     for k in [10, 1000] {
