@@ -48,9 +48,7 @@ and gets and 250 ms for scans and writes. A fixed delay would double the load on
 A caller's own id (`Idempotency-Key`) has a trap. Router A splits a declared tenant's batch, and
 only the home shard's part applies. The retry reaches router B, which lacks the layout and sends the
 whole batch to the home shard. That shard finds the id and acknowledges, and the other parts are
-lost. Checking the layout before the duplicate fixes this but breaks the opposite case: write,
-delete the tenant, declare it, retry, and the items return. The router therefore hashes the layout
-version into the id, and shards look for duplicates first.
+lost. The router therefore hashes the layout version into the id.
 
 A refusal of a call with a caller's id covers that call only. The router cannot know of an earlier
 call, and answering "unknown" to every such call would take refusals away from exactly the callers

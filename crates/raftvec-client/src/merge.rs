@@ -201,7 +201,12 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
             .or_default()
             .push((tenant.item_count, &tenant.generations[..]));
     }
-    let tenants = parts_by_tenant.into_iter().map(|(name, tenant_parts)| {
+    let tenants = parts_by_tenant.into_iter().map(|(name, mut tenant_parts)| {
+        // The home shard lists a declared tenant even if it is not among the tenant's shards, and
+        // then it does not receive the tenant's activations.
+        if tenant_parts.iter().any(|(item_count, _)| *item_count > 0) {
+            tenant_parts.retain(|(item_count, _)| *item_count > 0);
+        }
         let (item_count, generations) = merge_coverage(&tenant_parts);
         TenantStatus {
             name: name.to_owned(),

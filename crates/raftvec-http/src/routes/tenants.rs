@@ -91,6 +91,7 @@ pub async fn list_shard_keys(context: Context) -> HttpResult {
     let tenants = describe_tenants(&context).await?;
     let shard_keys: Value = tenants
         .iter()
+        .filter(|tenant| tenant.item_count > 0)
         .map(|tenant| json!({"key": tenant.name}))
         .collect();
     Ok(context.build_response(json!({"shard_keys": shard_keys})))
