@@ -1,5 +1,6 @@
 //! `raftvec cluster`: the commands that manage nodes.
 
+use clap::builder::NonEmptyStringValueParser;
 use reqwest::Method;
 use serde_json::json;
 
@@ -42,9 +43,12 @@ pub enum ClusterCommand {
     ForceRejoin {
         #[command(flatten)]
         client: AdminClient,
-        /// Collection whose replicas wait [default: the catalog]
-        #[arg(long)]
+        /// Collection whose replicas wait
+        #[arg(long, required_unless_present = "catalog", value_parser = NonEmptyStringValueParser::new())]
         collection: Option<String>,
+        /// Select the catalog instead of a collection
+        #[arg(long, conflicts_with = "collection")]
+        catalog: bool,
         /// Index of one shard [default: every shard]
         #[arg(long, requires = "collection")]
         shard: Option<u32>,
@@ -103,6 +107,7 @@ pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> 
         ClusterCommand::ForceRejoin {
             client,
             collection,
+            catalog: _,
             shard,
             accept_data_loss,
         } => {

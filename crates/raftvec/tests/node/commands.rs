@@ -1,0 +1,73 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use raftvec_api::ClusterStatus;
+use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
+use serde_json::json;
+
+use crate::{BINARY, assert_command_fails, run_command};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_is_initialized_inspected_and_shrunk() -> Result<()> {
+    let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 4))?;
+    cluster.start_nodes()?;
+    let url = format!("http://{}", cluster.nodes[1].http_address);
+    let run_cluster_command =
+        async |arguments: &str| run_command(&format!("cluster {arguments} --url {url}")).await;
+
+    assert!(
+        wait_until(TIMEOUT, || run_cluster_command("init"))
+            .await?
+            .starts_with("Initialized cluster")
+    );
+    cluster.wait_until_ready().await?;
+    assert!(
+        run_cluster_command("init")
+            .await?
+            .contains("already initialized")
+    );
+
+    let collection = json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 4});
+    reqwest::Client::new()
+        .put(format!("{url}/collections/a%22b"))
+        .json(&collection)
+        .send()
+        .await?
+        .error_for_status()?;
+    let report = run_cluster_command("status").await?;
+    assert_eq!(
+        report
+            .lines()
+            .filter(|line| line.starts_with("a\"b/"))
+            .count(),
+        12,
+        "{report}"
+    );
+    let metrics = reqwest::get(format!("{url}/metrics")).await?.text().await?;
+    assert!(
+        metrics.contains(r#"raftvec_replica_items{collection="a\"b","#),
+        "{metrics}"
+    );
+
+    assert_command_fails(&format!("cluster drain n9 --url {url}"), "n9").await;
+    assert_command_fails(&format!("cluster remove n1 --url {url}"), "drain").await;
+    assert_command_fails(
+        &format!("cluster force-rejoin --catalog --url {url}"),
+        "loses every acknowledged write",
+    )
+    .await;
+    run_cluster_command("drain n1").await?;
+    wait_until(TIMEOUT, || run_cluster_command("remove n1")).await?;
+    let status: ClusterStatus = serde_json::from_str(&run_cluster_command("status --json").await?)?;
+    assert_eq!(
+        status
+            .nodes
+            .iter()
+            .map(|node| node.replicas.len())
+            .collect::<Vec<_>>(),
+        [4, 4, 4]
+    );
+    Ok(())
+}

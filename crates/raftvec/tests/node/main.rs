@@ -1,0 +1,30 @@
+//! Tests of the command line, credentials and overload handling, on real processes.
+
+mod commands;
+mod credentials;
+mod overload;
+
+use anyhow::{Result, ensure};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_raftvec");
+
+/// Runs `raftvec` with the words of `arguments`. Returns its standard output, or its standard
+/// error if it fails.
+async fn run_command(arguments: &str) -> Result<String> {
+    let output = tokio::process::Command::new(BINARY)
+        .args(arguments.split_whitespace())
+        .kill_on_drop(true)
+        .output()
+        .await?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8(output.stderr)?
+    );
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+async fn assert_command_fails(arguments: &str, expected_text: &str) {
+    let error = run_command(arguments).await.unwrap_err().to_string();
+    assert!(error.contains(expected_text), "{arguments}: {error}");
+}
