@@ -1,0 +1,117 @@
+//! Checks a finished run against its record and against brute force.
+
+mod answers;
+mod contents;
+mod recall;
+mod versions;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use self::contents::ContentCheck;
+pub use self::recall::Recall;
+use self::versions::VersionIndex;
+use crate::record::QueryRecord;
+use crate::{Dataset, Recovery, Workload};
+
+const MIN_RECALL: f64 = 0.95;
+/// Bounds the rounding error of a score or a vector value after the database has normalized it.
+const FLOAT_TOLERANCE: f32 = 2e-5;
+const REPORTED_VIOLATION_COUNT: usize = 10;
+
+/// The result of [`check_run`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    /// Incorrect answers, counts and stored rows.
+    pub violation_count: usize,
+    /// Descriptions of the first few violations.
+    pub first_violations: Vec<String>,
+    /// Upserts and deletes of single rows, the bulk load included.
+    pub acknowledged_operation_count: usize,
+    /// Write requests that were refused or whose outcome is unknown.
+    pub failed_write_count: usize,
+    /// Answers whose hits were checked.
+    pub checked_answer_count: usize,
+    /// Ids that were looked up on every replica.
+    pub checked_row_count: usize,
+    /// By tenant size, and for each returning replica.
+    pub recall: BTreeMap<String, Recall>,
+}
+
+impl Verdict {
+    /// Describes each condition on correctness or recall that does not hold.
+    pub fn list_failed_conditions(&self) -> Vec<String> {
+        let mut conditions = Vec::new();
+        if let Some(first) = self.first_violations.first() {
+            conditions.push(format!(
+                "history: {} violations, the first: {first}",
+                self.violation_count
+            ));
+        }
+        if self.recall.is_empty() {
+            conditions.push("recall: no query was answered".to_owned());
+        }
+        for (group, Recall { mean, .. }) in &self.recall {
+            if *mean < MIN_RECALL {
+                conditions.push(format!(
+                    "recall: {group} has {mean:.4}, the minimum is {MIN_RECALL}"
+                ));
+            }
+        }
+        conditions
+    }
+}
+
+/// What all checks work from.
+struct Evidence<'a> {
+    dataset: &'a Dataset,
+    queries: &'a [QueryRecord],
+    versions: VersionIndex,
+}
+
+/// Checks every recorded answer, the contents of every replica, and recall.
+///
+/// It consumes the record and occupies all cores, so call it once, after all load has ended.
+pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<Verdict> {
+    let record = std::mem::take(&mut *workload.record.lock());
+    let (dataset, queries, now) = (&workload.dataset, &record.queries, workload.get_time());
+    let first_read_time = queries
+        .iter()
+        .map(|query| query.interval.start)
+        .min()
+        .unwrap_or(now);
+    let versions = VersionIndex::new(
+        &record.writes,
+        dataset.corpus.get_tenant_count(),
+        first_read_time,
+    );
+    let evidence = Evidence {
+        dataset,
+        queries,
+        versions,
+    };
+
+    let contents = ContentCheck::run(&evidence, workload.database.as_ref(), now)
+        .await
+        .context("cannot read the rows back")?;
+    let mut violations = answers::find_incorrect_answers(&evidence);
+    violations.extend(contents.violations);
+    Ok(Verdict {
+        violation_count: violations.len(),
+        first_violations: violations
+            .into_iter()
+            .take(REPORTED_VIOLATION_COUNT)
+            .collect(),
+        acknowledged_operation_count: record.count_acknowledged_operations(),
+        failed_write_count: record
+            .writes
+            .iter()
+            .filter(|write| write.result.is_err())
+            .count(),
+        checked_answer_count: queries.iter().filter(|query| query.result.is_ok()).count(),
+        checked_row_count: contents.checked_row_count,
+        recall: recall::measure_recall(&evidence, recoveries),
+    })
+}

@@ -1,0 +1,290 @@
+//! [`Database`] over the raftvec client.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use raftvec_api::read_request::Operation as ReadOperation;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::write_request::Operation as WriteOperation;
+use raftvec_api::{
+    CollectionSpec, Count, GenerationSpec, Get, IdList, Item, Metric, Node, Projection, Query,
+    ReadRequest, SessionToken, Target, Upsert, Vector, WriteRequest,
+};
+use raftvec_client::{Client, GrpcConfig, RequestOptions};
+use raftvec_synthetic::Neighbor;
+
+use crate::{Database, Dataset, NEIGHBOR_COUNT, QueryRequest, ReplicaState, Row, WriteError};
+
+/// One task on each side drives a connection, so a single one cannot saturate a node's cores.
+const CONNECTIONS_PER_NODE: usize = 4;
+
+/// A session on a raftvec collection.
+pub struct RaftvecDatabase {
+    collection: Arc<Collection>,
+    token: Mutex<SessionToken>,
+}
+
+struct Collection {
+    spec: CollectionSpec,
+    clients: Vec<Client>,
+    replica_nodes: Vec<Node>,
+}
+
+impl RaftvecDatabase {
+    /// Creates an empty collection with a random name for `dataset`. Replicas are numbered in the
+    /// order of `grpc_addresses`.
+    pub async fn create(
+        grpc_addresses: &[String],
+        config: &GrpcConfig,
+        dataset: &Dataset,
+    ) -> Result<Self> {
+        let clients = (0..CONNECTIONS_PER_NODE)
+            .map(|_| Client::new(grpc_addresses, config.clone()))
+            .collect::<Result<Vec<_>, _>>()?;
+        let spec = build_collection_spec(dataset);
+        let created = clients[0]
+            .create_collection(spec.clone())
+            .await
+            .context("cannot create the collection")?;
+        let placement = created
+            .shards
+            .first()
+            .context("the collection has no shard")?;
+        let mut replica_nodes = clients[0].refresh_topology().await?.nodes.clone();
+        replica_nodes.retain(|node| placement.node_ids.contains(&node.id));
+        replica_nodes.sort_by_key(|node| {
+            grpc_addresses
+                .iter()
+                .position(|address| *address == node.grpc_address)
+        });
+        Ok(Self {
+            collection: Arc::new(Collection {
+                spec,
+                clients,
+                replica_nodes,
+            }),
+            token: Mutex::new(SessionToken::new(created.uuid, 0, 0)),
+        })
+    }
+
+    fn select_client(&self) -> &Client {
+        &self.collection.clients[rand::random_range(..CONNECTIONS_PER_NODE)]
+    }
+
+    fn build_target(&self, tenant: u32) -> Target {
+        let spec = &self.collection.spec;
+        Target {
+            collection: spec.name.clone(),
+            tenant: if spec.multi_tenant {
+                format!("tenant-{tenant}")
+            } else {
+                String::new()
+            },
+            route: None,
+        }
+    }
+
+    fn merge_token(&self, token: Option<SessionToken>) {
+        self.token.lock().merge(&token.unwrap_or_default());
+    }
+
+    async fn send_write(&self, tenant: u32, operation: WriteOperation) -> Result<(), WriteError> {
+        let request = WriteRequest {
+            target: Some(self.build_target(tenant)),
+            write_id: None,
+            operation: Some(operation),
+        };
+        let result = self
+            .select_client()
+            .write(request, RequestOptions::default())
+            .await;
+        let response = result.map_err(|error| WriteError {
+            is_refusal: error.is_refusal(),
+            message: error.to_string(),
+        })?;
+        self.merge_token(response.token);
+        Ok(())
+    }
+
+    async fn send_read(
+        &self,
+        tenant: u32,
+        uses_token: bool,
+        replica_index: Option<usize>,
+        operation: ReadOperation,
+    ) -> Result<ReadResult> {
+        let request = ReadRequest {
+            target: Some(self.build_target(tenant)),
+            tokens: Vec::from_iter(uses_token.then(|| self.token.lock().clone())),
+            max_staleness_ms: None,
+            operation: Some(operation),
+        };
+        let options = RequestOptions {
+            node_id: replica_index.map(|index| self.collection.replica_nodes[index].id),
+            ..RequestOptions::default()
+        };
+        let response = self.select_client().read(request, options).await?;
+        self.merge_token(response.token);
+        response.result.context("the response has no result")
+    }
+
+    fn convert_item(&self, item: &Item) -> Result<Row> {
+        let generations = self.collection.spec.generations.iter();
+        let vectors = generations.filter_map(|generation| item.find_vector(&generation.name));
+        Ok(Row {
+            id: get_numeric_id(item)?,
+            vectors: vectors.map(Vector::to_floats).collect(),
+        })
+    }
+}
+
+fn build_collection_spec(dataset: &Dataset) -> CollectionSpec {
+    let generations = dataset.generations.iter().map(|generation| GenerationSpec {
+        name: generation.name.clone(),
+        dimension: generation.model.get_dimension() as u32,
+        metric: Metric::Cosine.into(),
+    });
+    CollectionSpec {
+        name: format!("synthetic-{:016x}", rand::random::<u64>()),
+        shard_count: 1,
+        multi_tenant: dataset.corpus.get_tenant_count() > 1,
+        generations: generations.collect(),
+        ..CollectionSpec::default()
+    }
+}
+
+fn get_numeric_id(item: &Item) -> Result<u64> {
+    let number = item.id.as_ref().and_then(|id| id.as_number());
+    number.with_context(|| format!("id={:?} is not a number", item.id))
+}
+
+#[async_trait]
+impl Database for RaftvecDatabase {
+    fn get_replica_count(&self) -> usize {
+        self.collection.replica_nodes.len()
+    }
+
+    fn fork_session(&self) -> Box<dyn Database> {
+        Box::new(Self {
+            collection: self.collection.clone(),
+            token: Mutex::new(self.token.lock().clone()),
+        })
+    }
+
+    async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError> {
+        let convert_row = |row: Row| {
+            let vectors = self.collection.spec.generations.iter().zip(&row.vectors);
+            Item {
+                id: Some(row.id.into()),
+                vectors: vectors
+                    .map(|(generation, values)| Vector::new(&generation.name, values))
+                    .collect(),
+                ..Item::default()
+            }
+        };
+        let items = rows.into_iter().map(convert_row).collect();
+        self.send_write(tenant, WriteOperation::Upsert(Upsert { items }))
+            .await
+    }
+
+    async fn delete_rows(&self, tenant: u32, ids: &[u64]) -> Result<(), WriteError> {
+        let ids = ids.iter().map(|&id| id.into()).collect();
+        self.send_write(tenant, WriteOperation::Delete(IdList { ids }))
+            .await
+    }
+
+    async fn find_neighbors(&self, request: QueryRequest) -> Result<Vec<Neighbor>> {
+        let generation = &self.collection.spec.generations[request.generation_index];
+        let query = ReadOperation::Query(Query {
+            vector: Some(Vector::new(&generation.name, &request.vector)),
+            k: NEIGHBOR_COUNT as u32,
+            ..Query::default()
+        });
+        let response = self.send_read(
+            request.tenant,
+            request.uses_token,
+            request.replica_index,
+            query,
+        );
+        let ReadResult::Query(result) = response.await? else {
+            bail!("the response to a query is not a query result");
+        };
+        let neighbors = result.hits.into_iter().map(|hit| {
+            let id = get_numeric_id(&hit.item.unwrap_or_default())?;
+            Ok(Neighbor {
+                id,
+                score: hit.score,
+            })
+        });
+        neighbors.collect()
+    }
+
+    async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {
+        let get = ReadOperation::Get(Get {
+            ids: ids.iter().map(|&id| id.into()).collect(),
+            projection: Some(Projection {
+                payload: false,
+                vectors: true,
+            }),
+        });
+        match self
+            .send_read(tenant, true, Some(replica_index), get)
+            .await?
+        {
+            ReadResult::Page(page) => page
+                .items
+                .iter()
+                .map(|item| self.convert_item(item))
+                .collect(),
+            _ => bail!("the response to a get is not a page"),
+        }
+    }
+
+    async fn count_rows(&self, replica_index: usize, tenant: u32) -> Result<u64> {
+        let count = ReadOperation::Count(Count::default());
+        match self
+            .send_read(tenant, true, Some(replica_index), count)
+            .await?
+        {
+            ReadResult::Count(row_count) => Ok(row_count),
+            _ => bail!("the response to a count is not a count"),
+        }
+    }
+
+    async fn get_replica_state(&self, replica_index: usize) -> Result<ReplicaState> {
+        let node = &self.collection.replica_nodes[replica_index];
+        let status = self
+            .select_client()
+            .get_node_status(&node.grpc_address)
+            .await?;
+        let name = &self.collection.spec.name;
+        let replica = status
+            .replicas
+            .iter()
+            .find(|replica| replica.collection == *name);
+        let replica = replica.with_context(|| {
+            format!(
+                "node {} has no replica of {name}: {}",
+                node.name, status.waiting_for
+            )
+        })?;
+        let is_recovered = replica.phase == "serving" && replica.may_vote;
+        Ok(ReplicaState {
+            waiting_for: (!is_recovered)
+                .then(|| format!("{}: {}", replica.phase, replica.waiting_for)),
+            is_leader: replica.is_leader,
+            row_count: replica.item_count,
+            unindexed_count: replica.unlinked_count,
+            transferred_bytes: replica.transferred_bytes,
+        })
+    }
+
+    async fn delete_collection(&self) -> Result<()> {
+        self.select_client()
+            .delete_collection(&self.collection.spec.name)
+            .await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! What was sent and received, and when. Times count from the creation of the workload.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use raftvec_synthetic::Neighbor;
+use serde::Serialize;
+
+use crate::{QueryPlan, WriteBatch, WriteError};
+
+/// The least latency that a failed request counts as.
+const FAILURE_LATENCY: Duration = Duration::from_secs(10);
+
+pub struct WriteRecord {
+    pub batch: WriteBatch,
+    pub scheduled_at: Duration,
+    /// From before the request was sent until after the session's token covered it.
+    pub interval: Range<Duration>,
+    pub result: Result<(), WriteError>,
+}
+
+pub struct QueryRecord {
+    pub plan: QueryPlan,
+    pub tenant: u32,
+    /// The answer must reflect the writes acknowledged before the start, and was received before
+    /// the end.
+    pub interval: Range<Duration>,
+    pub result: Result<Vec<Neighbor>, String>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub writes: Vec<WriteRecord>,
+    pub queries: Vec<QueryRecord>,
+}
+
+impl Record {
+    pub fn summarize_queries(&self, window: &Range<Duration>) -> LatencySummary {
+        LatencySummary::new(self.queries.iter().filter_map(|query| {
+            let scheduled_at = query
+                .plan
+                .scheduled_at
+                .filter(|time| window.contains(time))?;
+            Some((
+                query.interval.end - scheduled_at,
+                query.result.as_ref().err(),
+            ))
+        }))
+    }
+
+    pub fn summarize_writes(&self, window: &Range<Duration>) -> LatencySummary {
+        let writes = self
+            .writes
+            .iter()
+            .filter(|write| window.contains(&write.scheduled_at));
+        LatencySummary::new(writes.map(|write| {
+            let error = write.result.as_ref().err().map(|error| &error.message);
+            (write.interval.end - write.scheduled_at, error)
+        }))
+    }
+
+    /// Counts the upserted and deleted rows of the acknowledged writes.
+    pub fn count_acknowledged_operations(&self) -> usize {
+        let acknowledged = self.writes.iter().filter(|write| write.result.is_ok());
+        acknowledged.map(|write| write.batch.ids.len()).sum()
+    }
+}
+
+/// Latencies from the scheduled send time. A failed request counts as 10 s or more.
+#[derive(Clone, Debug, Serialize)]
+pub struct LatencySummary {
+    /// Requests, failed ones included.
+    pub request_count: usize,
+    /// Requests that got an error.
+    pub failed_count: usize,
+    /// The first of those errors.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_error: Option<String>,
+    /// The median.
+    pub p50_ms: f64,
+    /// The 99th percentile, by nearest rank.
+    pub p99_ms: f64,
+    /// The maximum.
+    pub max_ms: f64,
+}
+
+impl LatencySummary {
+    fn new<'a>(requests: impl Iterator<Item = (Duration, Option<&'a String>)>) -> Self {
+        let (mut latencies, mut errors) = (Vec::new(), Vec::new());
+        for (latency, error) in requests {
+            latencies.push(error.map_or(latency, |_| latency.max(FAILURE_LATENCY)));
+            errors.extend(error);
+        }
+        latencies.sort_unstable();
+        let get_percentile_ms = |percent: usize| {
+            let rank = (latencies.len() * percent).div_ceil(100);
+            rank.checked_sub(1)
+                .map_or(0.0, |index| latencies[index].as_micros() as f64 / 1e3)
+        };
+        Self {
+            request_count: latencies.len(),
+            failed_count: errors.len(),
+            first_error: errors.first().map(|error: &&String| error.to_string()),
+            p50_ms: get_percentile_ms(50),
+            p99_ms: get_percentile_ms(99),
+            max_ms: get_percentile_ms(100),
+        }
+    }
+
+    /// Returns the number of requests that did not fail.
+    pub fn get_success_count(&self) -> usize {
+        self.request_count - self.failed_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_requests_count_as_slow() {
+        let error = "unavailable".to_owned();
+        let summarize = |failed_count| {
+            LatencySummary::new((1..=100).map(|number| {
+                (
+                    Duration::from_millis(number),
+                    (number <= failed_count).then_some(&error),
+                )
+            }))
+        };
+        assert_eq!((summarize(0).p50_ms, summarize(0).p99_ms), (50.0, 99.0));
+        assert_eq!(summarize(1).p99_ms, 100.0);
+        assert_eq!(summarize(2).p99_ms, 10_000.0);
+    }
+}

@@ -1,0 +1,173 @@
+//! Measures the return of a node under load.
+
+use std::future;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+
+use crate::full_speed::{
+    CpuSample, SAMPLE_INTERVAL, compute_median_utilization, find_full_speed_time,
+};
+use crate::{
+    LatencySummary, LocalNode, MemoryUsage, OpenLoop, QueryPlan, ReplicaState, Workload, wait_until,
+};
+
+const SERVE_TIMEOUT: Duration = Duration::from_mins(20);
+const MAX_QUERY_P99_MS: f64 = 50.0;
+
+/// Which node returns, and how long it is observed.
+#[derive(Clone, Copy, Debug)]
+pub struct RecoveryPlan {
+    /// Names the recovery in reports.
+    pub name: &'static str,
+    /// The stopped node.
+    pub node_index: usize,
+    /// The observation lasts at least this long from the start of the process.
+    pub minimum_window: Duration,
+    /// Bounds the wait for full speed once the node serves.
+    pub full_speed_timeout: Duration,
+}
+
+/// The measurements of one recovery. Times count from just before the process is spawned.
+#[derive(Clone, Debug, Serialize)]
+pub struct Recovery {
+    /// [`RecoveryPlan::name`].
+    pub name: &'static str,
+    /// Until the replica holds a durable, complete copy, may vote, and has answered a query whose
+    /// token covers every write acknowledged before the start.
+    pub time_to_serve_s: f64,
+    /// Until its CPU time per query is within 1.25 times a healthy peer's.
+    pub time_to_full_speed_s: Option<f64>,
+    /// Snapshot bytes that the node received. Log entries are not included.
+    pub transferred_bytes: u64,
+    /// The size of the data directory at the start.
+    pub initial_disk_bytes: u64,
+    /// Vectors that waited for indexing when the replica began to serve.
+    pub initial_unindexed_count: u64,
+    /// The queries scheduled during the observation.
+    pub queries: LatencySummary,
+    /// The writes scheduled during the observation.
+    pub writes: LatencySummary,
+    /// Each node's median number of busy cores since the replica began to serve.
+    pub busy_cores: Vec<Option<f64>>,
+    /// The returning node's memory at the end.
+    pub memory: MemoryUsage,
+    #[serde(skip)]
+    pub(crate) node_index: usize,
+    #[serde(skip)]
+    pub(crate) window: Range<Duration>,
+}
+
+impl Recovery {
+    /// Describes each condition on latency or speed that does not hold.
+    pub fn list_failed_conditions(&self) -> Vec<String> {
+        let (name, p99_ms) = (self.name, self.queries.p99_ms);
+        let mut conditions = Vec::new();
+        if p99_ms >= MAX_QUERY_P99_MS {
+            conditions.push(format!(
+                "query_p99: {name} has {p99_ms} ms, the limit is {MAX_QUERY_P99_MS} ms"
+            ));
+        }
+        if self.time_to_full_speed_s.is_none() {
+            conditions.push(format!("full_speed: {name} did not reach it"));
+        }
+        conditions
+    }
+}
+
+/// Starts a stopped node, observes it until it runs at full speed, and stops `load`.
+pub async fn measure_recovery(
+    plan: RecoveryPlan,
+    nodes: &mut [LocalNode],
+    load: OpenLoop,
+) -> Result<Recovery> {
+    let (workload, node_index) = (load.workload.clone(), plan.node_index);
+    let initial_disk_bytes = nodes[node_index].get_disk_bytes();
+    let started_at = workload.get_time();
+    let initial_state = start_until_serving(&workload, &mut nodes[node_index], node_index).await?;
+    let served_at = workload.get_time();
+
+    load.enable_local_routing();
+    // A replica that serves late still gets enough queries for a measurement of its recall.
+    let earliest_end = (started_at + plan.minimum_window).max(served_at + plan.minimum_window / 2);
+    let samples = sample_until_full_speed(&workload, nodes, &plan, earliest_end).await?;
+    let window = started_at..workload.get_time();
+    load.stop().await;
+
+    let full_speed_at = find_full_speed_time(&samples, node_index);
+    let final_state = workload.database.get_replica_state(node_index).await?;
+    Ok(Recovery {
+        name: plan.name,
+        time_to_serve_s: (served_at - started_at).as_secs_f64(),
+        time_to_full_speed_s: full_speed_at.map(|time| (time - started_at).as_secs_f64()),
+        transferred_bytes: final_state.transferred_bytes,
+        initial_disk_bytes,
+        initial_unindexed_count: initial_state.unindexed_count,
+        queries: workload.summarize_queries(&window),
+        writes: workload.summarize_writes(&window),
+        busy_cores: (0..nodes.len())
+            .map(|index| compute_median_utilization(&samples, index))
+            .collect(),
+        memory: nodes[node_index].get_memory_usage()?,
+        node_index,
+        window,
+    })
+}
+
+async fn start_until_serving(
+    workload: &Workload,
+    node: &mut LocalNode,
+    replica_index: usize,
+) -> Result<ReplicaState> {
+    let probe = QueryPlan {
+        uses_token: true,
+        replica_index: Some(replica_index),
+        ..workload.plan_staleness_probe()
+    };
+    let token_time = workload.get_time();
+    let session = workload.database.fork_session();
+    node.start()?;
+
+    let answered = wait_until(SERVE_TIMEOUT, || {
+        workload.send_query_in_session(probe, session.as_ref(), token_time)
+    });
+    let recovered = wait_until(SERVE_TIMEOUT, || async {
+        let state = session.get_replica_state(replica_index).await?;
+        match &state.waiting_for {
+            Some(reason) => bail!("the replica is {reason}"),
+            None => Ok(state),
+        }
+    });
+    let mut get_exit_status = || node.try_wait()?.context("the node is running");
+    let exited = wait_until(Duration::MAX, || future::ready(get_exit_status()));
+    tokio::select! {
+        result = futures::future::try_join(recovered, answered) => Ok(result?.0),
+        status = exited => bail!("the returning node ended with {}", status?),
+    }
+}
+
+async fn sample_until_full_speed(
+    workload: &Workload,
+    nodes: &[LocalNode],
+    plan: &RecoveryPlan,
+    earliest_end: Duration,
+) -> Result<Vec<CpuSample>> {
+    let deadline = workload.get_time() + plan.full_speed_timeout;
+    let mut samples = Vec::new();
+    loop {
+        let time = workload.get_time();
+        let cpu_times = nodes
+            .iter()
+            .map(LocalNode::get_cpu_time)
+            .collect::<Result<_>>()?;
+        samples.push(CpuSample { time, cpu_times });
+        if time >= earliest_end
+            && (time >= deadline || find_full_speed_time(&samples, plan.node_index).is_some())
+        {
+            return Ok(samples);
+        }
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+}
