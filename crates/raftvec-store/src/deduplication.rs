@@ -31,6 +31,7 @@ impl ClientRecord {
 /// The stored part of the table. It clones in constant time.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ClientRecords {
+    #[serde(deserialize_with = "crate::collections::deserialize_map")]
     clients: OrdMap<ClientId, ClientRecord>,
     /// Records of writes at or before this log index may have been dropped.
     expired_index: u64,

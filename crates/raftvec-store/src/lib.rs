@@ -6,6 +6,7 @@
 //! structure and the file formats.
 
 mod apply;
+mod collections;
 mod config;
 mod deduplication;
 mod generation;

@@ -75,6 +75,7 @@ impl Tenant {
 /// removed.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct TenantTable {
+    #[serde(deserialize_with = "crate::collections::deserialize_map")]
     records: OrdMap<Arc<str>, Arc<Tenant>>,
     last_id: u32,
 }

@@ -12,8 +12,8 @@ use crate::tenant::Tenant;
 use crate::view::{View, require_field};
 
 impl State {
-    /// Runs an operation that returns how many items it affected. A tenant gets a record only if
-    /// there are any.
+    /// Runs an operation that returns how many items it affected. The tenant's record is created or
+    /// updated only if there are any.
     pub(super) fn write_items(
         &mut self,
         tenant_name: &str,
@@ -57,7 +57,9 @@ impl ItemWriter<'_> {
                 Ok(id)
             })
             .collect::<Result<Vec<_>>>()?;
-        self.view.tenants.assign_id(&mut self.tenant)?;
+        if !items.is_empty() {
+            self.view.tenants.assign_id(&mut self.tenant)?;
+        }
         for ((item, id), vectors) in items.iter().zip(ids).zip(vectors.chunks(generation_count)) {
             let location = self.replace_item(id, self.view.applied_index, &item.payload);
             for (generation_index, vector) in vectors.iter().enumerate() {
@@ -93,6 +95,10 @@ impl ItemWriter<'_> {
     pub fn delete_tenant(&mut self) -> usize {
         let tenant_id = self.tenant.id;
         let locations: Vec<_> = self.view.items.scan_tenant(tenant_id).collect();
+        if locations.is_empty() {
+            // The record is not stored and so keeps its id, which the indexes must then keep too.
+            return 0;
+        }
         let earlier_removal_count = self.index_removals.len();
         let deleted_count = self.delete_items(&locations);
         // Dropping the tenant's graphs whole avoids repairing them row by row.

@@ -35,6 +35,7 @@ pub(super) struct StoredState {
     pub applied_index: u64,
     pub items: StoredTable,
     pub generations: Vec<(GenerationMetadata, StoredTable)>,
+    #[serde(deserialize_with = "crate::collections::deserialize_set")]
     pub dropped_generations: OrdSet<String>,
     pub tenants: TenantTable,
     pub clients: ClientRecords,

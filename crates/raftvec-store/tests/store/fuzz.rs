@@ -169,3 +169,21 @@ fn command_of_another_format_version_is_refused() {
         .unwrap_err();
     assert!(error.message.contains("format_version=2"), "{error}");
 }
+
+#[test]
+fn huge_length_at_any_offset_of_the_state_file_does_not_panic() {
+    let (original, repository) = (create_reference(3), create_repository());
+    let snapshot = original.try_save(&repository).unwrap();
+    let state_file = list_files(&snapshot, false).pop().unwrap();
+    let bytes = repository.load_file(&state_file).unwrap().bytes;
+    let length = postcard::to_stdvec(&u64::MAX).unwrap();
+    for offset in 0..bytes.len() {
+        let altered = repository
+            .write_file(&[&bytes[..offset], &length, &bytes[offset + 1..]])
+            .unwrap();
+        let _ = original.try_restore(
+            &repository,
+            &replace_in_manifest(snapshot.manifest(), state_file, altered.file_ref()),
+        );
+    }
+}

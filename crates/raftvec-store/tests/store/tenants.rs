@@ -168,3 +168,16 @@ fn nine_thousand_tenants_are_isolated_and_add_no_files() {
         assert_eq!(many.list_ids(), ids);
     }
 }
+
+#[test]
+fn items_written_after_deleting_an_emptied_tenant_stay_searchable() {
+    let mut replica = Replica::new(&["a"]);
+    replica.write(upsert_ids([1], &["a"]));
+    replica.write(delete_ids([1]));
+    replica.write(Write::DeleteTenant(DeleteTenant {}));
+    replica.write(upsert_ids([2], &["a"]));
+    // In one batch, the indexes learn of the deletion after the last upsert.
+    let follower = Replica::new(&["a"]);
+    follower.replay_log(&replica.log);
+    assert_eq!(follower.query_ids(create_query(create_vector("a", 2))), [2]);
+}

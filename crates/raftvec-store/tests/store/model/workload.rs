@@ -33,6 +33,9 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
             ids: batch.map(|_| draw_id(random)).collect(),
         }),
         55..59 => Write::DeleteByFilter(draw_filter(random, model)),
+        // One tenant is often empty, whether deleted whole or item by item.
+        59..64 if tenant == TENANT_NAMES[2] => Write::DeleteByFilter(Filter::and([])),
+        64..72 if tenant == TENANT_NAMES[2] => Write::DeleteTenant(DeleteTenant {}),
         59 => Write::DeleteTenant(DeleteTenant {}),
         60..80 => draw_backfill(random, model, tenant),
         _ => {
