@@ -30,21 +30,25 @@ pub(crate) struct Poll<'a, L> {
 impl<L: Clone + Ord> Poll<'_, L> {
     /// Returns the bound that the replies prove, or what is missing to prove one.
     pub fn evaluate(&self) -> Result<PollResult<L>, WaitReason<L>> {
+        let members = self.get_members();
         let mut result = PollResult {
             term: self
                 .iter_reports()
                 .map(|(_, report)| report.term)
                 .fold(0, u64::max),
-            floor: None,
+            floor: self.compute_floor(&members),
             should_initialize: false,
             should_abstain: self.should_abstain(),
         };
         if self.is_proven_non_voter() {
             return Ok(result);
         }
-        let members = self.get_members();
         if !self.is_forced {
-            self.check_replies(&members)?;
+            self.check_replies(&(&members | &self.get_admitting_voters()))?;
+            if members.len() == 1 {
+                // No other member could report that the group has grown since.
+                self.check_replies(&self.config.known_voters)?;
+            }
             self.check_data_loss()?;
         }
         if self
@@ -58,7 +62,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
             self.check_replies(&members)?;
             result.should_initialize = true;
         }
-        result.floor = self.compute_floor(&members);
+
         Ok(result)
     }
 
@@ -104,6 +108,18 @@ impl<L: Clone + Ord> Poll<'_, L> {
             .flatten()
             .chain(learners)
             .copied()
+            .collect()
+    }
+
+    /// Returns the voters that are admitting an unconfirmed replica.
+    ///
+    /// That replica's node may have been a voter earlier and deleted its log when it was removed.
+    /// Its reply then says nothing about the obsolete configurations that still name it, but the
+    /// admitting voters know the current one.
+    fn get_admitting_voters(&self) -> BTreeSet<NodeId> {
+        self.iter_reports()
+            .filter(|(_, report)| report.disk_state != DiskState::Confirmed)
+            .flat_map(|(_, report)| report.admitting_voters.iter().copied())
             .collect()
     }
 

@@ -14,7 +14,7 @@ pub struct RejoinConfig {
     /// The node that hosts this replica.
     pub node_id: NodeId,
     /// The voters according to the placement. They are always polled, but their replies are
-    /// required only while no replica reports a configuration.
+    /// required only while no reported configuration names another node.
     pub known_voters: BTreeSet<NodeId>,
     /// Whether the group is being created by an explicit command.
     pub may_initialize: bool,
@@ -130,8 +130,10 @@ impl<L: Clone + Ord> Rejoin<L> {
     pub fn get_poll_targets(&self, local: &ReplicaReport<L>) -> BTreeSet<NodeId> {
         let reports = self.previous_round.values().chain([local]);
         reports
+            .clone()
             .flat_map(ReplicaReport::iter_memberships)
             .flat_map(Membership::iter_members)
+            .chain(reports.flat_map(|report| report.admitting_voters.iter().copied()))
             .chain(self.config.known_voters.iter().copied())
             .filter(|&node_id| node_id != self.config.node_id)
             .collect()

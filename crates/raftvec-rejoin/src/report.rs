@@ -60,6 +60,9 @@ pub struct ReplicaReport<L> {
     pub committed_membership: Option<Membership<L>>,
     /// The newest configuration at or before `last_log_id`.
     pub effective_membership: Option<Membership<L>>,
+    /// For a replica that is being added to the group, the voters according to its placement.
+    /// Otherwise empty.
+    pub admitting_voters: BTreeSet<NodeId>,
 }
 
 impl<L> ReplicaReport<L> {

@@ -64,7 +64,7 @@ impl Group {
             .load_full()
             .ok_or("the replica's log is not open")?;
         Ok(PollResponse {
-            report: log.create_report(),
+            report: self.create_report(&log),
             phase: self.get_phase(),
         })
     }

@@ -12,7 +12,7 @@ use crate::Plan;
 use crate::history::SharedHistory;
 use crate::network::{Network, SharedNetwork};
 use crate::node::Node;
-use crate::placement::Placement;
+use crate::placement::{Placement, SharedPlacement};
 use crate::plan::choose_value;
 use crate::workload::Workload;
 
@@ -23,7 +23,7 @@ pub(crate) const TICK_MS: u64 = 2;
 pub(crate) struct Environment {
     pub history: SharedHistory,
     pub network: SharedNetwork,
-    pub placement: Arc<Mutex<Placement>>,
+    pub placement: SharedPlacement,
     pub config: ReplicationConfig,
 }
 
@@ -51,7 +51,7 @@ impl Cluster {
             history: history.clone(),
         };
         let nodes = (1..=plan.node_count as u64)
-            .map(|id| Node::new(id, environment.clone(), rng.random()))
+            .map(|id| Node::new(id, &environment, rng.random()))
             .collect();
         Self {
             environment,

@@ -136,6 +136,7 @@ fn start_fault(cluster: &mut Cluster, active: &ActiveFault) {
         Fault::DegradeNetwork(percent) => {
             network.lock().fault_probability = f64::from(percent) / 100.0
         }
+        Fault::FreezePlacement => node.freeze_placement_until(active.end_time_ms),
         Fault::BackUpDisk => node.back_up_disk(),
         Fault::DamageDisk(damage) => node.damage_disk(damage),
         Fault::FillDisk(free_bytes) => node.set_free_space(free_bytes),

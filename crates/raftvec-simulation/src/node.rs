@@ -11,10 +11,12 @@ use rand::{RngExt, SeedableRng};
 
 use crate::cluster::Environment;
 use crate::network::Request;
+use crate::placement::SharedPlacement;
 use crate::plan::choose_value;
 use crate::process::{GROUP_ID, OpenReplica, Process};
 use crate::{CrashKind, Damage, Storage};
 
+const PLACEMENT_UPDATE_INTERVAL_MS: u64 = 50;
 const NORMAL_FSYNC_MS: u64 = 6;
 const SLOW_FSYNC_MS: u64 = 400;
 
@@ -39,6 +41,9 @@ pub(crate) struct Node {
     log_disk: SimulatedLogDisk,
     file_system: Arc<SimulatedFileSystem>,
     backup: DiskImage,
+    /// The node's copy of the catalog's placement.
+    local_placement: SharedPlacement,
+    placement_update_time_ms: u64,
     process: Option<Process>,
     /// The process is paused or down before this time.
     resume_time_ms: u64,
@@ -50,11 +55,13 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(id: NodeId, environment: Environment, seed: u64) -> Self {
+    pub fn new(id: NodeId, environment: &Environment, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let node = Self {
             id,
-            environment,
+            local_placement: Arc::new(environment.placement.lock().clone().into()),
+            placement_update_time_ms: 0,
+            environment: environment.clone(),
             log_disk: SimulatedLogDisk::new(rng.random()),
             file_system: SimulatedFileSystem::new(rng.random()),
             backup: DiskImage::create_empty(rng.random()),
@@ -74,11 +81,16 @@ impl Node {
         }
         let _span = tracing::error_span!("node", id = self.id, time_ms = start_ms).entered();
         self.has_power = true;
+        if start_ms >= self.placement_update_time_ms {
+            *self.local_placement.lock() = self.environment.placement.lock().clone();
+            self.placement_update_time_ms = start_ms + PLACEMENT_UPDATE_INTERVAL_MS;
+        }
         let process = self.process.get_or_insert_with(|| {
             Process::start(
                 self.id,
                 &self.log_disk,
                 self.file_system.clone(),
+                self.local_placement.clone(),
                 &self.environment,
                 self.rng.random(),
             )
@@ -128,6 +140,10 @@ impl Node {
     pub fn get_applied_length(&self) -> usize {
         let open_replica = self.process.as_ref().and_then(Process::get_replica);
         open_replica.map_or(0, |open_replica| open_replica.state_machine.get_length())
+    }
+
+    pub fn freeze_placement_until(&mut self, time_ms: u64) {
+        self.placement_update_time_ms = time_ms;
     }
 
     pub fn suspend_until(&mut self, time_ms: u64) {

@@ -1,11 +1,15 @@
 //! The catalog's part in a run: which nodes host the group.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use raftvec_replication::NodeId;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+
+pub(crate) type SharedPlacement = Arc<Mutex<Placement>>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Placement {

@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 const FAULT_PHASE_MS: u64 = 15_000;
-const FAULT_KIND_COUNT: usize = 16;
+const FAULT_KIND_COUNT: usize = 17;
 
 /// How a process stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,8 @@ pub enum Fault {
     BlockRandomLinks,
     /// Loses, duplicates and delays this percentage of all messages for the duration.
     DegradeNetwork(u8),
+    /// Withholds placement updates for the duration.
+    FreezePlacement,
     /// Copies the disk for a later [`Damage::RollBack`].
     BackUpDisk,
     /// Skipped while another disk is damaged, and in groups of fewer than three voters.
@@ -134,7 +136,10 @@ impl Plan {
                 1..4 => Target::Leader,
                 _ => Target::Node(rng.random_range(1..=node_count as NodeId)),
             };
-            let max_duration_ms = choose_value(rng, &[20, 500, 3000]);
+            let max_duration_ms = match fault {
+                Fault::FreezePlacement => FAULT_PHASE_MS,
+                _ => choose_value(rng, &[20, 500, 3000]),
+            };
             faults.push(ScheduledFault {
                 time_ms,
                 duration_ms: rng.random_range(0..max_duration_ms),
@@ -176,6 +181,7 @@ fn generate_fault(kind_index: usize, rng: &mut StdRng) -> Fault {
         Fault::Isolate,
         Fault::BlockRandomLinks,
         Fault::DegradeNetwork(rng.random_range(1..20)),
+        Fault::FreezePlacement,
         Fault::BackUpDisk,
         Fault::DamageDisk(Damage::Wipe(disk_parts)),
         Fault::DamageDisk(Damage::RollBack(disk_parts)),

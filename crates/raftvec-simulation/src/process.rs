@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 
 use crate::cluster::Environment;
 use crate::network::{Request, SimulatedTransport};
-use crate::placement::Placement;
+use crate::placement::{Placement, SharedPlacement};
 use crate::state_machine::RecordingStateMachine;
 
 pub(crate) const GROUP_ID: u64 = 1;
@@ -40,6 +40,7 @@ impl Process {
         node_id: NodeId,
         log_disk: &SimulatedLogDisk,
         file_system: Arc<SimulatedFileSystem>,
+        local_placement: SharedPlacement,
         environment: &Environment,
         seed: u64,
     ) -> Self {
@@ -68,7 +69,7 @@ impl Process {
             open_replica: Mutex::default(),
             environment: environment.clone(),
         });
-        runtime.spawn(reconciler.clone().follow_placement());
+        runtime.spawn(reconciler.clone().follow_placement(local_placement));
         Self {
             runtime,
             reconciler,
@@ -137,15 +138,15 @@ struct Reconciler {
 }
 
 impl Reconciler {
-    async fn follow_placement(self: Arc<Self>) {
+    async fn follow_placement(self: Arc<Self>, local_placement: SharedPlacement) {
         let mut is_removed = false;
         loop {
-            let placement = self.environment.placement.lock().clone();
+            let placement = local_placement.lock().clone();
             if placement.has_replica(self.node_id) {
                 is_removed = false;
                 let replica = self.open_replica(&placement);
-                replica.update_placement(placement.voters.clone(), placement.is_being_created);
-                self.advance_placement(&replica, placement).await;
+                replica.update_placement(placement.voters, placement.is_being_created);
+                self.advance_placement(&replica).await;
             } else if !is_removed {
                 self.release_replica();
                 is_removed = self.host.remove_replica(GROUP_ID).await.is_ok();
@@ -175,7 +176,8 @@ impl Reconciler {
     }
 
     /// On the leader, completes the group's creation or its membership change.
-    async fn advance_placement(&self, replica: &Replica, placement: Placement) {
+    async fn advance_placement(&self, replica: &Replica) {
+        let placement = self.environment.placement.lock().clone();
         if placement.is_stable()
             || replica.get_leader() != Some(self.node_id)
             || !replica.is_serving()

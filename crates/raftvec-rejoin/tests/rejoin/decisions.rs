@@ -30,6 +30,7 @@ fn create_report(
         last_log_id,
         committed_membership: membership.clone(),
         effective_membership: membership,
+        admitting_voters: BTreeSet::new(),
     }
 }
 
@@ -162,6 +163,13 @@ fn single_voter_resumes_after_a_reboot_but_not_after_data_loss() {
         TestReplica::new(&[1], Unconfirmed, None).poll_twice(&[]),
         Step::Wait
     );
+}
+
+#[test]
+fn former_single_voter_waits_for_the_voters_of_its_placement() {
+    let mut replica = TestReplica::new(&[1], Unconfirmed, Some(5));
+    replica.rejoin.set_config(create_config(VOTERS, false));
+    assert_eq!(replica.poll_twice(&[]), Step::Wait);
 }
 
 #[test]

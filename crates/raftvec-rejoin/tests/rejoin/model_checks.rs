@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 use crate::model::{
-    LEADER_IS_ELECTABLE, NO_COMMITTED_ENTRY_LOST, ONE_LEADER_PER_TERM, Scenario, Weakening,
+    Event, LEADER_IS_ELECTABLE, NO_COMMITTED_ENTRY_LOST, ONE_LEADER_PER_TERM, Scenario, Weakening,
     create_stage,
 };
 
@@ -14,6 +14,8 @@ fn create_static_scenario() -> Scenario {
         stages: vec![create_stage(&[&[0, 1, 2]], &[])],
         is_bootstrap: false,
         initial_leader: Some(2),
+        prefix: Vec::new(),
+        has_readmission: false,
         candidate_node: None,
         max_term: 2,
         max_proposals: 1,
@@ -104,6 +106,42 @@ fn create_addition_scenario() -> Scenario {
     }
 }
 
+/// Node 3 has replaced all three voters. Node 2 has missed that, and may still campaign while the
+/// others return with empty replicas or an old disk.
+fn create_readmission_scenario() -> Scenario {
+    let stages = vec![
+        create_stage(&[&[0, 1, 2]], &[]),
+        create_stage(&[&[0, 1, 2]], &[3]),
+        create_stage(&[&[0, 1, 2], &[3]], &[]),
+        create_stage(&[&[3]], &[]),
+    ];
+    let prefix = [
+        [0, 1, 0, 1].map(|peer| (3, Event::Poll { peer })).to_vec(),
+        list_stage_actions(0, 1, &[1, 3]),
+        list_stage_actions(0, 2, &[1, 3]),
+        vec![(3, Event::Campaign)],
+        [0, 1].map(|peer| (3, Event::RequestVote { peer })).to_vec(),
+        list_stage_actions(3, 3, &[]),
+    ];
+    Scenario {
+        stages,
+        prefix: prefix.concat(),
+        has_readmission: true,
+        candidate_node: Some(2),
+        max_term: 3,
+        ..create_replacement_scenario()
+    }
+}
+
+/// Returns the actions by which `leader` proposes `stage` and replicates it to `peers`.
+fn list_stage_actions(leader: usize, stage: u8, peers: &[usize]) -> Vec<(usize, Event)> {
+    let length = usize::from(stage) + 1;
+    let events = [Event::Propose { stage }, Event::SyncLog]
+        .into_iter()
+        .chain(peers.iter().map(|&peer| Event::Replicate { peer, length }));
+    events.map(|event| (leader, event)).collect()
+}
+
 fn create_checker(scenario: Scenario) -> CheckerBuilder<Scenario> {
     scenario
         .checker()
@@ -174,6 +212,20 @@ fn rule_holds_with_growth_from_one_voter() {
 #[test]
 fn rule_holds_with_a_voter_addition() {
     assert_properties_hold(create_addition_scenario());
+}
+
+#[test]
+fn rule_holds_with_readmitted_nodes() {
+    assert_properties_hold(create_readmission_scenario());
+}
+
+#[test]
+fn not_polling_the_admitting_voters_loses_an_entry() {
+    assert_violation_found(
+        create_readmission_scenario(),
+        Weakening::OmitAdmittingVoters,
+        NO_COMMITTED_ENTRY_LOST,
+    );
 }
 
 #[test]
@@ -267,9 +319,12 @@ fn omitting_the_snapshot_position_loses_an_entry() {
 }
 
 #[test]
-#[ignore = "large state space"]
 fn leader_that_removes_itself_loses_an_entry() {
+    let prefix = [1, 2]
+        .map(|stage| list_stage_actions(2, stage, &[0, 1, 3]))
+        .concat();
     let scenario = Scenario {
+        prefix,
         initial_leader: Some(2),
         candidate_node: Some(3),
         max_proposals: 3,
@@ -315,10 +370,10 @@ fn rule_holds_with_snapshots_and_a_reboot() {
 
 #[test]
 #[ignore = "large state space"]
-fn rule_holds_with_bootstrap_and_two_terms() {
+fn rule_holds_with_bootstrap_and_a_proposal() {
     assert_properties_hold(Scenario {
-        max_term: 2,
         max_proposals: 1,
+        rollback_node: None,
         ..create_bootstrap_scenario()
     });
 }

@@ -126,10 +126,10 @@ impl RaftLog {
         self.summary.lock().purged.next_index()
     }
 
-    pub fn create_report(&self) -> ReplicaReport<LogPosition> {
+    pub fn create_report(&self, admitting_voters: BTreeSet<NodeId>) -> ReplicaReport<LogPosition> {
         self.summary
             .lock()
-            .create_report(self.store.get_disk_state())
+            .create_report(self.store.get_disk_state(), admitting_voters)
     }
 
     /// Returns the size of the entries at and after `from_index`.

@@ -1,9 +1,9 @@
 //! What a replica has voted for and accepted, available without reading the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::LogIdOptionExt;
-use raftvec_rejoin::{DiskState, ReplicaReport};
+use raftvec_rejoin::{DiskState, NodeId, ReplicaReport};
 
 use super::{LogId, LogPosition, StoredMembership, Vote, get_log_position};
 
@@ -42,8 +42,13 @@ impl LogSummary {
             .unwrap_or_default()
     }
 
-    pub fn create_report(&self, disk_state: DiskState) -> ReplicaReport<LogPosition> {
+    pub fn create_report(
+        &self,
+        disk_state: DiskState,
+        admitting_voters: BTreeSet<NodeId>,
+    ) -> ReplicaReport<LogPosition> {
         ReplicaReport {
+            admitting_voters,
             disk_state,
             term: self.get_term(),
             last_log_id: self.get_last_accepted().map(get_log_position),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use raftvec_rejoin::{Rejoin, RejoinConfig, Step};
+use raftvec_rejoin::{Rejoin, RejoinConfig, ReplicaReport, Step};
 
 use crate::ReplicaPhase;
 use crate::error::Failure;
@@ -24,7 +24,7 @@ pub(crate) async fn wait_for_rejoin_start(
     group: &Group,
     log: &RaftLog,
 ) -> Result<SharedRejoin, Failure> {
-    let rejoin = Mutex::new(Rejoin::new(create_config(group), &log.create_report()));
+    let rejoin = Mutex::new(Rejoin::new(create_config(group), &group.create_report(log)));
     if rejoin.lock().is_confirmed() {
         return Ok(rejoin);
     }
@@ -67,14 +67,14 @@ async fn run_poll_round(
     config: RejoinConfig,
 ) -> Step {
     rejoin.lock().set_config(config);
-    let targets = rejoin.lock().get_poll_targets(&log.create_report());
+    let targets = rejoin.lock().get_poll_targets(&group.create_report(log));
     let mut responses = group.poll_peers(targets);
     let mut reports = BTreeMap::new();
     while let Some((node_id, response)) = responses.next().await {
         reports.insert(node_id, response.report);
         if rejoin
             .lock()
-            .is_round_complete(&log.create_report(), &reports)
+            .is_round_complete(&group.create_report(log), &reports)
         {
             break;
         }
@@ -83,9 +83,20 @@ async fn run_poll_round(
     if group.is_rejoin_forced.load(Ordering::Relaxed) {
         rejoin.force();
     }
-    let step = rejoin.finish_round(&log.create_report(), reports);
+    let step = rejoin.finish_round(&group.create_report(log), reports);
     group.set_overridable_wait(rejoin.get_wait_reason().map(|reason| reason.to_string()));
     step
+}
+
+impl Group {
+    /// Returns this replica's reply to a poll.
+    pub fn create_report(&self, log: &RaftLog) -> ReplicaReport<LogPosition> {
+        let mut admitting_voters = self.placement.lock().known_voters.clone();
+        if admitting_voters.contains(&self.host.node_id) {
+            admitting_voters.clear();
+        }
+        log.create_report(admitting_voters)
+    }
 }
 
 impl Instance {
@@ -108,7 +119,7 @@ impl Instance {
 
     /// The last accepted entry counts as durable, because confirming the disk syncs it first.
     fn is_floor_reached(&self) -> bool {
-        let last_log_id = self.log.create_report().last_log_id;
+        let last_log_id = self.group.create_report(&self.log).last_log_id;
         self.rejoin.lock().is_floor_reached(last_log_id.as_ref())
     }
 

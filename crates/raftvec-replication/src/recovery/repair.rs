@@ -138,7 +138,7 @@ impl LocalState {
         let intact_peers: BTreeSet<_> = intact_peers.map(|&(node_id, _)| node_id).collect();
         let reports = responses.into_iter().map(|(_, response)| response.report);
         let memberships = reports
-            .chain([self.log.create_report()])
+            .chain([self.group.create_report(&self.log)])
             .filter_map(|report| report.effective_membership);
         let newest_membership = memberships.max_by_key(|membership| membership.log_id);
         let voter_sets = newest_membership

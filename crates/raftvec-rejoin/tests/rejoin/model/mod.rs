@@ -12,6 +12,7 @@ mod state;
 use stateright::{Model, Property};
 
 pub use self::scenario::{Scenario, Weakening, create_stage};
+pub use self::state::Event;
 use self::state::{Action, GroupState};
 
 pub const ONE_LEADER_PER_TERM: &str = "one leader per term";

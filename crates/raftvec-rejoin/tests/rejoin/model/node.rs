@@ -51,6 +51,8 @@ pub struct Node {
     pub unsynced_count: u8,
     pub snapshot_length: u8,
     pub committed_stage: Option<u8>,
+    /// The committed stage when this replica was created again, after its removal.
+    pub readmission_stage: Option<u8>,
     pub disk_state: DiskState,
     pub role: Role,
     /// Absent once the rejoin logic has confirmed the replica.
@@ -72,6 +74,7 @@ impl Node {
                 .collect(),
             unsynced_count: 0,
             snapshot_length: 0,
+            readmission_stage: None,
             committed_stage: is_initialized.then_some(0),
             disk_state: if is_initialized {
                 DiskState::Confirmed
@@ -101,7 +104,13 @@ impl Node {
             }
             _ => &self.log,
         };
+        let readmission_stage = self
+            .readmission_stage
+            .filter(|_| !scenario.is_weakened(Weakening::OmitAdmittingVoters));
         Report {
+            admitting_voters: readmission_stage
+                .map(|stage| scenario.stages[usize::from(stage)].voter_sets[0].clone())
+                .unwrap_or_default(),
             disk_state: self.disk_state,
             term: self.term.into(),
             last_log_id: get_last_log_id(reported_log),
@@ -139,7 +148,10 @@ impl Node {
             *self = Self::new(true);
         }
         let local = self.create_report(scenario);
-        let mut rejoin = Rejoin::new(scenario.create_rejoin_config(node_index), &local);
+        let mut rejoin = Rejoin::new(
+            scenario.create_rejoin_config(node_index, self.readmission_stage.unwrap_or(0)),
+            &local,
+        );
         self.role = if rejoin.is_confirmed() {
             Role::Follower
         } else {

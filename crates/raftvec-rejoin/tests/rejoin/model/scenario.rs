@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use raftvec_rejoin::{Membership, NodeId, RejoinConfig};
 
+use super::state::Action;
+
 /// A deviation from the rule, applied to the inputs or outputs of the real code.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Weakening {
@@ -18,6 +20,7 @@ pub enum Weakening {
     LeaderRemovesItself,
     InitializeWithoutPoll,
     OmitSnapshotPosition,
+    OmitAdmittingVoters,
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +32,10 @@ pub struct Scenario {
     pub is_bootstrap: bool,
     /// A node that starts as the leader of term 1.
     pub initial_leader: Option<usize>,
+    /// Actions that lead to the initial state.
+    pub prefix: Vec<Action>,
+    /// Whether a removed node may delete its replica and create an empty one.
+    pub has_readmission: bool,
     /// Restricts later campaigns to one node.
     pub candidate_node: Option<usize>,
     pub max_term: u8,
@@ -96,11 +103,11 @@ impl Scenario {
             })
     }
 
-    /// The placement is never updated, so a replica must discover later configurations itself.
-    pub fn create_rejoin_config(&self, node_index: usize) -> RejoinConfig {
+    /// A replica keeps the placement of its creation, and must discover later configurations.
+    pub fn create_rejoin_config(&self, node_index: usize, placement_stage: u8) -> RejoinConfig {
         RejoinConfig {
             node_id: node_index as NodeId,
-            known_voters: self.stages[0].voter_sets[0].clone(),
+            known_voters: self.stages[usize::from(placement_stage)].voter_sets[0].clone(),
             may_initialize: self.is_bootstrap,
         }
     }

@@ -38,6 +38,10 @@ pub enum Event {
     },
     KillProcess,
     Reboot,
+    /// Replaces a removed replica by an empty one.
+    Readmit {
+        stage: u8,
+    },
     /// Replaces the disk by one with `length` entries and no later vote.
     RollBack {
         length: usize,
@@ -73,6 +77,9 @@ impl GroupState {
             for peer in 0..state.nodes.len() {
                 state.apply_action(scenario, (leader, Event::RequestVote { peer }));
             }
+        }
+        for &action in &scenario.prefix {
+            state.apply_action(scenario, action);
         }
         state
     }
@@ -159,6 +166,13 @@ impl GroupState {
     ) {
         let is_selected =
             |selection: Option<usize>| selection.is_none_or(|index| index == node_index);
+        if scenario.has_readmission
+            && self.nodes[node_index].readmission_stage.is_none()
+            && let Some(&(Entry { stage, .. }, _)) = self.committed.last()
+            && !scenario.is_member(stage, node_index)
+        {
+            add_event(Event::Readmit { stage });
+        }
         if self.reboot_count < scenario.max_reboots && is_selected(scenario.reboot_node) {
             add_event(Event::Reboot);
         }
@@ -220,6 +234,13 @@ impl GroupState {
             Event::Poll { peer } => self.poll_peer(scenario, node_index, peer),
 
             Event::KillProcess => node.restart_process(scenario, node_index),
+            Event::Readmit { stage } => {
+                *node = Node {
+                    readmission_stage: Some(stage),
+                    ..Node::new(false)
+                };
+                node.restart_process(scenario, node_index);
+            }
             Event::Reboot => {
                 if node.disk_state == DiskState::Confirmed {
                     node.disk_state = DiskState::Unconfirmed;
