@@ -56,6 +56,24 @@ first read after a restart differ from the acknowledged commands. Trimming befor
 durable is tested on a group of one replica. In a larger group it would look like a lost snapshot,
 which a peer repairs, and would show only in the repair count.
 
+## On real processes
+
+One run on a heavily loaded machine: three nodes with 4 cores each, 150,000 to 185,000 rows of 128
+dimensions, and one writer over HTTP. Every first answer counted all acknowledged rows.
+
+| Fault | Process start to first local answer | Longest pause of writes |
+|---|---|---|
+| kill -9, each node in turn | 0.32 to 0.59 s | 70 ms |
+| SIGTERM, each node in turn | 0.30 to 1.05 s | 100 ms |
+| Empty disk, each node in turn | 0.72 to 1.86 s | 126 ms |
+| A flipped byte in three snapshot files | 2.02 s | 167 ms |
+| A flipped byte in the log | 0.94 s | 55 ms |
+| Leader paused for 4 s | | 1.78 s |
+
+The run showed a gap. A snapshot with a damaged index file loads successfully, so the replica served
+without its graph and linked every row again, which takes hours at production size. It now adopts a
+peer's snapshot if one is available, and does not wait otherwise.
+
 ## Limits
 
 - The scrub reads snapshots but not the log. A bad entry is found when it is replayed or replicated.

@@ -19,7 +19,7 @@ use crate::{NodeId, ReplicaPhase, ReplicationError};
 type Result<T> = std::result::Result<T, ReplicationError>;
 
 impl Instance {
-    pub async fn add_learner(&self, node_id: NodeId) -> Result<()> {
+    async fn add_learner(&self, node_id: NodeId) -> Result<()> {
         if self
             .wait_for_committed_membership()
             .await?

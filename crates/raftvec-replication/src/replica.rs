@@ -77,21 +77,6 @@ impl Replica {
         self.get_instance()?.save_snapshot().await
     }
 
-    /// Adds a learner unless `node_id` is a member. It returns when the change is committed, which
-    /// is before the learner has caught up. Only the leader accepts it.
-    pub async fn add_learner(
-        &self,
-        node_id: NodeId,
-        timeout: Duration,
-    ) -> Result<(), ReplicationError> {
-        run_with_timeout(
-            "add_learner",
-            timeout,
-            self.get_instance()?.add_learner(node_id),
-        )
-        .await
-    }
-
     /// Makes `voters` the only members. New voters are learners until they serve.
     ///
     /// Only the leader accepts it. A leader that is not in `voters` transfers its leadership and

@@ -57,7 +57,7 @@ impl LocalState {
                 && let Some(meta) = self.load_snapshot(&snapshot, should_report_damage).await?
             {
                 self.remove_snapshots(next_index).await?;
-                return Ok(Some(meta));
+                return self.replace_damaged_index(&snapshot, meta).await;
             }
         }
         let Some(purged_index) = first_log_index.checked_sub(1) else {
@@ -72,7 +72,31 @@ impl LocalState {
                 "no snapshot manifest reaches the trimmed log index {purged_index}"
             ));
         }
-        self.load_peer_snapshot(purged_index).await
+        match self.fetch_peer_snapshot().await {
+            Some(download) => self.load_download(download).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The loaded `snapshot` is usable without its derived files, but adopting a peer's snapshot is
+    /// much faster than recomputing them.
+    async fn replace_damaged_index(
+        &self,
+        snapshot: &Snapshot,
+        meta: SnapshotMeta,
+    ) -> Result<Option<SnapshotMeta>> {
+        let repository = &self.applier.repository;
+        let mut files = snapshot.manifest().contents.files.iter();
+        let Some(entry) = files.find(|entry| !repository.has_file(&entry.file)) else {
+            return Ok(Some(meta));
+        };
+        let path = repository.get_file_path(&entry.file);
+        self.group
+            .record_damage(format!("index file {path:?} is damaged or missing"));
+        match self.fetch_peer_snapshot().await {
+            Some(download) => self.load_download(download).await,
+            None => Ok(Some(meta)),
+        }
     }
 
     /// Returns `None` if the snapshot is damaged and no peer can repair it.
@@ -107,14 +131,15 @@ impl LocalState {
         Ok(None)
     }
 
-    async fn load_peer_snapshot(&self, minimum_index: u64) -> Result<Option<SnapshotMeta>> {
-        let Some(download) = self
-            .group
-            .fetch_snapshot(&self.applier.repository, BTreeSet::new(), minimum_index)
+    /// Downloads a snapshot that the local log continues.
+    async fn fetch_peer_snapshot(&self) -> Option<Snapshot> {
+        let purged_index = self.log.get_first_index().saturating_sub(1);
+        self.group
+            .fetch_snapshot(&self.applier.repository, BTreeSet::new(), purged_index)
             .await
-        else {
-            return Ok(None);
-        };
+    }
+
+    async fn load_download(&self, download: Snapshot) -> Result<Option<SnapshotMeta>> {
         self.remove_snapshots(download.manifest().last_applied_index + 1)
             .await?;
         let snapshot = self.applier.publish_download(download).await?;

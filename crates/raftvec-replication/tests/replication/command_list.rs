@@ -15,6 +15,8 @@ pub struct CommandList {
     pub commands: Mutex<Vec<Bytes>>,
     /// The number of commands that this process applied from the log.
     pub applied_count: Mutex<usize>,
+    /// Derived data that differs between replicas.
+    pub index: Mutex<Option<Bytes>>,
     pub recovery_work: Arc<Mutex<RecoveryWork>>,
 }
 
@@ -31,19 +33,28 @@ impl StateMachine for CommandList {
 
     fn capture_snapshot(&self) -> Box<dyn SnapshotWriter> {
         let commands = self.commands.lock().clone();
+        let index = self.index.lock().clone();
         let recovery_work = self.recovery_work.clone();
         Box::new(move |repository: &Repository| {
-            let handles = commands
+            let mut handles = commands
                 .chunks(COMMANDS_PER_FILE)
                 .map(|chunk| repository.write_file(&[&postcard::to_stdvec(chunk).unwrap()]))
                 .collect::<Result<Vec<_>>>()?;
-            let files = handles
+            let mut files: Vec<_> = handles
                 .iter()
                 .map(|handle| SnapshotFile {
                     file: handle.file_ref(),
                     is_derived: false,
                 })
                 .collect();
+            if let Some(index) = index {
+                let handle = repository.write_file(&[&index])?;
+                files.push(SnapshotFile {
+                    file: handle.file_ref(),
+                    is_derived: true,
+                });
+                handles.push(handle);
+            }
             *recovery_work.lock() = RecoveryWork::default();
             Ok((
                 SnapshotContents {
@@ -58,10 +69,13 @@ impl StateMachine for CommandList {
     fn restore(&self, repository: &Repository, manifest: &Manifest) -> Result<()> {
         self.reset();
         for entry in &manifest.contents.files {
-            let bytes = repository.load_file(&entry.file)?.bytes;
-            self.commands
-                .lock()
-                .extend(postcard::from_bytes::<Vec<Bytes>>(&bytes).unwrap());
+            let bytes = repository.load_file(&entry.file).map(|file| file.bytes);
+            if entry.is_derived {
+                *self.index.lock() = bytes.ok();
+            } else {
+                let commands: Vec<Bytes> = postcard::from_bytes(&bytes?).unwrap();
+                self.commands.lock().extend(commands);
+            }
         }
         Ok(())
     }

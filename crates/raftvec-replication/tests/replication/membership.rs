@@ -64,7 +64,6 @@ async fn only_voter_moves_to_another_node_and_its_files_are_removed() {
 async fn learner_that_never_serves_is_not_promoted_and_can_be_removed() {
     let mut cluster = Cluster::start().await;
     let leader = cluster.get_replica(cluster.wait_for_leader().await);
-    assert_eq!(leader.add_learner(4, REQUEST_TIMEOUT).await, Ok(()));
     let result = leader
         .change_voters([1, 2, 3, 4].into(), REQUEST_TIMEOUT)
         .await;

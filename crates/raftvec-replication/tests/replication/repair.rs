@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use raftvec_log::LogDiskImage;
 use raftvec_replication::{ClusterId, NodeId, ReplicationConfig};
-use raftvec_snapshot::SimulatedFileSystem;
+use raftvec_snapshot::{FileRef, SimulatedFileSystem};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, GROUP_ID};
@@ -206,4 +206,20 @@ async fn disk_of_another_cluster_is_fatal_and_left_unchanged() {
     cluster.cluster_id = cluster_id;
     cluster.restart_node(1).await;
     cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_index_is_replaced_by_a_peer_index_but_never_awaited() {
+    for (voter_count, expected_index) in [(2, Some("peer index".into())), (1, None)] {
+        let mut cluster = start_with_snapshots(voter_count).await;
+        *cluster.nodes[&voter_count].state.index.lock() = Some("peer index".into());
+        *cluster.nodes[&1].state.index.lock() = Some("own index".into());
+        cluster.write_and_save(1).await;
+        cluster.write_commands(3).await;
+        let path = &cluster.list_files(1, &FileRef::compute(&[b"own index"]).to_string())[0];
+        cluster.nodes[&1].file_system.corrupt_byte(path, 0).unwrap();
+        cluster.restart_node(1).await;
+        assert_repaired(&cluster, 1, "damaged").await;
+        assert_eq!(*cluster.nodes[&1].state.index.lock(), expected_index);
+    }
 }
