@@ -1,6 +1,7 @@
 //! The `raftvec-bench` command. `docs/benchmarks.md` defines its scenarios and figures.
 
 mod closed_loop;
+mod faults;
 mod ingest;
 mod options;
 mod recovery;
@@ -31,6 +32,8 @@ enum Command {
     Search(search::Search),
     /// Measure a bulk load until it is fully indexed, then single upserts
     Ingest(ingest::Ingest),
+    /// Inject seeded faults under load, and check the history of all clients
+    Faults(faults::Faults),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -40,6 +43,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Backlog(scenario) => run_scenario(&scenario),
         Command::Search(scenario) => run_scenario(&scenario),
         Command::Ingest(scenario) => run_scenario(&scenario),
+        Command::Faults(scenario) => scenario.run(),
     }
 }
 

@@ -55,6 +55,13 @@ pub struct ClusterSelection {
     /// Start one node instead of three
     #[arg(long, conflicts_with = "addresses")]
     single_node: bool,
+    #[command(flatten)]
+    pub remote: RemoteCluster,
+}
+
+/// A cluster that is already running.
+#[derive(Clone, Default, clap::Args)]
+pub struct RemoteCluster {
     /// gRPC addresses of a running cluster, in which a collection is created and then deleted
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub addresses: Vec<String>,
@@ -68,13 +75,15 @@ pub struct ClusterSelection {
 
 impl ClusterSelection {
     pub fn get_local_node_count(&self) -> usize {
-        match (self.addresses.is_empty(), self.single_node) {
+        match (self.remote.addresses.is_empty(), self.single_node) {
             (false, _) => 0,
             (true, true) => 1,
             (true, false) => 3,
         }
     }
+}
 
+impl RemoteCluster {
     pub fn build_grpc_config(&self) -> Result<GrpcConfig> {
         let mut config = GrpcConfig::default();
         if let Some(directory) = &self.tls_dir {

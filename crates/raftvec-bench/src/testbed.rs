@@ -163,14 +163,14 @@ async fn run_on_cluster(
     cluster: Option<&mut LocalCluster>,
 ) -> Result<()> {
     let selection = scenario.select_cluster();
-    let config = selection.build_grpc_config()?;
+    let config = selection.remote.build_grpc_config()?;
     let (addresses, nodes) = match cluster {
         Some(cluster) => {
             cluster.start_nodes()?;
             cluster.initialize().await?;
             (cluster.list_grpc_addresses(), cluster.nodes.as_mut_slice())
         }
-        None => (selection.addresses, Default::default()),
+        None => (selection.remote.addresses, Default::default()),
     };
     let is_local = !nodes.is_empty();
     let database = RaftvecDatabase::create(&addresses, &config, &dataset).await?;

@@ -164,6 +164,13 @@ pub enum Outcome {
     Unknown(String),
 }
 
+impl Outcome {
+    /// Returns whether the write is known to have applied on all its shards.
+    pub fn is_acknowledged(&self) -> bool {
+        matches!(self, Self::Acknowledged { .. })
+    }
+}
+
 /// A read and its result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {

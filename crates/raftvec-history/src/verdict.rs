@@ -45,7 +45,7 @@ pub enum Rule {
     CompleteResult,
     /// Payloads, vectors, counts, filters and the order of items are right.
     Content,
-    /// Mean recall is at least 0.95 for each tenant on each node, and 1 for an exact query.
+    /// Mean recall is at least 0.95 for each tenant, node and process, and 1 for an exact query.
     Recall,
     /// Without a majority, writes are refused and linearizable reads fail.
     MajorityRequired,

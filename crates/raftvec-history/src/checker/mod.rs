@@ -27,7 +27,7 @@ use rayon::prelude::*;
 
 use self::history::History;
 use self::order::Timeline;
-use crate::{Event, Lookup, Outcome, Read, Rule, Statistics, Verdict, Violation, Write};
+use crate::{Change, Event, Lookup, Outcome, Read, Rule, Statistics, Verdict, Violation, Write};
 
 /// A violation that has yet to be attributed to a request.
 struct Mismatch {
@@ -95,7 +95,7 @@ pub fn check_history(events: &[Event]) -> Verdict {
     let mut recall = queries::RecallTable::default();
     for (read, result) in results {
         match result {
-            Ok(Some(sample)) => recall.add_sample(read, sample),
+            Ok(Some(sample)) => recall.add_sample(read, timeline.find_last_start(read), sample),
             Ok(None) => {}
             Err(mismatch) => violations.push(mismatch.attribute_to_read(read)),
         }
@@ -133,6 +133,8 @@ fn count_events(history: &History) -> Statistics {
         let is_unknown = matches!(write.outcome, Outcome::Unknown(_));
         let is_applied = history.get_positions(write.id).is_some();
         statistics.add_count("writes_acknowledged", is_applied && !is_unknown);
+        let ends_migration = matches!(write.change, Change::DropGeneration(_));
+        statistics.add_count("migrations_finished", is_applied && ends_migration);
         statistics.add_count("writes_refused", !is_applied && !is_unknown);
         statistics.add_count("writes_unknown_applied", is_applied && is_unknown);
         statistics.add_count("writes_unknown_not_applied", !is_applied && is_unknown);

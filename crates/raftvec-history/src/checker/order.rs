@@ -68,7 +68,8 @@ impl Timeline {
         latest.map_or(0, |(_, position)| *position)
     }
 
-    fn find_last_start(&self, read: &Read) -> Option<Timestamp> {
+    /// Returns when the process that answered `read` was started, if that is known.
+    pub fn find_last_start(&self, read: &Read) -> Option<Timestamp> {
         let start_times = self.start_times_by_node.get(&read.node_id?)?;
         start_times
             .range(..=read.interval.start)

@@ -1,10 +1,12 @@
 //! Compares the hits of a query with a brute-force search of the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::model::Model;
 use super::{CheckResult, Mismatch};
-use crate::{Answer, Query, Read, Rule, TenantIndex, Violation, embed_query, get_metric};
+use crate::{
+    Answer, Query, Read, Rule, TenantIndex, Timestamp, Violation, embed_query, get_metric,
+};
 
 const MIN_RECALL: f64 = 0.95;
 /// A mean over fewer expected hits is too noisy to compare with [`MIN_RECALL`].
@@ -136,22 +138,43 @@ fn check_scores(
     Ok(distances)
 }
 
-/// Sums of samples by tenant and node, so that good replicas cannot hide a bad index.
+/// The queries over which recall is averaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct RecallScope {
+    tenant: TenantIndex,
+    node_id: Option<u64>,
+    /// Limits the scope to the node's process that started at this time.
+    process_start: Option<Timestamp>,
+}
+
+/// Sums of samples by scope, so that good indexes cannot hide one that a recovery spoiled.
 #[derive(Default)]
-pub(super) struct RecallTable(BTreeMap<(TenantIndex, Option<u64>), RecallSample>);
+pub(super) struct RecallTable(BTreeMap<RecallScope, RecallSample>);
 
 impl RecallTable {
-    pub fn add_sample(&mut self, read: &Read, sample: RecallSample) {
-        let sum = self.0.entry((read.tenant, read.node_id)).or_default();
-        sum.correct_count += sample.correct_count;
-        sum.expected_count += sample.expected_count;
+    pub fn add_sample(
+        &mut self,
+        read: &Read,
+        process_start: Option<Timestamp>,
+        sample: RecallSample,
+    ) {
+        for process_start in BTreeSet::from([None, process_start]) {
+            let scope = RecallScope {
+                tenant: read.tenant,
+                node_id: read.node_id,
+                process_start,
+            };
+            let sum = self.0.entry(scope).or_default();
+            sum.correct_count += sample.correct_count;
+            sum.expected_count += sample.expected_count;
+        }
     }
 
-    fn iter_means(&self) -> impl Iterator<Item = ((TenantIndex, Option<u64>), f64)> {
+    fn iter_means(&self) -> impl Iterator<Item = (RecallScope, f64)> {
         self.0
             .iter()
             .filter(|(_, sum)| sum.expected_count >= MIN_EXPECTED_HIT_COUNT)
-            .map(|(group, sum)| (*group, sum.correct_count as f64 / sum.expected_count as f64))
+            .map(|(scope, sum)| (*scope, sum.correct_count as f64 / sum.expected_count as f64))
     }
 
     pub fn get_lowest_mean(&self) -> Option<f64> {
@@ -163,10 +186,10 @@ impl RecallTable {
     pub fn check_means(&self) -> impl Iterator<Item = Violation> {
         self.iter_means()
             .filter(|(_, recall)| *recall < MIN_RECALL)
-            .map(|((tenant, node_id), recall)| Violation {
+            .map(|(scope, recall)| Violation {
                 rule: Rule::Recall,
-                time: 0,
-                message: format!("tenant {tenant} has mean recall {recall:.4} on node {node_id:?}"),
+                time: scope.process_start.unwrap_or(0),
+                message: format!("mean recall is {recall:.4} in {scope:?}"),
             })
     }
 }

@@ -298,7 +298,7 @@ fn wrong_content_is_rejected() {
 }
 
 #[test]
-fn low_recall_on_one_node_is_rejected() {
+fn low_recall_on_one_node_or_after_one_restart_is_rejected() {
     let mut history = Builder::default();
     history.add_acknowledged(10, build_upsert(0..500, &[0]), 500);
     let hits = rank_items(0, 0..500, 10);
@@ -314,6 +314,12 @@ fn low_recall_on_one_node_is_rejected() {
         },
         &hits[5..405],
     );
+    history.assert_last_event_breaks(Rule::Recall);
+    history.events.push(Event::NodeStart {
+        node_id: NODE_ID,
+        time: history.get_time(),
+    });
+    history.add_query(10, query, &hits[21..421]);
     history.assert_last_event_breaks(Rule::Recall);
 }
 

@@ -1,0 +1,125 @@
+//! One node process with its proxy and its preloaded library.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use raftvec_harness::{DiskCopy, LocalNode};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
+
+use super::conditions::NodeConditions;
+use super::preload::Preload;
+use super::proxy::Proxy;
+
+pub struct FaultNode {
+    pub local: LocalNode,
+    pub proxy: Proxy,
+    pub preload: Preload,
+    disk_copy: Option<DiskCopy>,
+}
+
+impl FaultNode {
+    /// Prepares a stopped node, whose log goes to `output_directory`.
+    pub async fn create(mut local: LocalNode, output_directory: &Path) -> anyhow::Result<Self> {
+        let proxy = Proxy::start(local.peer_address).await?;
+        let preload = Preload::create(output_directory)?;
+        local
+            .arguments
+            .push(format!("--advertise-peer-addr={}", proxy.address));
+        local
+            .environment
+            .extend(preload.build_environment(&local.data_directory));
+        local.log_path = output_directory.join(format!("{}.log", local.name));
+        Ok(Self {
+            local,
+            proxy,
+            preload,
+            disk_copy: None,
+        })
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.local.get_pid().is_some()
+    }
+
+    pub fn apply_conditions(&mut self, conditions: &NodeConditions) -> anyhow::Result<()> {
+        self.preload
+            .set_disk_conditions(conditions.is_disk_full, conditions.sync_delay_ms);
+        if conditions.is_stopped {
+            return self.local.kill();
+        }
+        if !self.is_running() {
+            self.local.start()?;
+        }
+        if conditions.is_paused {
+            self.local.pause()
+        } else {
+            self.local.resume()
+        }
+    }
+
+    pub async fn terminate_process(&mut self) -> anyhow::Result<()> {
+        if !self.is_running() {
+            return Ok(());
+        }
+        self.local.resume()?;
+        // The signal arrives while an activity is held, but the shutdown may wait for that activity.
+        let (status, ()) = futures::join!(self.local.terminate(), async {
+            self.preload.clear_breakpoint()
+        });
+        let status = status.with_context(|| format!("node {}", self.local.name))?;
+        // A process that has only just started has no signal handler yet.
+        ensure!(
+            status.success() || status.signal() == Some(Signal::TERM.as_raw()),
+            "node {} ended with {status} after SIGTERM",
+            self.local.name
+        );
+        Ok(())
+    }
+
+    /// Copies the data directory of a running node at one instant, like a volume snapshot.
+    pub fn copy_disk(&mut self) -> anyhow::Result<()> {
+        let pid = self
+            .local
+            .get_pid()
+            .and_then(|pid| Pid::from_raw(pid as i32));
+        let pid = pid.with_context(|| format!("node {} is stopped", self.local.name))?;
+        self.local.pause()?;
+        // The signal is asynchronous. This returns once all threads have stopped.
+        waitid(
+            WaitId::Pid(pid),
+            WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT,
+        )?;
+        self.disk_copy = Some(self.local.copy_disk()?);
+        self.local.resume()
+    }
+
+    pub fn restore_disk(&self) -> anyhow::Result<()> {
+        let copy = self
+            .disk_copy
+            .as_ref()
+            .with_context(|| format!("the disk of node {} was never copied", self.local.name))?;
+        self.local.restore_disk(copy)
+    }
+
+    /// Fails if the process has exited by itself, or if any of its threads has panicked.
+    pub fn check_process(&mut self) -> anyhow::Result<()> {
+        let exit_status = self.local.try_wait()?;
+        let name = &self.local.name;
+        let log_bytes = std::fs::read(&self.local.log_path)?;
+        let log = String::from_utf8_lossy(&log_bytes);
+        if let Some(offset) = log.find("panicked at") {
+            bail!(
+                "node {name} {}",
+                Vec::from_iter(log[offset..].lines().take(2)).join(" ")
+            );
+        }
+        if let Some(status) = exit_status {
+            bail!(
+                "node {name} ended with {status}: {}",
+                log.lines().next_back().unwrap_or_default()
+            );
+        }
+        Ok(())
+    }
+}

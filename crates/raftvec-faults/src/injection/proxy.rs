@@ -1,0 +1,128 @@
+//! A TCP proxy in front of one node's peer port. It tells senders apart by their loopback IP.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// What happens to the connections that one sender opens. Held bytes are delivered late, when the
+/// obstruction ends, as TCP does after a partition.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstruction {
+    Reset,
+    HoldRequests,
+    HoldResponses,
+}
+
+pub type Obstructions = BTreeSet<(IpAddr, Obstruction)>;
+
+pub struct Proxy {
+    pub address: SocketAddr,
+    obstructions: watch::Sender<Obstructions>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Proxy {
+    /// Listens on a free port of the IP of `target`.
+    pub async fn start(target: SocketAddr) -> io::Result<Self> {
+        let listener = TcpListener::bind((target.ip(), 0)).await?;
+        let (obstructions, receiver) = watch::channel(Obstructions::new());
+        Ok(Self {
+            address: listener.local_addr()?,
+            obstructions,
+            _task: AbortOnDropHandle::new(tokio::spawn(accept_connections(
+                listener, target, receiver,
+            ))),
+        })
+    }
+
+    pub fn set_obstructions(&self, obstructions: Obstructions) {
+        self.obstructions.send_replace(obstructions);
+    }
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    target: SocketAddr,
+    obstructions: watch::Receiver<Obstructions>,
+) {
+    let mut connections = JoinSet::new();
+    loop {
+        if let Ok((stream, sender)) = listener.accept().await {
+            let link = Link {
+                sender: sender.ip(),
+                obstructions: obstructions.clone(),
+            };
+            connections.spawn(link.serve_connection(stream, target));
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+struct Link {
+    sender: IpAddr,
+    obstructions: watch::Receiver<Obstructions>,
+}
+
+impl Link {
+    async fn serve_connection(self, inbound: TcpStream, target: SocketAddr) {
+        tokio::select! {
+            biased;
+            () = self.wait_for_state(Obstruction::Reset, true) => {}
+            // Closing both sockets passes an error on to the nodes.
+            _ = self.relay_connection(inbound, target) => {}
+        }
+    }
+
+    async fn relay_connection(
+        &self,
+        mut inbound: TcpStream,
+        target: SocketAddr,
+    ) -> io::Result<((), ())> {
+        self.wait_for_state(Obstruction::HoldRequests, false).await;
+        let mut outbound = TcpStream::connect(target).await?;
+        inbound.set_nodelay(true)?;
+        outbound.set_nodelay(true)?;
+        let (inbound_reader, inbound_writer) = inbound.split();
+        let (outbound_reader, outbound_writer) = outbound.split();
+        tokio::try_join!(
+            self.relay_bytes(inbound_reader, outbound_writer, Obstruction::HoldRequests),
+            self.relay_bytes(outbound_reader, inbound_writer, Obstruction::HoldResponses),
+        )
+    }
+
+    async fn relay_bytes(
+        &self,
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+        hold: Obstruction,
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        loop {
+            let result = reader.read(&mut buffer).await;
+            self.wait_for_state(hold, false).await;
+            match result? {
+                0 => return writer.shutdown().await,
+                length => writer.write_all(&buffer[..length]).await?,
+            }
+        }
+    }
+
+    async fn wait_for_state(&self, obstruction: Obstruction, is_present: bool) {
+        let mut receiver = self.obstructions.clone();
+        // An error means that the proxy was dropped, which also aborts this task.
+        _ = receiver
+            .wait_for(|obstructions| {
+                obstructions.contains(&(self.sender, obstruction)) == is_present
+            })
+            .await;
+    }
+}

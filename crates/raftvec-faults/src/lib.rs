@@ -1,0 +1,23 @@
+//! Injects seeded faults into a cluster of real processes under load, records everything that
+//! clients send and receive, and checks that history with `raftvec-history`.
+
+mod health;
+mod injection;
+mod plan;
+mod recorder;
+mod report;
+mod scenario;
+mod workload;
+
+use rand::prelude::*;
+
+pub use health::LIVENESS_TIMEOUT;
+pub use injection::{FaultCluster, FaultClusterConfig};
+pub use plan::{Activity, Fault, FaultKind, Step, generate_plan};
+pub use report::{Coverage, Report};
+pub use scenario::{observe_cluster, run_plan};
+pub use workload::Endpoints;
+
+fn choose_element<T: Copy>(elements: &[T], rng: &mut StdRng) -> T {
+    elements[rng.random_range(0..elements.len())]
+}

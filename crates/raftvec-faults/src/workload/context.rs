@@ -1,0 +1,67 @@
+//! The state that the workload's clients share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftvec_api::{SessionToken, Target};
+use raftvec_client::{Client, GrpcConfig};
+use tokio_util::sync::CancellationToken;
+
+use super::migration::MigrationState;
+use crate::recorder::Recorder;
+
+/// Time between attempts of a request that must succeed.
+pub const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// How to reach a cluster.
+#[derive(Clone)]
+pub struct Endpoints {
+    /// gRPC addresses of some of its nodes.
+    pub addresses: Vec<String>,
+    /// TLS settings and API key.
+    pub config: GrpcConfig,
+}
+
+impl Endpoints {
+    pub(crate) fn create_client(&self) -> raftvec_api::Result<Client> {
+        Client::new(&self.addresses, self.config.clone())
+    }
+}
+
+pub struct Context {
+    pub endpoints: Endpoints,
+    pub recorder: Arc<Recorder>,
+    pub collection_name: String,
+    /// The token of a session that includes every response to any client.
+    pub session_token: Mutex<SessionToken>,
+    pub migration: Mutex<MigrationState>,
+    pub next_client_index: AtomicU32,
+    pub next_write_id: AtomicU64,
+    pub next_appended_id: AtomicU64,
+    pub stop: CancellationToken,
+}
+
+impl Context {
+    pub fn build_target(&self, tenant: String) -> Option<Target> {
+        Some(Target {
+            collection: self.collection_name.clone(),
+            tenant,
+            route: None,
+        })
+    }
+
+    pub fn advance_session(&self, token: Option<&SessionToken>) {
+        if let Some(token) = token {
+            self.session_token.lock().merge(token);
+        }
+    }
+
+    /// Returns `true` after `duration`, or `false` as soon as the workload is stopping.
+    pub async fn sleep_unless_stopped(&self, duration: Duration) -> bool {
+        tokio::time::timeout(duration, self.stop.cancelled())
+            .await
+            .is_err()
+    }
+}
