@@ -3,7 +3,7 @@
 use raftvec_api::filter::Kind;
 use raftvec_api::{Filter, MatchValue, RangeCondition};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::{PointId, describe_mismatch};
 
@@ -28,12 +28,15 @@ impl From<JsonFilter> for Filter {
     }
 }
 
+fn require_object(value: &Value) -> ParseResult<&Map<String, Value>> {
+    value
+        .as_object()
+        .ok_or_else(|| describe_mismatch(value, "an object"))
+}
+
 /// Lists an object's fields. A null field counts as absent.
 fn list_fields(value: &Value) -> ParseResult<Vec<(&str, &Value)>> {
-    let fields = value
-        .as_object()
-        .ok_or_else(|| describe_mismatch(value, "an object"))?;
-    Ok(fields
+    Ok(require_object(value)?
         .iter()
         .filter(|(_, value)| !value.is_null())
         .map(|(name, value)| (name.as_str(), value))
@@ -57,23 +60,30 @@ fn combine_filters(operands: Vec<Filter>, operator: fn(Vec<Filter>) -> Filter) -
 
 fn parse_clauses(value: &Value) -> ParseResult<Filter> {
     let mut operands = Vec::new();
-    for (name, clause) in list_fields(value)? {
-        let conditions = match clause {
-            Value::Array(_) => parse_list(clause, parse_condition),
-            _ => parse_condition(clause).map(|condition| vec![condition]),
-        }
-        .map_err(|message| format!("{name}: {message}"));
-        match name {
-            "must" => operands.extend(conditions?),
-            "must_not" => operands.extend(conditions?.into_iter().map(|condition| !condition)),
-            // Qdrant ignores an empty `should`, whereas an empty `or` is false.
-            "should" if conditions.as_ref().is_ok_and(Vec::is_empty) => {}
-            "should" => operands.push(combine_filters(conditions?, Filter::or)),
-            _ => {
-                return Err(format!(
-                    "{name:?} is not supported in a filter; expected must, should or must_not"
-                ));
+    // Null fields are not skipped here: `{"has_id": null}` must not become a filter that matches
+    // every item.
+    for (name, clause) in require_object(value)? {
+        let parse_conditions = || {
+            match clause {
+                Value::Null => Ok(Vec::new()),
+                Value::Array(_) => parse_list(clause, parse_condition),
+                _ => parse_condition(clause).map(|condition| vec![condition]),
             }
+            .map_err(|message| format!("{name}: {message}"))
+        };
+        match name.as_str() {
+            "must" => operands.extend(parse_conditions()?),
+            "must_not" => {
+                operands.extend(parse_conditions()?.into_iter().map(|condition| !condition))
+            }
+            "should" => {
+                // Qdrant ignores an empty `should`, whereas an empty `or` is false.
+                let conditions = Some(parse_conditions()?).filter(|list| !list.is_empty());
+                operands.extend(conditions.map(|list| combine_filters(list, Filter::or)));
+            }
+            "min_should" if clause.is_null() => {}
+            _ if clause.is_null() => return Err(format!("{name:?} is null")),
+            _ => return Err(format!("{name:?} is not supported in a filter")),
         }
     }
     Ok(combine_filters(operands, Filter::and))

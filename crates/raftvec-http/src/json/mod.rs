@@ -48,8 +48,21 @@ fn describe_mismatch(value: impl ToString, expected: &str) -> String {
 /// A field that is accepted with any value and has no effect.
 pub type Ignored = Option<IgnoredAny>;
 
-/// A field that is refused unless it is absent, null or empty.
-pub type Unsupported = Option<EmptyValue>;
+/// A field that is refused unless it is absent or null.
+pub type Unsupported = Option<NoValue>;
+
+/// An [`Unsupported`] list or map, which may also be empty.
+pub type UnsupportedEntries = Option<EmptyValue>;
+
+const UNSUPPORTED_MESSAGE: &str = "this field is not supported";
+
+pub enum NoValue {}
+
+impl<'de> Deserialize<'de> for NoValue {
+    fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Err(D::Error::custom(UNSUPPORTED_MESSAGE))
+    }
+}
 
 /// `[]` or `{}`.
 pub struct EmptyValue;
@@ -59,7 +72,7 @@ impl<'de> Deserialize<'de> for EmptyValue {
         match Value::deserialize(deserializer)? {
             Value::Array(elements) if elements.is_empty() => Ok(Self),
             Value::Object(fields) if fields.is_empty() => Ok(Self),
-            _ => Err(D::Error::custom("this field is not supported")),
+            _ => Err(D::Error::custom(UNSUPPORTED_MESSAGE)),
         }
     }
 }

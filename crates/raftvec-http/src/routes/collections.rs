@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::generation::{VectorParameters, format_parameters};
-use crate::json::{Ignored, Unsupported};
+use crate::json::{Ignored, UnsupportedEntries};
 
 #[derive(Deserialize, PartialEq)]
 #[serde(rename_all = "lowercase")]
@@ -27,9 +27,9 @@ struct CreateBody {
     shard_number: Option<NonZeroU32>,
     sharding_method: Option<ShardingMethod>,
     replication_factor: Option<NonZeroU32>,
-    sparse_vectors: Unsupported,
-    strict_mode_config: Unsupported,
-    metadata: Unsupported,
+    sparse_vectors: UnsupportedEntries,
+    strict_mode_config: UnsupportedEntries,
+    metadata: UnsupportedEntries,
     write_consistency_factor: Ignored,
     on_disk_payload: Ignored,
     hnsw_config: Ignored,

@@ -16,8 +16,9 @@ use crate::error::HttpResult;
 use crate::json::filter::JsonFilter;
 use crate::json::point::parse_vector;
 use crate::json::record::{PayloadSelector, Record, Selection, VectorSelector};
-use crate::json::{ShardKey, Unsupported, parse_json};
+use crate::json::{ShardKey, Unsupported, UnsupportedEntries, parse_json};
 
+/// Its value is given as bytes, because a header value made from a `str` must be ASCII.
 const GENERATION_HEADER: &str = "x-raftvec-generation";
 const DEFAULT_LIMIT: u32 = 10;
 const MAX_SEARCH_COUNT: usize = 1_000;
@@ -39,7 +40,7 @@ struct QueryBody<'a> {
     with_payload: Option<PayloadSelector>,
     #[serde(alias = "with_vectors")]
     with_vector: Option<VectorSelector>,
-    prefetch: Unsupported,
+    prefetch: UnsupportedEntries,
     lookup_from: Unsupported,
 }
 
@@ -147,7 +148,7 @@ pub async fn query_points(context: Context) -> HttpResult {
     let search = Search::new(&context, context.parse_body()?)?;
     let result = search.execute().await?;
     Ok((
-        [(GENERATION_HEADER, &result.generation)],
+        [(GENERATION_HEADER, result.generation.as_bytes())],
         context.build_response(&result),
     )
         .into_response())
@@ -188,7 +189,7 @@ pub async fn query_batch(context: Context) -> HttpResult {
     let headers = BTreeSet::from_iter(
         results
             .iter()
-            .map(|result| (GENERATION_HEADER, &result.generation)),
+            .map(|result| (GENERATION_HEADER, result.generation.as_bytes())),
     );
     Ok((AppendHeaders(headers), context.build_response(&results)).into_response())
 }
