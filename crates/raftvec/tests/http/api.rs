@@ -1,0 +1,134 @@
+//! Sends HTTP requests to a local cluster.
+
+use std::cell::Cell;
+
+use raftvec_harness::{ClusterOptions, LocalCluster};
+use reqwest::RequestBuilder;
+use reqwest::header::HeaderMap;
+use serde_json::{Value, json};
+
+pub struct Api {
+    pub cluster: LocalCluster,
+    client: reqwest::Client,
+    request_count: Cell<usize>,
+}
+
+impl Api {
+    pub async fn start() -> Self {
+        Self {
+            cluster: LocalCluster::start(ClusterOptions::new(env!("CARGO_BIN_EXE_raftvec"), 3))
+                .await
+                .unwrap(),
+            client: reqwest::Client::builder().no_proxy().build().unwrap(),
+            request_count: Cell::new(0),
+        }
+    }
+
+    /// Starts a cluster that has the collection `c`.
+    pub async fn start_with_collection(configuration: Value) -> Self {
+        let api = Self::start().await;
+        assert_eq!(api.call("PUT /collections/c", configuration).await, true);
+        api
+    }
+
+    /// Builds a request for a `route` such as `GET /collections`. Unless the route has URL
+    /// parameters, it gets a timeout that suits a loaded machine.
+    pub fn build_request(
+        &self,
+        node_index: usize,
+        route: &str,
+        body: impl ToString,
+    ) -> RequestBuilder {
+        let (method, path) = route.split_once(' ').unwrap();
+        let parameters = if path.contains('?') {
+            ""
+        } else {
+            "?timeout=60"
+        };
+        let url = format!(
+            "http://{}{path}{parameters}",
+            self.cluster.nodes[node_index].http_address
+        );
+        self.client
+            .request(method.parse().unwrap(), url)
+            .body(body.to_string())
+    }
+
+    /// Sends each request to the next node, since any node must take any request.
+    pub async fn send(&self, route: &str, body: impl ToString) -> Reply {
+        self.request_count.update(|count| count + 1);
+        send_request(self.build_request(self.request_count.get() % 3, route, body)).await
+    }
+
+    /// Returns the result of a request that must succeed.
+    pub async fn call(&self, route: &str, body: impl ToString) -> Value {
+        self.send(route, body).await.get_result()
+    }
+}
+
+pub async fn send_request(request: RequestBuilder) -> Reply {
+    let response = request.send().await.unwrap();
+    Reply {
+        path: response.url().path().to_owned(),
+        status: response.status().as_u16(),
+        headers: response.headers().clone(),
+        body: response.json().await.unwrap(),
+    }
+}
+
+pub struct Reply {
+    path: String,
+    pub status: u16,
+    headers: HeaderMap,
+    pub body: Value,
+}
+
+impl Reply {
+    pub fn get_result(&self) -> Value {
+        assert_eq!(
+            (self.status, &self.body["status"]),
+            (200, &json!("ok")),
+            "{}",
+            self.path
+        );
+        self.body["result"].clone()
+    }
+
+    pub fn get_header(&self, name: &str) -> &str {
+        str::from_utf8(self.headers[name].as_bytes()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_error(&self, expected_status: u16, expected_fragments: &[&str]) {
+        let message = self.body["status"]["error"].as_str().unwrap_or_default();
+        assert!(
+            self.status == expected_status
+                && expected_fragments
+                    .iter()
+                    .all(|fragment| message.contains(fragment)),
+            "{}: expected {expected_status} with {expected_fragments:?}, got {} {}",
+            self.path,
+            self.status,
+            self.body
+        );
+    }
+}
+
+/// Three shards with one unnamed, two-dimensional generation.
+pub fn build_configuration(distance: &str) -> Value {
+    json!({"vectors": {"size": 2, "distance": distance}, "shard_number": 3})
+}
+
+/// Builds points whose distance from the origin is their id.
+pub fn build_points(ids: impl Iterator<Item = u64>) -> Value {
+    ids.map(|id| json!({"id": id, "vector": [id, 0], "payload": {"number": id, "meta": {"even": id % 2 == 0}}})).collect()
+}
+
+pub fn list_ids(points: &Value) -> Value {
+    points
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|point| point["id"].clone())
+        .collect()
+}

@@ -1,0 +1,115 @@
+//! Collections and shard keys.
+
+use serde_json::json;
+
+use crate::api::*;
+
+#[tokio::test]
+async fn collection_is_created_described_and_deleted() {
+    let api = Api::start().await;
+    assert_eq!(api.send("GET /", "").await.body["title"], "raftvec");
+    api.send("GET /collections/c", "")
+        .await
+        .assert_error(404, &["\"c\""]);
+    let configuration = json!({"vectors": {"size": 2, "distance": "Dot", "on_disk": true}, "sparse_vectors": {}, "hnsw_config": {"m": 16}});
+    api.call("PUT /collections/c", &configuration).await;
+    api.send("PUT /collections/c", &configuration)
+        .await
+        .assert_error(409, &["already exists"]);
+    assert_eq!(
+        api.call("GET /collections", "").await,
+        json!({"collections": [{"name": "c"}]})
+    );
+    api.call(
+        "PUT /collections/c/index",
+        json!({"field_name": "number", "field_schema": "integer"}),
+    )
+    .await;
+    api.call(
+        "PUT /collections/c/points",
+        json!({"points": build_points(0..5)}),
+    )
+    .await;
+
+    let info = api.call("GET /collections/c", "").await;
+    assert_eq!(info["points_count"], 5);
+    assert_eq!(
+        info["config"]["params"]["vectors"],
+        json!({"size": 2, "distance": "Dot"})
+    );
+    assert_eq!(info["config"]["params"]["replication_factor"], 3);
+
+    assert_eq!(api.call("DELETE /collections/c", "").await, true);
+    assert_eq!(api.call("DELETE /collections/c", "").await, false);
+    assert_eq!(
+        api.call("GET /collections/c/exists", "").await,
+        json!({"exists": false})
+    );
+    for _ in 0..3 {
+        api.send("POST /collections/c/points/count", "")
+            .await
+            .assert_error(404, &["\"c\""]);
+    }
+    api.call("PUT /collections/c", &configuration).await;
+    assert_eq!(
+        api.call("POST /collections/c/points/count", "").await["count"],
+        0
+    );
+}
+
+#[tokio::test]
+async fn shard_keys_are_tenants() {
+    let mut configuration = build_configuration("Euclid");
+    configuration["sharding_method"] = "custom".into();
+    let api = Api::start_with_collection(configuration).await;
+    api.call(
+        "PUT /collections/c/shards",
+        json!({"shard_key": "acme", "shards_number": 2}),
+    )
+    .await;
+    api.call(
+        "PUT /collections/c/points",
+        json!({"shard_key": "acme", "points": build_points(0..10)}),
+    )
+    .await;
+    api.call(
+        "PUT /collections/c/points",
+        json!({"shard_key": 7, "points": build_points(5..8)}),
+    )
+    .await;
+    assert_eq!(
+        api.call(
+            "POST /collections/c/points/count",
+            json!({"shard_key": ["acme"]})
+        )
+        .await["count"],
+        10
+    );
+    assert_eq!(api.call("GET /collections/c", "").await["points_count"], 13);
+
+    api.send("POST /collections/c/points/delete", json!({"points": [5]}))
+        .await
+        .assert_error(400, &["shard key", "missing"]);
+    api.send(
+        "POST /collections/c/points/count",
+        json!({"shard_key": ["acme", 7]}),
+    )
+    .await
+    .assert_error(400, &["shard_key"]);
+    api.call(
+        "POST /collections/c/shards/delete",
+        json!({"shard_key": "acme"}),
+    )
+    .await;
+    assert_eq!(
+        api.call("GET /collections/c/shards", "").await,
+        json!({"shard_keys": [{"key": "7"}]})
+    );
+    let result = api
+        .call(
+            "POST /collections/c/points/query",
+            json!({"shard_key": 7, "query": [0, 0]}),
+        )
+        .await;
+    assert_eq!(list_ids(&result["points"]), json!([5, 6, 7]));
+}

@@ -1,0 +1,8 @@
+//! The HTTP API on real processes.
+
+mod api;
+mod bad_input;
+mod collections;
+mod extensions;
+mod headers;
+mod points;

@@ -1,0 +1,11 @@
+//! The product's promises and semantics, checked through the Rust client on real processes.
+
+mod durability;
+mod fixture;
+mod generations;
+mod items;
+mod majority;
+mod recall;
+mod recovery;
+mod sessions;
+mod tenants;
