@@ -123,9 +123,11 @@ impl Applier {
         self.group.gate.drain_reads().await;
         let (repository, new_position) = (self.repository.clone(), meta.clone());
         let replace = self.access_state(move |state_machine, position| {
-            match snapshot {
-                Some(snapshot) => state_machine.restore(&repository, snapshot.manifest())?,
-                None => state_machine.reset(),
+            // Resetting first avoids holding two copies of the state in memory.
+            state_machine.reset();
+            *position = SnapshotMeta::default();
+            if let Some(snapshot) = snapshot {
+                state_machine.restore(&repository, snapshot.manifest())?;
             }
             *position = new_position;
             raftvec_snapshot::Result::Ok(())

@@ -97,11 +97,6 @@ impl Instance {
     }
 
     pub async fn save_snapshot(&self) -> Result<u64, ReplicationError> {
-        if self.group.gate.get_applied_index() == 0 {
-            return Err(ReplicationError::Unavailable(
-                "the replica has applied no entry".to_owned(),
-            ));
-        }
         let mut history = self.save_history.lock().await;
         let (started_at, backlog) = (Instant::now(), self.measure_backlog(&history));
         let (meta, writer) = self
@@ -109,10 +104,12 @@ impl Instance {
             .capture_snapshot()
             .await
             .map_err(ReplicationError::from_storage)?;
-        let snapshot_index = meta.last_log_id.index().unwrap_or(0);
-        if raftvec_mutation::is_enabled(Mutation::TrimBeforeSnapshotDurable)
-            && let Some(log_id) = meta.last_log_id
-        {
+        let log_id = meta.last_log_id.filter(|log_id| log_id.index > 0);
+        let log_id = log_id.ok_or_else(|| {
+            ReplicationError::Unavailable("the replica has applied no entry".to_owned())
+        })?;
+        let snapshot_index = log_id.index;
+        if raftvec_mutation::is_enabled(Mutation::TrimBeforeSnapshotDurable) {
             _ = self.log.purge_entries(log_id).await;
             _ = self.log.sync().await;
         }
