@@ -17,6 +17,11 @@ use crate::planner::Instruction;
 /// The catalog leader plans again after this time, which lets it abandon a move.
 const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long after its start a node's readiness waits for its catalog replica to rejoin. Without
+/// the wait, replacing one disk after another could outrun the catalog. Without the limit,
+/// readiness would depend on the catalog.
+const CATALOG_REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// One shard's replica on this node.
 pub struct ShardReplica<S> {
     /// The collection, with the placement that it had when the replica was opened.
@@ -108,7 +113,7 @@ impl<S: ShardMachine> LocalView<S> {
     }
 
     /// Returns whether every replica that the topology lists on this node serves.
-    pub fn is_ready(&self) -> bool {
+    fn are_shards_serving(&self) -> bool {
         self.freshness >= Freshness::ComparedWithPeers
             && self
                 .collections
@@ -128,6 +133,16 @@ pub(crate) struct Member<S> {
 }
 
 impl<S: ShardMachine> Member<S> {
+    pub fn is_ready(&self) -> bool {
+        let view = self.view.load();
+        let is_catalog_rejoining = self.context.started_at.elapsed() < CATALOG_REJOIN_TIMEOUT
+            && view
+                .catalog_replica
+                .as_ref()
+                .is_some_and(|catalog| !catalog.replica.get_status().is_confirmed);
+        view.are_shards_serving() && !is_catalog_rejoining
+    }
+
     /// Returns the leader's interface if this node's catalog replica considers itself the leader.
     pub fn get_catalog_leader(&self) -> Option<CatalogLeader> {
         let view = self.view.load();

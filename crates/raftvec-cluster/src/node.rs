@@ -119,10 +119,7 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// Returns whether the node knows its placement and all its shard replicas serve. The
     /// catalog need not be available.
     pub fn is_ready(&self) -> bool {
-        self.shared
-            .member
-            .get()
-            .is_some_and(|member| member.view.load().is_ready())
+        self.shared.member.get().is_some_and(Member::is_ready)
     }
 
     /// Returns whether the node's free disk space is below its reserve.

@@ -12,10 +12,11 @@ use crate::{ShardMachine, ShardReplica};
 const REPORTED_DIGEST_COUNT: usize = 16;
 
 impl<S: ShardMachine> LocalView<S> {
-    pub fn create_report(&self) -> NodeReport {
+    pub fn create_report(&self, is_disk_full: bool) -> NodeReport {
         let replicas = self.list_replicas().into_iter();
         NodeReport {
             reconciled_version: self.state.version,
+            is_disk_full,
             replicas: replicas
                 .map(|(replica, machine)| {
                     (

@@ -66,13 +66,22 @@ impl CatalogLeader {
                 "the catalog leader is waiting for the first heartbeats",
             ));
         }
-        let shard_voters = place_shards(&state, is_live, spec.shard_count, spec.replication_factor)
-            .ok_or_else(|| {
-                Error::unavailable(format!(
-                    "replication_factor {} exceeds the number of reachable nodes",
-                    spec.replication_factor
-                ))
-            })?;
+        let has_space = |node_id| {
+            observations
+                .get_report(node_id)
+                .is_some_and(|report| !report.is_disk_full)
+        };
+        let shard_voters =
+            place_shards(&state, has_space, spec.shard_count, spec.replication_factor)
+                .or_else(|| {
+                    place_shards(&state, is_live, spec.shard_count, spec.replication_factor)
+                })
+                .ok_or_else(|| {
+                    Error::unavailable(format!(
+                        "replication_factor {} exceeds the number of reachable nodes",
+                        spec.replication_factor
+                    ))
+                })?;
         let command = Command::CreateCollection {
             uuid: Uuid::new_v4(),
             spec: Protobuf(spec),

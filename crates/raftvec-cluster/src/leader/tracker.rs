@@ -18,6 +18,7 @@ const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 struct TrackedNode {
     last_heartbeat_at: Instant,
     live_since: Instant,
+    last_disk_full_at: Option<Instant>,
     process_id: Option<Uuid>,
     report: Option<Arc<NodeReport>>,
 }
@@ -27,6 +28,7 @@ impl TrackedNode {
         Self {
             last_heartbeat_at: now,
             live_since: now,
+            last_disk_full_at: None,
             process_id: None,
             report: None,
         }
@@ -50,6 +52,9 @@ impl HeartbeatTracker {
             || now - node.last_heartbeat_at >= HEARTBEAT_TIMEOUT
         {
             node.live_since = now;
+        }
+        if heartbeat.report.is_disk_full {
+            node.last_disk_full_at = Some(now);
         }
         node.last_heartbeat_at = now;
         node.process_id = Some(heartbeat.process_id);
@@ -75,6 +80,7 @@ impl HeartbeatTracker {
             let observation = NodeObservation {
                 heartbeat_age: now - node.last_heartbeat_at,
                 uptime: node.last_heartbeat_at - node.live_since,
+                full_disk_age: node.last_disk_full_at.map(|full_at| now - full_at),
                 report: node.report.clone(),
             };
             (node_id, observation)

@@ -74,6 +74,7 @@ impl<'a> MoveScheduler<'a> {
             planner,
             selector: NodeSelector::from_state(planner.state, |node_id| {
                 planner.observations.is_live(node_id)
+                    && !planner.observations.was_disk_full_recently(node_id)
             }),
             move_count: targets.len(),
             incoming_counts: targets.into_iter().collect(),

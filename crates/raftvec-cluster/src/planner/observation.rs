@@ -12,11 +12,16 @@ use crate::catalog::Group;
 /// A node that has sent no heartbeat for this long is unreachable.
 pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A node is no target of moves for this long after its disk was full. Abandoning the move that
+/// filled the disk frees the space, and the node would otherwise be chosen again at once.
+const FULL_DISK_BACKOFF: Duration = Duration::from_secs(600);
+
 /// The contents of a heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     /// The catalog version for which the node has opened its replicas.
     pub reconciled_version: u64,
+    pub is_disk_full: bool,
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
 }
 
@@ -43,6 +48,8 @@ pub(crate) struct NodeObservation {
     pub heartbeat_age: Duration,
     /// Time for which one process has sent heartbeats without a timeout.
     pub uptime: Duration,
+    /// Time since the node last reported a full disk.
+    pub full_disk_age: Option<Duration>,
     pub report: Option<Arc<NodeReport>>,
 }
 
@@ -63,6 +70,11 @@ impl Observations {
 
     pub fn is_live(&self, node_id: NodeId) -> bool {
         self.get_report(node_id).is_some()
+    }
+
+    pub fn was_disk_full_recently(&self, node_id: NodeId) -> bool {
+        let age = self.nodes.get(&node_id).and_then(|node| node.full_disk_age);
+        age.is_some_and(|age| age < FULL_DISK_BACKOFF)
     }
 
     pub fn is_unreachable(&self, node_id: NodeId) -> bool {

@@ -44,7 +44,9 @@ impl Planner<'_> {
         }
         let target_timeout = TARGET_TIMEOUT.min(self.replace_delay);
         let is_target_lost = pending.target.is_some_and(|target| {
-            self.is_draining(target) || self.observations.is_unreachable_for(target, target_timeout)
+            self.is_draining(target)
+                || self.observations.was_disk_full_recently(target)
+                || self.observations.is_unreachable_for(target, target_timeout)
         });
         let is_source_usable = pending.source.is_some_and(|source| {
             !self.is_draining(source) && self.observations.is_serving(group, source)

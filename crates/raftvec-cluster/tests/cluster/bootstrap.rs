@@ -31,8 +31,8 @@ async fn nodes_wait_for_init_and_a_repeated_init_changes_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_inits_create_one_cluster() {
-    for seed_count in [1, 3, 6] {
-        let mut cluster = TestCluster::new(6, seed_count, 0);
+    for join_address_count in [1, 3, 6] {
+        let mut cluster = TestCluster::new(6, join_address_count, 0);
         cluster.start_nodes();
         let responses = join_all(
             cluster
@@ -144,19 +144,4 @@ async fn later_nodes_register_and_the_catalog_grows() {
     }
     cluster.kill_nodes([0, 1]).await;
     cluster.create_collection("items", 2, 3).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn cluster_of_144_nodes_places_one_replica_on_each() {
-    let mut cluster = TestCluster::new(144, 3, 0);
-    for (index, node) in cluster.nodes.iter_mut().enumerate() {
-        node.config.rack = format!("r{}", index / 16);
-    }
-    cluster.initialize().await;
-    cluster.create_collection("items", 48, 3).await;
-    assert!(
-        cluster
-            .list_processes()
-            .all(|process| process.is_ready() && process.list_replicas().len() == 1)
-    );
 }

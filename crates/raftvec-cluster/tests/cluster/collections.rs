@@ -143,3 +143,13 @@ async fn deletion_frees_files_on_a_full_disk() {
         })
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn creation_avoids_a_node_with_a_full_disk() {
+    let mut cluster = TestCluster::start_initialized(4).await;
+    cluster.nodes[3].files.set_capacity(0);
+    sleep(Duration::from_secs(5)).await;
+    cluster.create_collection("items", 4, 3).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.get_process(3).list_replicas().is_empty());
+}

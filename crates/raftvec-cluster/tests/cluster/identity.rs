@@ -193,3 +193,17 @@ async fn cluster_returns_after_all_addresses_change() {
             .all(|(record, node)| record.peer_address == node.config.peer_address)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn disks_can_be_replaced_in_turn_as_soon_as_each_node_is_ready() {
+    let mut cluster = TestCluster::start_initialized(3).await;
+    for index in 0..3 {
+        cluster.nodes[index]
+            .restart_with_disk(DiskImage::create_empty())
+            .await;
+        while !cluster.get_process(index).is_ready() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    cluster.wait_until_healthy().await;
+}

@@ -7,5 +7,6 @@ mod list_machine;
 mod power_loss;
 mod random_faults;
 mod repair;
+mod scale;
 mod test_cluster;
 mod test_node;

@@ -12,6 +12,7 @@ use crate::test_cluster::{TestCluster, create_spec};
 use crate::test_node::DiskImage;
 
 const NODE_COUNT: usize = 7;
+const JOIN_ADDRESS_COUNT: usize = 3;
 const SHARD_COUNT: u32 = 3;
 const ROUND_COUNT: usize = 2;
 const EVENTS_PER_ROUND: usize = 10;
@@ -24,7 +25,7 @@ struct Scenario {
 
 impl Scenario {
     async fn start(seed: u64) -> Self {
-        let mut cluster = TestCluster::new(NODE_COUNT, 3, seed);
+        let mut cluster = TestCluster::new(NODE_COUNT, JOIN_ADDRESS_COUNT, seed);
         let rack_count = 3 + seed as usize % 4;
         for (index, node) in cluster.nodes.iter_mut().enumerate() {
             node.config.rack = format!("r{}", index % rack_count);
@@ -90,7 +91,7 @@ impl Scenario {
         let index = self.random.random_range(0..NODE_COUNT);
         let other = &cluster.nodes[self.random.random_range(0..NODE_COUNT)].config;
         let (other_name, other_address) = (other.name.clone(), other.peer_address.clone());
-        let event = self.random.random_range(0..13);
+        let event = self.random.random_range(0..16);
         tracing::info!(event, index, other_name, "applying an event");
         match (event, cluster.nodes[index].process.clone()) {
             (_, None) => cluster.nodes[index].start(),
@@ -103,23 +104,39 @@ impl Scenario {
                 .block_link(&cluster.nodes[index].config.peer_address, &other_address),
             (6, _) => cluster.network.unblock_links(),
             (7, _) => cluster.start_nodes(),
+            (8, Some(process)) => {
+                process.shutdown().await;
+                cluster.nodes[index].kill().await;
+            }
+            (9, _) => {
+                for node in &mut cluster.nodes {
+                    node.lose_power().await;
+                }
+                cluster.start_nodes();
+            }
+            (10, _) if index >= JOIN_ADDRESS_COUNT => {
+                let node = &mut cluster.nodes[index];
+                node.kill().await;
+                node.config.peer_address.push('0');
+                node.start();
+            }
             (_, Some(process)) => {
                 let cancel = self.random.random_bool(0.3);
                 tokio::spawn(async move {
                     let name = "temporary".to_owned();
                     match event {
-                        8 | 9 => process
+                        11 | 12 => process
                             .drain_node(raftvec_api::DrainNodeRequest {
                                 name: other_name,
                                 cancel,
                             })
                             .await
                             .map(drop),
-                        10 => process
+                        13 => process
                             .create_collection(create_spec(&name, 2, 3))
                             .await
                             .map(drop),
-                        11 => process
+                        14 => process
                             .delete_collection(raftvec_api::DeleteCollectionRequest { name })
                             .await
                             .map(drop),

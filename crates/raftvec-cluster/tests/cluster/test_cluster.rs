@@ -41,8 +41,8 @@ pub fn create_spec(name: &str, shard_count: u32, replication_factor: u32) -> Col
 }
 
 impl TestCluster {
-    /// Creates stopped nodes, each in its own rack. The first `seed_count` are the join addresses.
-    pub fn new(node_count: usize, seed_count: usize, seed: u64) -> Self {
+    /// Creates stopped nodes, each in its own rack. The first `join_address_count` are the join addresses.
+    pub fn new(node_count: usize, join_address_count: usize, seed: u64) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt()
             .with_env_filter(filter)
@@ -53,7 +53,7 @@ impl TestCluster {
             nodes: Vec::new(),
             network: MemoryNetwork::default(),
             seed,
-            join_addresses: (0..seed_count)
+            join_addresses: (0..join_address_count)
                 .map(|index| format!("host{index}:1"))
                 .collect(),
             last_value: 0,

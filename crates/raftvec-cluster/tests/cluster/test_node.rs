@@ -4,11 +4,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
 use raftvec_cluster::{ClusterConfig, ClusterNode, NodeResources};
 use raftvec_log::{LogDiskImage, LogStore, SimulatedLogDisk};
 use raftvec_snapshot::{CrashMode, SimulatedFileSystem};
 use raftvec_transfer::BlockingExecutor;
-use raftvec_transport::{MemoryNetwork, Service};
+use raftvec_transport::{Handler, MemoryNetwork, Service, TransportError};
 
 use crate::list_machine::ListMachine;
 
@@ -28,7 +31,32 @@ impl DiskImage {
     }
 }
 
+/// What a node has handled for [`Service::Cluster`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub request_count: usize,
+    /// Requests and responses together.
+    pub byte_count: usize,
+}
+
+struct CountingHandler {
+    handler: Arc<dyn Handler>,
+    traffic: Arc<Mutex<Traffic>>,
+}
+
+#[async_trait]
+impl Handler for CountingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let response = self.handler.handle(request.clone()).await?;
+        let mut traffic = self.traffic.lock();
+        traffic.request_count += 1;
+        traffic.byte_count += request.len() + response.len();
+        Ok(response)
+    }
+}
+
 pub struct TestNode {
+    pub traffic: Arc<Mutex<Traffic>>,
     pub config: ClusterConfig,
     pub files: Arc<SimulatedFileSystem>,
     pub process: Option<Process>,
@@ -44,6 +72,7 @@ impl TestNode {
             config,
             files: SimulatedFileSystem::new(seed),
             process: None,
+            traffic: Arc::default(),
             log_store: log_disk.open_store(),
             log_disk,
             network: network.clone(),
@@ -64,13 +93,22 @@ impl TestNode {
             shard_factory: Arc::new(|_, _| Arc::default()),
         };
         let process = ClusterNode::start(self.config.clone(), resources)?;
-        for service in Service::ALL {
+        for service in [Service::Raft, Service::Transfer] {
             self.network.register_handler(
                 &self.config.peer_address,
                 service,
                 process.get_handler(service),
             );
         }
+        let counting_handler = CountingHandler {
+            handler: process.get_handler(Service::Cluster),
+            traffic: self.traffic.clone(),
+        };
+        self.network.register_handler(
+            &self.config.peer_address,
+            Service::Cluster,
+            Arc::new(counting_handler),
+        );
         self.process = Some(process);
         Ok(())
     }

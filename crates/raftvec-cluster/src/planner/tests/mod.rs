@@ -144,6 +144,18 @@ fn repair_gets_another_target_when_its_target_dies() {
 }
 
 #[test]
+fn repair_gets_another_target_when_the_disk_of_its_target_is_full() {
+    let (mut cluster, source, target) = start_stalled_repair();
+    cluster.full_node_id = Some(target);
+    cluster.run_until_idle();
+    let group = cluster.get_first_shard();
+    assert!(
+        !group.has_member(source) && !group.has_member(target),
+        "{group:?}"
+    );
+}
+
+#[test]
 fn move_that_raft_has_completed_is_not_abandoned() {
     let (mut cluster, source, target) = start_stalled_repair();
     let group = cluster.get_first_shard();

@@ -22,6 +22,7 @@ pub struct ModelCluster {
     /// Probability that an attempt to change voters finishes.
     pub change_probability: f64,
     pub started_move_count: usize,
+    pub full_node_id: Option<NodeId>,
     pub digests: BTreeMap<NodeId, Vec<(u64, u64)>>,
     /// Raft's voters, the leader first, for each group whose voters or leader have changed.
     pub raft_voters: BTreeMap<GroupId, Vec<NodeId>>,
@@ -46,6 +47,7 @@ impl ModelCluster {
             random: StdRng::seed_from_u64(seed),
             change_probability: 0.4,
             started_move_count: 0,
+            full_node_id: None,
             digests: BTreeMap::new(),
             raft_voters: BTreeMap::new(),
             time_s: 100,
@@ -151,6 +153,7 @@ impl ModelCluster {
                     Duration::from_secs(self.time_s - stop).max(HEARTBEAT_TIMEOUT)
                 }),
                 uptime: Duration::from_secs(self.time_s),
+                full_disk_age: (self.full_node_id == Some(node_id)).then_some(Duration::ZERO),
                 report: Some(Arc::new(reports.remove(&node_id).unwrap_or_default())),
             };
             (node_id, observation)
