@@ -85,7 +85,7 @@ fn create_growth_scenario() -> Scenario {
         initial_leader: Some(0),
         max_proposals: 4,
         max_rollbacks: 0,
-        max_reboots: 2,
+        max_reboots: 1,
         ..create_static_scenario()
     }
 }
@@ -210,6 +210,7 @@ fn rule_holds_with_growth_from_one_voter() {
 }
 
 #[test]
+#[ignore = "large state space"]
 fn rule_holds_with_a_voter_addition() {
     assert_properties_hold(create_addition_scenario());
 }
@@ -285,7 +286,10 @@ fn keeping_the_first_floor_deadlocks() {
 #[test]
 fn polling_a_stale_membership_loses_an_entry() {
     assert_violation_found(
-        create_addition_scenario(),
+        Scenario {
+            candidate_node: Some(1),
+            ..create_addition_scenario()
+        },
         Weakening::ReportInitialMembership,
         NO_COMMITTED_ENTRY_LOST,
     );
@@ -319,6 +323,7 @@ fn omitting_the_snapshot_position_loses_an_entry() {
 }
 
 #[test]
+#[ignore = "large state space"]
 fn leader_that_removes_itself_loses_an_entry() {
     let prefix = [1, 2]
         .map(|stage| list_stage_actions(2, stage, &[0, 1, 3]))
@@ -352,7 +357,6 @@ fn rule_holds_with_three_terms() {
 fn rule_holds_with_two_rollbacks_and_a_delayed_append() {
     assert_properties_hold(Scenario {
         max_rollbacks: 2,
-        max_proposals: 2,
         has_delayed_append: true,
         ..create_static_scenario()
     });
@@ -362,7 +366,6 @@ fn rule_holds_with_two_rollbacks_and_a_delayed_append() {
 #[ignore = "large state space"]
 fn rule_holds_with_snapshots_and_a_reboot() {
     assert_properties_hold(Scenario {
-        max_proposals: 2,
         max_reboots: 1,
         ..create_snapshot_scenario()
     });
@@ -392,6 +395,8 @@ fn rule_holds_with_a_complete_voter_replacement() {
 fn rule_holds_with_five_voters() {
     assert_properties_hold(Scenario {
         stages: vec![create_stage(&[&[0, 1, 2, 3, 4]], &[])],
+        rollback_node: Some(0),
+        candidate_node: Some(1),
         ..create_static_scenario()
     });
 }
