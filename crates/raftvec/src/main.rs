@@ -3,6 +3,8 @@
 mod admin_client;
 mod certificates;
 mod cluster;
+mod demo;
+mod dev;
 mod serve;
 mod status_report;
 
@@ -16,6 +18,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
+    /// Load a temporary cluster, then kill and recover its nodes under load
+    Demo(demo::DemoOptions),
+    /// Run a temporary cluster on this machine until Ctrl-C
+    Dev(dev::DevOptions),
     /// Run one node
     Serve(Box<raftvec_server::NodeConfig>),
     /// Initialize, inspect or change a cluster
@@ -28,6 +34,8 @@ enum Command {
 #[tokio::main]
 async fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Demo(options) => demo::run_demo(options).await,
+        Command::Dev(options) => dev::run_dev(options).await,
         Command::Serve(config) => serve::run_serve(*config).await,
         Command::Cluster(command) => cluster::run_cluster_command(command).await,
         Command::Certs(options) => certificates::create_credentials(&options),

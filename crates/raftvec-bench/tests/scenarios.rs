@@ -1,0 +1,103 @@
+//! Runs each scenario at a small size. Speed is not asserted, so a run need not be valid.
+
+use std::process::{Command, Output};
+
+use raftvec_harness::{ClusterOptions, LocalCluster, find_raftvec_binary};
+use serde_json::Value;
+
+const LIGHT_LOAD: &str = "--query-rate 100 --write-rate 200";
+
+fn run_bench(arguments: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_raftvec-bench"))
+        .args(arguments.split(' '))
+        .output()
+        .unwrap()
+}
+
+/// Returns the report of a run, after asserting that its answers are correct.
+fn run_scenario(arguments: &str) -> Value {
+    let output = run_bench(&format!("{arguments} --rows 3000 --phase-s 0.5 --json"));
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let check = &report["check"];
+    assert_eq!(check["violation_count"], 0, "{report}");
+    assert!(
+        check["checked_row_count"].as_u64() >= Some(3_000),
+        "{report}"
+    );
+    assert!(
+        check["recall"]["small_tenants"]["mean"].as_f64() >= Some(0.95),
+        "{report}"
+    );
+    assert_eq!(report["valid"], report["failed_conditions"][0].is_null());
+    report
+}
+
+#[track_caller]
+fn assert_positive(report: &Value, fields: &[&str]) {
+    for field in fields {
+        assert!(report[field].as_f64() > Some(0.0), "{field} in {report}");
+    }
+}
+
+#[test]
+fn restart_transfers_nothing() {
+    let report = run_scenario(&format!("restart {LIGHT_LOAD}"));
+    assert_positive(&report, &["time_to_serve_s", "cold_time_to_serve_s"]);
+    assert_eq!(report["transferred_bytes"], 0);
+}
+
+#[test]
+fn empty_disk_starts_without_data() {
+    let report = run_scenario(&format!("empty-disk --tenants 5 {LIGHT_LOAD}"));
+    assert_positive(&report, &["time_to_serve_s"]);
+    assert_eq!(report["recoveries"][0]["initial_disk_bytes"], 0);
+}
+
+#[test]
+fn backlog_writes_the_operations() {
+    let report = run_scenario(&format!("backlog --operations 10000 {LIGHT_LOAD}"));
+    assert_positive(&report, &["time_to_serve_s"]);
+    assert!(report["check"]["acknowledged_operation_count"].as_u64() >= Some(13_000));
+}
+
+#[test]
+fn search_is_correct_beside_writes() {
+    let report =
+        run_scenario("search --tenants 188 --dimension 33 --concurrency 4 --write-rate 400");
+    assert_positive(&report, &["queries_per_cpu_s", "queries_per_s"]);
+}
+
+#[tokio::test]
+async fn ingest_uses_given_addresses_and_deletes_its_collection() {
+    let cluster = LocalCluster::start(ClusterOptions::new(find_raftvec_binary().unwrap(), 1))
+        .await
+        .unwrap();
+    let report = run_scenario(&format!(
+        "ingest --concurrency 4 --addresses {}",
+        cluster.nodes[0].grpc_address
+    ));
+    assert_positive(&report, &["rows_per_s", "single_upserts_per_s"]);
+    let topology = cluster.connect().unwrap().refresh_topology().await.unwrap();
+    assert_eq!(topology.collections, []);
+}
+
+#[test]
+fn invalid_options_are_named() {
+    for (arguments, expected) in [
+        ("search --rows 5 --tenants 6", "tenants=6"),
+        ("search --dimension 0", "dimension=0"),
+        ("restart --phase-s nan", "--phase-s"),
+    ] {
+        let output = run_bench(arguments);
+        assert!(!output.status.success());
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains(expected),
+            "{output:?}"
+        );
+    }
+}
