@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftvec_replication::{ReplicaPhase, ReplicationConfig};
+use raftvec_transfer::BlockingExecutor;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -25,6 +26,7 @@ pub(crate) struct Environment {
     pub network: SharedNetwork,
     pub placement: SharedPlacement,
     pub config: ReplicationConfig,
+    pub executor: BlockingExecutor,
 }
 
 impl Environment {
@@ -48,6 +50,7 @@ impl Cluster {
             network: Arc::new(Mutex::new(Network::new(rng.random(), history.clone()))),
             placement: Arc::new(Mutex::new(Placement::new(plan.voter_count))),
             config: generate_config(&mut rng),
+            executor: BlockingExecutor::Delayed(Duration::from_millis(plan.blocking_delay_ms)),
             history: history.clone(),
         };
         let nodes = (1..=plan.node_count as u64)

@@ -112,6 +112,8 @@ pub struct Plan {
     pub fault_phase_ms: u64,
     /// The probability that a node receives a further client request in one tick.
     pub request_probability: f64,
+    /// The delay before and after each state machine call and snapshot operation.
+    pub blocking_delay_ms: u64,
     /// The faults, ordered by time.
     pub faults: Vec<ScheduledFault>,
 }
@@ -156,6 +158,7 @@ impl Plan {
             node_count,
             fault_phase_ms: FAULT_PHASE_MS,
             request_probability: choose_value(rng, &[0.01, 0.1, 0.3]),
+            blocking_delay_ms: choose_value(rng, &[0, 2, 20]),
             faults,
         }
     }

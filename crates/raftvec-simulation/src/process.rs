@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use raftvec_log::SimulatedLogDisk;
 use raftvec_replication::{HostOptions, NodeId, Replica, ReplicaHost, ReplicationConfig};
 use raftvec_snapshot::SimulatedFileSystem;
-use raftvec_transfer::BlockingExecutor;
 use raftvec_transport::{Service, TransportError};
 use tokio::runtime::Runtime;
 
@@ -57,7 +56,7 @@ impl Process {
                 node_id,
             }),
             address_resolver: Arc::new(|node_id: NodeId| Some(node_id.to_string())),
-            executor: BlockingExecutor::Inline,
+            executor: environment.executor,
             config: ReplicationConfig {
                 random_seed: seed,
                 ..environment.config.clone()

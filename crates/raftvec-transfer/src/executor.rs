@@ -1,5 +1,7 @@
 //! Execution of blocking work from asynchronous code.
 
+use std::time::Duration;
+
 use tokio::task::JoinError;
 
 /// Where blocking work runs.
@@ -9,6 +11,9 @@ pub enum BlockingExecutor {
     ThreadPool,
     /// On the calling task, for deterministic simulation.
     Inline,
+    /// On a task of the calling runtime, with this delay before and after the work. It is
+    /// deterministic, but lets other tasks run meanwhile as the thread pool does.
+    Delayed(Duration),
 }
 
 impl BlockingExecutor {
@@ -18,6 +23,15 @@ impl BlockingExecutor {
         match self {
             Self::ThreadPool => join_task(tokio::task::spawn_blocking(work)).await,
             Self::Inline => work(),
+            Self::Delayed(delay) => {
+                let task = tokio::spawn(async move {
+                    tokio::time::sleep(delay).await;
+                    let output = work();
+                    tokio::time::sleep(delay).await;
+                    output
+                });
+                join_task(task).await
+            }
         }
     }
 }

@@ -32,6 +32,7 @@ fn create_snapshot_plan(voter_count: usize) -> Plan {
         .collect();
     Plan {
         seed: 1,
+        blocking_delay_ms: 2,
         request_probability: 0.3,
         voter_count,
         node_count: voter_count,
