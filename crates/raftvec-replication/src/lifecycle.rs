@@ -34,6 +34,13 @@ struct Supervisor {
     corrupt_index: Option<u64>,
 }
 
+impl Drop for Supervisor {
+    /// Breaks the reference cycle between group and instance if the runtime drops the task.
+    fn drop(&mut self) {
+        self.group.instance.store(None);
+    }
+}
+
 impl Supervisor {
     async fn run(mut self) {
         let group = self.group.clone();

@@ -400,3 +400,12 @@ fn rule_holds_with_five_voters() {
         ..create_static_scenario()
     });
 }
+
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_with_bootstrap_and_two_terms() {
+    assert_properties_hold(Scenario {
+        max_term: 2,
+        ..create_bootstrap_scenario()
+    });
+}
