@@ -102,20 +102,28 @@ impl<S: ShardMachine> ClusterNode<S> {
         Ok(state.find_collection(&name)?.to_api())
     }
 
-    /// Deletes a collection, and returns once no reachable node serves it.
+    /// Deletes a collection, and returns once none of its shards can have a majority.
     pub async fn delete_collection(
         &self,
         request: DeleteCollectionRequest,
     ) -> Result<DeleteCollectionResponse> {
         let state = self.fetch_state().await?;
-        let record = state.collections.get(&request.name);
-        if let Some(record) = record {
+        let tombstone_uuid = state
+            .tombstones
+            .get(&request.name)
+            .map(|tombstone| tombstone.uuid);
+        let uuid = state
+            .collections
+            .get(&request.name)
+            .map(|record| record.uuid)
+            .or(tombstone_uuid);
+        if let Some(uuid) = uuid {
             // The UUID keeps a delayed attempt from deleting a later collection of the same name.
-            self.execute_command(Command::DeleteCollection(record.uuid))
+            self.send_to_leader(LeaderRequest::DeleteCollection(uuid), CHANGE_RETRY_TIMEOUT)
                 .await?;
         }
         Ok(DeleteCollectionResponse {
-            existed: record.is_some(),
+            existed: uuid.is_some(),
         })
     }
 

@@ -71,6 +71,7 @@ pub(crate) enum LeaderRequest {
     WaitForNodes,
     Register(Registration),
     CreateCollection(Protobuf<CollectionSpec>),
+    DeleteCollection(Uuid),
     Execute(Command),
 }
 

@@ -80,7 +80,7 @@ impl<S: ShardMachine> Reconciler<S> {
                 }
                 self.update_view(member, &state, freshness);
                 if freshness == Freshness::ConfirmedByLeader {
-                    self.delete_obsolete_replicas(&state).await;
+                    self.delete_obsolete_replicas(member, &state).await;
                 }
             }
             let _ = timeout(RETRY_INTERVAL, copies.changed()).await;
@@ -184,7 +184,7 @@ impl<S: ShardMachine> Reconciler<S> {
         }
     }
 
-    async fn delete_obsolete_replicas(&mut self, state: &CatalogState) {
+    async fn delete_obsolete_replicas(&mut self, member: &Member<S>, state: &CatalogState) {
         let assigned_ids = state
             .list_groups_on_node(self.node_id)
             .map(|group| group.id)
@@ -196,6 +196,7 @@ impl<S: ShardMachine> Reconciler<S> {
         for (&group_id, is_voter) in obsolete_ids.iter().zip(join_all(checks).await) {
             if !is_voter {
                 self.delete_replica(group_id).await;
+                member.context.contact_wakeup.notify_one();
             }
         }
     }

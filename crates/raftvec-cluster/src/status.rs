@@ -4,19 +4,29 @@ use raftvec_api as api;
 use raftvec_replication::{Replica, ReplicaPhase, StateMachine};
 
 use crate::catalog::{CatalogState, Group};
-use crate::member::LocalView;
+use crate::member::Member;
 use crate::planner::{Leadership, NodeReport, ReplicaReport};
 use crate::{ShardMachine, ShardReplica};
 
 /// Enough for replicas that report at different times to have a log index in common.
 const REPORTED_DIGEST_COUNT: usize = 16;
 
-impl<S: ShardMachine> LocalView<S> {
-    pub fn create_report(&self, is_disk_full: bool) -> NodeReport {
-        let replicas = self.list_replicas().into_iter();
+impl<S: ShardMachine> Member<S> {
+    pub fn create_report(&self) -> NodeReport {
+        let view = self.view.load();
+        let replicas = view.list_replicas().into_iter();
+        let deleted_groups = view
+            .state
+            .tombstones
+            .values()
+            .flat_map(|tombstone| &tombstone.shards);
         NodeReport {
-            reconciled_version: self.state.version,
-            is_disk_full,
+            reconciled_version: view.state.version,
+            is_disk_full: self.host.is_disk_full(),
+            undeleted_group_ids: deleted_groups
+                .map(|group| group.id)
+                .filter(|&group_id| self.host.get_replica(group_id).is_some())
+                .collect(),
             replicas: replicas
                 .map(|(replica, machine)| {
                     (

@@ -10,7 +10,7 @@ use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{CatalogState, CollectionRecord, Group, NodeRecord};
+use super::{CatalogState, CollectionRecord, Group, NodeRecord, Tombstone};
 use crate::encoding::Protobuf;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +35,9 @@ pub(crate) enum Command {
     ActivateCollection(Uuid),
     /// Deletes a collection unless it has been activated.
     AbortCreation(Uuid),
+    /// Replaces a collection with a tombstone.
     DeleteCollection(Uuid),
+    RemoveTombstone(Uuid),
     /// Replaces a group's placement if it still equals `expected`.
     UpdateGroup {
         expected: Group,
@@ -72,8 +74,10 @@ impl CatalogState {
                 next.collections
                     .retain(|_, record| record.uuid != uuid || !record.is_creating);
             }
-            Command::DeleteCollection(uuid) => {
-                next.collections.retain(|_, record| record.uuid != uuid)
+            Command::DeleteCollection(uuid) => next.delete_collection(uuid),
+            Command::RemoveTombstone(uuid) => {
+                next.tombstones
+                    .retain(|_, tombstone| tombstone.uuid != uuid);
             }
             Command::UpdateGroup { expected, updated } => next.update_group(&expected, updated)?,
         }
@@ -153,6 +157,11 @@ impl CatalogState {
         if self.collections.contains_key(&name) {
             return Ok(());
         }
+        if self.tombstones.contains_key(&name) {
+            return Err(Error::unavailable(format!(
+                "collection {name:?} is being deleted"
+            )));
+        }
         let mut shards = Vec::new();
         for voters in shard_voters {
             let group = Group::new(self.next_group_id, voters);
@@ -179,6 +188,20 @@ impl CatalogState {
             .find(|record| record.uuid == uuid)
         {
             record.is_creating = false;
+        }
+    }
+
+    fn delete_collection(&mut self, uuid: Uuid) {
+        for (name, record) in self
+            .collections
+            .extract_if(.., |_, record| record.uuid == uuid)
+        {
+            let tombstone = Tombstone {
+                uuid,
+                version: self.version + 1,
+                shards: record.shards,
+            };
+            self.tombstones.insert(name, tombstone);
         }
     }
 
@@ -257,6 +280,7 @@ mod tests {
         let state = create_state([
             build_creation(old_uuid, 1),
             Command::DeleteCollection(old_uuid),
+            Command::RemoveTombstone(old_uuid),
             build_creation(new_uuid, 1),
             Command::ActivateCollection(new_uuid),
         ]);

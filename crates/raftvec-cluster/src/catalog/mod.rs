@@ -7,5 +7,5 @@ mod state;
 pub(crate) use command::Command;
 pub(crate) use machine::CatalogMachine;
 pub(crate) use state::{
-    CATALOG_GROUP_ID, CatalogState, CollectionRecord, Group, NodeRecord, ReplicaMove,
+    CATALOG_GROUP_ID, CatalogState, CollectionRecord, Group, NodeRecord, ReplicaMove, Tombstone,
 };

@@ -29,6 +29,18 @@ pub(crate) struct CatalogState {
     pub catalog_group: Group,
     /// By collection name.
     pub collections: BTreeMap<String, CollectionRecord>,
+    /// By collection name.
+    pub tombstones: BTreeMap<String, Tombstone>,
+}
+
+/// A deleted collection whose groups may still have a majority on nodes that have not learned of
+/// the deletion. Those would answer for the name, so it cannot be used again yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub uuid: Uuid,
+    /// The first catalog version without the collection.
+    pub version: u64,
+    pub shards: Vec<Group>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,6 +91,7 @@ impl CatalogState {
             nodes,
             catalog_group: Group::new(CATALOG_GROUP_ID, catalog_voters),
             collections: BTreeMap::new(),
+            tombstones: BTreeMap::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The catalog leader's side of the protocol.
 
-mod creation;
+mod collections;
 mod executor;
 mod tracker;
 
@@ -67,6 +67,9 @@ impl CatalogLeader {
             LeaderRequest::CreateCollection(spec) => {
                 encode_result(self.create_collection(spec.0).await)
             }
+            LeaderRequest::DeleteCollection(uuid) => {
+                encode_result(self.delete_collection(uuid).await)
+            }
             LeaderRequest::Execute(command) => {
                 encode_result(self.execute_admin_command(command).await)
             }
@@ -77,7 +80,9 @@ impl CatalogLeader {
         let state = self.read_state(RECENT_READ).await?;
         let is_newer = state.version > heartbeat.catalog_version;
         self.state.tracker.lock().record_heartbeat(heartbeat);
-        if state.collections.values().any(|record| record.is_creating) {
+        if !state.tombstones.is_empty()
+            || state.collections.values().any(|record| record.is_creating)
+        {
             self.state.executor_wakeup.notify_one();
         }
         Ok(is_newer.then_some(state))

@@ -65,7 +65,7 @@ impl<S: ShardMachine> Member<S> {
             node_id: self.node_id,
             process_id: context.process_id,
             catalog_version: state.version,
-            report: self.view.load().create_report(self.host.is_disk_full()),
+            report: self.create_report(),
         });
         let newer: Option<Arc<CatalogState>> =
             context.call_leader(&state, request, PEER_TIMEOUT).await?;

@@ -102,6 +102,7 @@ impl Planner<'_> {
         {
             self.plan_creation(collection, &mut plan);
         }
+        plan.commands.extend(self.plan_tombstone_removals());
         plan
     }
 
@@ -129,6 +130,19 @@ impl Planner<'_> {
                     .filter_map(|group| self.plan_leadership_transfer(group)),
             );
         }
+    }
+
+    fn plan_tombstone_removals(self) -> impl Iterator<Item = Command> {
+        let observations = self.observations;
+        self.state
+            .tombstones
+            .values()
+            .filter(|tombstone| {
+                observations
+                    .list_nodes_blocking_deletion(tombstone)
+                    .is_empty()
+            })
+            .map(|tombstone| Command::RemoveTombstone(tombstone.uuid))
     }
 
     fn is_dead(self, node_id: NodeId) -> bool {

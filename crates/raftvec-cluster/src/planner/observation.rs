@@ -7,7 +7,7 @@ use std::time::Duration;
 use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Group;
+use crate::catalog::{Group, Tombstone};
 
 /// A node that has sent no heartbeat for this long is unreachable.
 pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,6 +23,8 @@ pub(crate) struct NodeReport {
     pub reconciled_version: u64,
     pub is_disk_full: bool,
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
+    /// Groups of deleted collections whose replicas the node has yet to delete.
+    pub undeleted_group_ids: BTreeSet<GroupId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -106,6 +108,30 @@ impl Observations {
 
     pub fn are_all_voters_serving(&self, group: &Group) -> bool {
         self.count_serving_voters(group) == group.voters.len()
+    }
+
+    /// Returns the nodes that may still form a majority of a deleted collection's shard. A node
+    /// that was removed from the cluster does not count.
+    pub fn list_nodes_blocking_deletion(&self, tombstone: &Tombstone) -> BTreeSet<NodeId> {
+        let mut node_ids = BTreeSet::new();
+        for group in &tombstone.shards {
+            let has_deleted = |report: &NodeReport| {
+                report.reconciled_version >= tombstone.version
+                    && !report.undeleted_group_ids.contains(&group.id)
+            };
+            for mut voters in [group.voters.clone(), group.get_voters_after_move()] {
+                let minority_size = voters.len() / 2;
+                voters.retain(|voter| {
+                    self.nodes
+                        .get(voter)
+                        .is_some_and(|node| !node.report.as_deref().is_some_and(has_deleted))
+                });
+                if voters.len() > minority_size {
+                    node_ids.extend(voters);
+                }
+            }
+        }
+        node_ids
     }
 
     /// Returns the member that claims leadership in the highest term.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftvec_api::ErrorCode;
+use raftvec_api::{ErrorCode, RemoveNodeRequest};
 use tokio::time::sleep;
 
 use crate::test_cluster::{TestCluster, create_spec};
@@ -152,4 +152,52 @@ async fn creation_avoids_a_node_with_a_full_disk() {
     cluster.create_collection("items", 4, 3).await;
     sleep(Duration::from_secs(5)).await;
     assert!(cluster.get_process(3).list_replicas().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_is_not_reused_while_a_partitioned_majority_serves_the_deleted_collection() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(5, 1).await;
+    for minority_address in ["host1:1", "host2:1"] {
+        for majority_address in ["host0:1", "host3:1", "host4:1"] {
+            cluster
+                .network
+                .block_link(minority_address, majority_address);
+            cluster
+                .network
+                .block_link(majority_address, minority_address);
+        }
+    }
+    sleep(Duration::from_secs(5)).await;
+    for _ in 0..2 {
+        let error = cluster.delete_collection("items").await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::OutcomeUnknown);
+    }
+    cluster.write_to_all_shards(&collection).await;
+    let error = cluster
+        .get_process(0)
+        .create_collection(create_spec("items", 1, 3))
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unavailable);
+    assert!(error.message.contains(r#"["n001", "n002"]"#), "{error}");
+
+    cluster.network.unblock_links();
+    cluster.isolate_node(2);
+    cluster.delete_collection("items").await.unwrap();
+    assert!(!cluster.try_write(&collection, 0).await);
+    assert_eq!(cluster.check_reads(&collection, 0).await, 0);
+    cluster.create_collection("items", 1, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removing_a_dead_node_finishes_the_deletion_that_waits_for_it() {
+    let mut cluster = TestCluster::start_initialized(2).await;
+    cluster.create_collection("items", 2, 1).await;
+    cluster.kill_nodes([1]).await;
+    cluster.delete_collection("items").await.unwrap_err();
+    let request = RemoveNodeRequest {
+        name: "n001".to_owned(),
+    };
+    cluster.get_process(0).remove_node(request).await.unwrap();
+    cluster.create_collection("items", 2, 1).await;
 }

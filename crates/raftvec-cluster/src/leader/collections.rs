@@ -1,14 +1,14 @@
-//! Creates a collection.
+//! Creates and deletes collections.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use raftvec_api::{CollectionSpec, Error, Result};
-use raftvec_replication::ReadConsistency;
+use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
 
 use super::CatalogLeader;
-use crate::catalog::{CatalogState, Command};
+use crate::catalog::{CatalogState, Command, Tombstone};
 use crate::encoding::Protobuf;
 use crate::planner::place_shards;
 use crate::protocol::wait_until;
@@ -16,8 +16,10 @@ use crate::protocol::wait_until;
 const DEFAULT_REPLICATION_FACTOR: u32 = 3;
 /// Each replica costs memory, file descriptors and Raft heartbeats even when it is idle.
 const MAX_MEAN_REPLICAS_PER_NODE: usize = 2_048;
-/// How long one request waits. The sender repeats it, possibly to a new leader.
+
+// How long one request waits. The sender repeats it, possibly to a new leader.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
+const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl CatalogLeader {
     /// Returns a state in which a collection with `spec` is active.
@@ -41,11 +43,49 @@ impl CatalogLeader {
         Ok(state)
     }
 
+    /// Returns a state in which the collection `uuid` can no longer commit or confirm a read.
+    pub(super) async fn delete_collection(&self, uuid: Uuid) -> Result<Arc<CatalogState>> {
+        self.execute_admin_command(Command::DeleteCollection(uuid))
+            .await?;
+        let check_deletion = || {
+            let state = self.context.get_state()?;
+            match state
+                .tombstones
+                .iter()
+                .find(|(_, tombstone)| tombstone.uuid == uuid)
+            {
+                Some((name, tombstone)) => Err(Error::outcome_unknown(
+                    self.describe_deletion(&state, name, tombstone),
+                )),
+                None => Ok(state),
+            }
+        };
+        wait_until(TOMBSTONE_TIMEOUT, || check_deletion().is_ok()).await;
+        check_deletion()
+    }
+
+    fn describe_deletion(&self, state: &CatalogState, name: &str, tombstone: &Tombstone) -> String {
+        let node_ids = self.observe_nodes().list_nodes_blocking_deletion(tombstone);
+        let node_names: Vec<_> = node_ids
+            .iter()
+            .filter_map(|node_id| Some(&state.nodes.get(node_id)?.name))
+            .collect();
+        format!(
+            "the deletion of collection {name:?} waits for nodes {node_names:?}, which may still \
+             serve it; bring them back, or stop and remove them"
+        )
+    }
+
     async fn place_collection(&self, spec: CollectionSpec) -> Result<()> {
         let _guard = self.state.placement_lock.lock().await;
         let state = self.read_state(ReadConsistency::Linearizable).await?;
         if let Some(existing) = state.collections.get(&spec.name) {
             return check_same_spec(spec, &existing.spec.0);
+        }
+        if let Some(tombstone) = state.tombstones.get(&spec.name) {
+            return Err(Error::unavailable(
+                self.describe_deletion(&state, &spec.name, tombstone),
+            ));
         }
         let node_count = state
             .nodes
@@ -55,6 +95,19 @@ impl CatalogLeader {
         let spec = fill_defaults(spec, DEFAULT_REPLICATION_FACTOR.min(node_count as u32));
         check_capacity(&spec, &state, node_count)?;
 
+        let command = Command::CreateCollection {
+            uuid: Uuid::new_v4(),
+            shard_voters: self.select_shard_voters(&state, &spec)?,
+            spec: Protobuf(spec),
+        };
+        self.commit_command(&command).await.map(drop)
+    }
+
+    fn select_shard_voters(
+        &self,
+        state: &CatalogState,
+        spec: &CollectionSpec,
+    ) -> Result<Vec<Vec<NodeId>>> {
         let observations = self.observe_nodes();
         let is_live = |node_id| observations.is_live(node_id);
         if !state
@@ -71,23 +124,14 @@ impl CatalogLeader {
                 .get_report(node_id)
                 .is_some_and(|report| !report.is_disk_full)
         };
-        let shard_voters =
-            place_shards(&state, has_space, spec.shard_count, spec.replication_factor)
-                .or_else(|| {
-                    place_shards(&state, is_live, spec.shard_count, spec.replication_factor)
-                })
-                .ok_or_else(|| {
-                    Error::unavailable(format!(
-                        "replication_factor {} exceeds the number of reachable nodes",
-                        spec.replication_factor
-                    ))
-                })?;
-        let command = Command::CreateCollection {
-            uuid: Uuid::new_v4(),
-            spec: Protobuf(spec),
-            shard_voters,
-        };
-        self.commit_command(&command).await.map(drop)
+        place_shards(state, has_space, spec.shard_count, spec.replication_factor)
+            .or_else(|| place_shards(state, is_live, spec.shard_count, spec.replication_factor))
+            .ok_or_else(|| {
+                Error::unavailable(format!(
+                    "replication_factor {} exceeds the number of reachable nodes",
+                    spec.replication_factor
+                ))
+            })
     }
 }
 
