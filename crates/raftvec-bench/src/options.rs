@@ -25,7 +25,7 @@ pub struct CommonOptions {
     /// Seed of the data, the queries and the writes
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Length of each warm-up, downtime and measurement
+    /// Length of each downtime and measurement; warm-ups scale with it
     #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = parse_phase_seconds)]
     phase_s: f64,
     /// Print the report as one JSON object

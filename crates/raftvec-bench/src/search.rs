@@ -49,15 +49,17 @@ impl Scenario for Search {
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<SearchFigures> {
         let (workload, duration) = (&testbed.workload, testbed.phase_duration);
-        let writes = OpenLoop::start(
-            workload,
-            LoadRates {
-                queries_per_s: 0,
-                operations_per_s: self.write_rate,
-            },
-        );
         testbed.log_step("warming up");
-        run_closed_loop(workload, self.concurrency, duration, send_query).await;
+        run_closed_loop(workload, self.concurrency, duration / 5, send_query).await;
+        // The first queries start a calibration, which would last into the measurement if it had
+        // to share the cores with further queries.
+        testbed.wait_until_idle().await?;
+        let rates = LoadRates {
+            queries_per_s: 0,
+            operations_per_s: self.write_rate,
+        };
+        let writes = OpenLoop::start(workload, rates);
+        run_closed_loop(workload, self.concurrency, duration / 5, send_query).await;
 
         testbed.log_step("measuring queries");
         let initial_cpu_s = testbed.get_cpu_seconds()?;

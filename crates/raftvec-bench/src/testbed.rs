@@ -15,6 +15,10 @@ use crate::report::{BulkLoad, NodeUsage, Report};
 
 const CORES_PER_NODE: usize = 4;
 const MIN_LOAD_GENERATOR_CORE_COUNT: usize = 2;
+const IDLE_TIMEOUT_PHASE_COUNT: u32 = 6;
+const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A fifth of a core during [`IDLE_SAMPLE_INTERVAL`].
+const MAX_IDLE_CPU_TIME: Duration = Duration::from_millis(50);
 
 /// What a benchmark does with a loaded and fully indexed shard.
 pub trait Scenario {
@@ -59,6 +63,21 @@ impl Testbed<'_> {
             .map(LocalNode::get_cpu_time)
             .sum::<Result<_>>()?;
         Ok((!self.nodes.is_empty()).then_some(total.as_secs_f64()))
+    }
+
+    /// Waits until the servers use little CPU, but for at most [`IDLE_TIMEOUT_PHASE_COUNT`] phases.
+    pub async fn wait_until_idle(&self) -> Result<()> {
+        let deadline = self.workload.get_time() + self.phase_duration * IDLE_TIMEOUT_PHASE_COUNT;
+        for node in self.nodes.iter() {
+            while self.workload.get_time() < deadline {
+                let initial_cpu_time = node.get_cpu_time()?;
+                tokio::time::sleep(IDLE_SAMPLE_INTERVAL).await;
+                if node.get_cpu_time()? - initial_cpu_time < MAX_IDLE_CPU_TIME {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn load_rows(&self) -> Result<BulkLoad> {
