@@ -73,11 +73,13 @@ time unless marked. The filter is a modulus, which is far cheaper than a payload
 | Filter matching 1%; 0.1% | 52; 26 per CPU-s | 1.000 |
 | Calibration on 200 queries | 7.6 CPU-s | |
 | Save; load (819 MB, in memory) | 0.8 s; 1.25 s wall | |
+| 3 M replacements of random rows | 337 CPU-µs each, or 1.1 cores at 3,200 per second | |
+| The next 200 queries | 3,600 per CPU-s | 0.983 |
 
 A search for a row's own vector missed 207 of 300,000 rows.
 
-At 300,000 rows, with an earlier calibration rule, 300,000 replacements left recall at 0.99 and raised
-memory from 82 to 87 MB.
+The run timed out before it reported memory after the replacements. At 300,000 rows, 300,000
+replacements raised it from 82 to 87 MB.
 
 Search is well short of the prototype's 20,000 queries per second, which stopped at a recall of exactly
 0.95. A beam of 32 took 81 µs and one of 64 took 116 µs, so about 45 µs does not depend on the width.
