@@ -143,39 +143,41 @@ fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> {
         .map_err(|error| Error::invalid_argument(format!("vector: {error}")))
 }
 
-/// Parses a list of numbers straight into packed float32 values. `json` is known to be well
-/// formed, so it is such a list exactly if each comma-separated piece parses as a number.
+/// Parses a list of numbers straight into packed float32 values.
 pub fn parse_vector(generation: String, json: &RawValue) -> Result<Vector> {
-    let build_error =
-        |message| Error::invalid_argument(format!("vector {generation:?}: {message}"));
-    let elements = json
+    match pack_numbers(json) {
+        Ok(values) => Ok(Vector { generation, values }),
+        Err(message) => Err(Error::invalid_argument(format!(
+            "vector {generation:?}: {message}"
+        ))),
+    }
+}
+
+fn pack_numbers(json: &RawValue) -> Result<Bytes, String> {
+    let mut rest = json
         .get()
         .strip_prefix('[')
-        .and_then(|text| text.strip_suffix(']'))
-        .filter(|elements| !elements.trim_ascii().is_empty())
-        .ok_or_else(|| build_error(describe_mismatch(json, "a non-empty list of numbers")))?;
-    let dimension = elements.bytes().filter(|&byte| byte == b',').count() + 1;
-    if dimension > MAX_DIMENSION {
-        return Err(build_error(format!(
-            "dimension is {dimension}; the limit is {MAX_DIMENSION}"
-        )));
-    }
-    let mut values = Vec::with_capacity(dimension * size_of::<f32>());
-    for (index, text) in elements.split(',').map(str::trim_ascii).enumerate() {
-        match text.parse::<f32>() {
-            Ok(value) if value.is_finite() => values.extend(value.to_le_bytes()),
-            _ => {
-                return Err(build_error(format!(
-                    "index {index}: {}",
-                    describe_mismatch(text, "a finite float32")
-                )));
-            }
+        .map(str::trim_ascii_start)
+        .filter(|rest| !rest.starts_with(']'))
+        .ok_or_else(|| describe_mismatch(json, "a non-empty list of numbers"))?;
+    let mut values = [[0; size_of::<f32>()]; MAX_DIMENSION];
+    for index in 0..MAX_DIMENSION {
+        let number = fast_float2::parse_partial::<f32, _>(rest).ok();
+        let Some((value, length)) = number.filter(|(value, _)| value.is_finite()) else {
+            let element = rest.split([',', ']']).next().unwrap_or(rest);
+            return Err(format!(
+                "index {index}: {}",
+                describe_mismatch(element, "a finite float32")
+            ));
+        };
+        values[index] = value.to_le_bytes();
+        // A `RawValue` is well formed, so a comma or the closing bracket follows each number.
+        rest = rest[length..].trim_ascii_start()[1..].trim_ascii_start();
+        if rest.is_empty() {
+            return Ok(Bytes::copy_from_slice(values[..=index].as_flattened()));
         }
     }
-    Ok(Vector {
-        generation,
-        values: values.into(),
-    })
+    Err(format!("dimension exceeds the limit of {MAX_DIMENSION}"))
 }
 
 #[cfg(test)]
@@ -194,6 +196,13 @@ mod tests {
             parse_text(text).unwrap(),
             [1.0, -0.5, 2000.0, 0.01, 0.1, 0.0, 0.0]
         );
+    }
+
+    #[test]
+    fn dimension_is_limited() {
+        let parse_zeros = |dimension| parse_text(&format!("{:?}", vec![0; dimension]));
+        assert_eq!(parse_zeros(MAX_DIMENSION).unwrap().len(), MAX_DIMENSION);
+        assert!(parse_zeros(MAX_DIMENSION + 1).is_err());
     }
 
     #[test]

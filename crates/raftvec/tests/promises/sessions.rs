@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raftvec_api::*;
+use raftvec_client::Session;
 
 use crate::fixture::*;
 
@@ -56,19 +57,20 @@ async fn lagging_replica_never_answers_with_an_item_that_the_session_deleted() {
     }
 }
 
+/// Opens a session whose token is `entry_count` entries past the end of the shard's log.
+async fn open_session_ahead_of_log(fixture: &Fixture, entry_count: u64) -> Session {
+    let response = fixture.session.upsert(build_items([0], 0, &["v1"])).await;
+    let mut token = response.unwrap().token.unwrap();
+    *token.positions.get_mut(&0).unwrap() += entry_count;
+    let session = fixture.open_new_session();
+    session.merge_token(&token);
+    session
+}
+
 #[tokio::test]
 async fn replicas_refuse_a_token_until_they_reach_its_position() {
     let fixture = Fixture::start(build_spec(1)).await;
-    let mut token = fixture
-        .session
-        .upsert(build_items([0], 0, &["v1"]))
-        .await
-        .unwrap()
-        .token
-        .unwrap();
-    *token.positions.get_mut(&0).unwrap() += 20;
-    let reader = fixture.open_new_session();
-    reader.merge_token(&token);
+    let reader = open_session_ahead_of_log(&fixture, 20).await;
     assert_error(
         reader.with_timeout(SHORT_TIMEOUT).count(None).await,
         ErrorCode::Unavailable,
@@ -80,6 +82,19 @@ async fn replicas_refuse_a_token_until_they_reach_its_position() {
             .await
             .unwrap();
     }
+    assert_eq!(reader.count(None).await, Ok(1));
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn ignore_session_token_mutation_answers_the_read_that_must_be_refused() {
+    let mut fixture = Fixture::start(build_spec(1)).await;
+    for node in &mut fixture.cluster.nodes {
+        node.environment
+            .push(("RAFTVEC_MUTATION".into(), "IgnoreSessionToken".into()));
+    }
+    fixture.restart_cluster().await;
+    let reader = open_session_ahead_of_log(&fixture, 20).await;
     assert_eq!(reader.count(None).await, Ok(1));
 }
 
