@@ -215,6 +215,24 @@ fn rule_holds_with_a_voter_addition() {
     assert_properties_hold(create_addition_scenario());
 }
 
+/// Node 1 holds the only copy of a joint configuration, and learner 3 a later entry.
+#[test]
+fn rule_holds_with_an_abandoned_joint_configuration() {
+    let prefix = vec![
+        (0, Event::Propose { stage: 1 }),
+        (0, Event::Replicate { peer: 1, length: 2 }),
+        (0, Event::KillProcess),
+        (2, Event::Campaign),
+        (2, Event::RequestVote { peer: 0 }),
+        (2, Event::Propose { stage: 0 }),
+        (2, Event::Replicate { peer: 3, length: 2 }),
+    ];
+    assert_properties_hold(Scenario {
+        prefix,
+        ..create_replacement_scenario()
+    });
+}
+
 #[test]
 fn rule_holds_with_readmitted_nodes() {
     assert_properties_hold(create_readmission_scenario());
