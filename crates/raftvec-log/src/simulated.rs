@@ -199,6 +199,15 @@ impl SimulatedLogDisk {
         self.machine.lock().image.clone()
     }
 
+    /// Returns an independent disk with the same durable contents and markers, as a snapshot of a
+    /// virtual machine has.
+    pub fn copy_with_markers(&self, seed: u64) -> Self {
+        let copy = Self::new(seed);
+        copy.restore_image(self.copy_image());
+        copy.machine.lock().markers = self.machine.lock().markers.clone();
+        copy
+    }
+
     /// Kills the store and replaces the durable contents. The markers are unchanged.
     pub fn restore_image(&self, image: LogDiskImage) {
         self.kill_process();

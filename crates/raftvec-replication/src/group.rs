@@ -57,6 +57,8 @@ pub(crate) struct Group {
     pub is_rejoin_forced: AtomicBool,
     /// Set while the local state is known to be wrong and has not been discarded.
     pub needs_rebuild: watch::Sender<bool>,
+    /// Set while the requested rebuild needs the operator override.
+    pub may_hold_only_copy: AtomicBool,
     pub stop_token: CancellationToken,
     pub supervisor: TaskTracker,
     blocking_work: TaskTracker,
@@ -84,6 +86,7 @@ impl Group {
             transfer_progress: Progress::default(),
             is_rejoin_forced: AtomicBool::new(false),
             needs_rebuild: watch::Sender::new(false),
+            may_hold_only_copy: AtomicBool::new(false),
             stop_token: CancellationToken::new(),
             supervisor: create_closed_tracker(),
             blocking_work: create_closed_tracker(),

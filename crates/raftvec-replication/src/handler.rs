@@ -11,7 +11,7 @@ use crate::instance::Instance;
 use crate::protocol::{
     AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
 };
-use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
+use crate::raft::{TypeConfig, Vote, get_command, get_log_position};
 use crate::{ClusterId, NodeId};
 
 /// An error whose message is returned to the peer.
@@ -126,10 +126,9 @@ impl Instance {
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> Result<AppendResponse, Rejection> {
-        if Some(request.vote) >= self.log.get_vote() {
-            let entry_ids = request.entries.iter().map(|entry| entry.log_id);
-            self.check_history(request.prev_log_id.into_iter().chain(entry_ids))?;
-        }
+        let entry_ids = request.entries.iter().map(|entry| entry.log_id);
+        let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
+        self.check_history(request.vote.leader_id.term, log_ids)?;
         let disk_space = &self.group.services.disk_space;
         let has_command = request.entries.iter().find_map(get_command).is_some();
         if has_command && disk_space.is_exhausted() {
@@ -160,29 +159,5 @@ impl Instance {
             result.map_err(|_| "the follower's apply queue is full")?;
         }
         Ok(())
-    }
-
-    /// Rebuilds the replica if the leader's log contradicts what is committed here. That happens
-    /// only after the operator override, and Raft would skip the differing entries.
-    pub fn check_history(
-        &self,
-        leader_log_ids: impl IntoIterator<Item = LogId>,
-    ) -> Result<(), Rejection> {
-        let Some(committed) = self.log.get_committed() else {
-            return Ok(());
-        };
-        let conflict = leader_log_ids
-            .into_iter()
-            .take_while(|log_id| log_id.index <= committed.index)
-            .find(|&log_id| {
-                log_id > committed || (log_id.index == committed.index && log_id != committed)
-            });
-        let Some(log_id) = conflict else {
-            return Ok(());
-        };
-        let reason =
-            format!("the leader's log id {log_id} contradicts the committed log id {committed}");
-        self.group.request_rebuild(&reason);
-        Err(reason.into())
     }
 }

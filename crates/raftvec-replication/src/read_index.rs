@@ -16,6 +16,7 @@ use crate::group::{Group, wait_for_value};
 use crate::handler::Rejection;
 use crate::instance::Instance;
 use crate::protocol::RaftRequest;
+use crate::raft::LogId;
 use crate::{NodeId, ReadError, ReadPermit};
 
 /// Interval of the background ReadIndex that lets session reads proceed without one.
@@ -171,21 +172,25 @@ impl Instance {
     async fn request_read_index(&self, leader: NodeId) -> Option<u64> {
         let group = &self.group;
         if leader == group.host.node_id {
-            return self.confirm_read_index().await.ok();
+            return Some(self.confirm_read_index().await.ok()?.index);
         }
         let request = RaftRequest::ReadIndex {
             is_catching_up: !group.gate.is_open(),
         };
-        group
+        let log_id: LogId = group
             .call_peer(leader, request, group.host.config.get_request_timeout())
             .await
-            .ok()
+            .ok()?;
+        // This reply can precede the first append, and the index may be applied in another history.
+        self.check_history(log_id.leader_id.term, [log_id]).ok()?;
+        Some(log_id.index)
     }
 
-    /// On the leader, returns the commit index after a majority has acknowledged a new heartbeat.
-    /// It never relies on the lease, which followers release early in [`crate::failover`].
-    pub async fn confirm_read_index(&self) -> Result<u64, Rejection> {
+    /// On the leader, returns the log id to read at, after a majority has acknowledged a new
+    /// heartbeat. It never relies on the lease, which followers release early in
+    /// [`crate::failover`].
+    pub async fn confirm_read_index(&self) -> Result<LogId, Rejection> {
         let linearizer = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await?;
-        Ok(linearizer.read_log_id().index())
+        Ok(*linearizer.read_log_id().log_id())
     }
 }

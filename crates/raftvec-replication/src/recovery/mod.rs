@@ -1,5 +1,6 @@
 //! The steps between opening a replica and letting it vote.
 
+mod history;
 mod local_state;
 mod rejoin;
 mod repair;

@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use raftvec_rejoin::{Rejoin, RejoinConfig, ReplicaReport, Step};
 
+use super::history::get_override_term;
 use crate::ReplicaPhase;
 use crate::error::Failure;
 use crate::group::{Group, Placement};
@@ -35,9 +36,12 @@ pub(crate) async fn wait_for_rejoin_start(
             Step::PollAgain => {}
             Step::Wait => tokio::time::sleep(POLL_INTERVAL).await,
             Step::Start {
-                term,
+                mut term,
                 should_initialize,
             } => {
+                if group.is_rejoin_forced.load(Ordering::Relaxed) {
+                    term = get_override_term(term);
+                }
                 log.adopt_term(term, config.node_id).await?;
                 if should_initialize {
                     log.initialize(config.known_voters).await?;

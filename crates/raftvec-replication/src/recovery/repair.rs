@@ -35,13 +35,11 @@ impl LocalState {
             } else if let Some(meta) = self.load_without_loss(should_report_damage).await? {
                 break meta;
             }
-            let missing_voters = self.list_missing_voters().await;
-            if missing_voters.is_empty() || group.is_rejoin_forced.load(Ordering::Relaxed) {
+            let wait_reason = self.find_reason_to_keep_state().await;
+            if wait_reason.is_none() || group.is_rejoin_forced.load(Ordering::Relaxed) {
                 break self.discard_local_state().await?;
             }
-            group.set_overridable_wait(Some(format!(
-                "the local state is damaged; waiting for intact copies on nodes {missing_voters:?}"
-            )));
+            group.set_overridable_wait(wait_reason);
             should_report_damage = false;
             tokio::time::sleep(REPAIR_RETRY_DELAY).await;
         };
@@ -151,6 +149,22 @@ impl LocalState {
         self.applier.remove_snapshots(first_index..u64::MAX).await
     }
 
+    async fn find_reason_to_keep_state(&self) -> Option<String> {
+        if self.group.may_hold_only_copy.load(Ordering::Relaxed) {
+            return Some(
+                "the leader has another history, and this replica may hold the only copy of \
+                 acknowledged writes; the operator override discards them"
+                    .to_owned(),
+            );
+        }
+        let missing_voters = self.list_missing_voters().await;
+        (!missing_voters.is_empty()).then(|| {
+            format!(
+                "the local state is damaged; waiting for intact copies on nodes {missing_voters:?}"
+            )
+        })
+    }
+
     /// Returns the voters that are not known to be intact if they form a majority, because then a
     /// committed entry may be on none of the others. This node is never intact.
     async fn list_missing_voters(&self) -> BTreeSet<NodeId> {
@@ -184,6 +198,9 @@ impl LocalState {
         self.remove_snapshots(0).await?;
         self.log.discard_all().await?;
         let meta = self.applier.replace_state(None).await?;
+        self.group
+            .may_hold_only_copy
+            .store(false, Ordering::Relaxed);
         self.group.needs_rebuild.send_replace(false);
         self.group
             .services

@@ -53,7 +53,7 @@ impl Instance {
                 return Ok(None);
             }
         }
-        self.check_history(offer.meta.last_log_id)?;
+        self.check_history(offer.vote.leader_id.term, offer.meta.last_log_id)?;
         // The position is committed here, so Raft only checks the vote and waits for durability.
         let snapshot = RaftSnapshot {
             meta: offer.meta,
@@ -117,7 +117,7 @@ impl Instance {
         let vote = offer_vote.filter(|vote| vote.leader_id.term >= snapshot_term);
         let vote =
             vote.ok_or_else(|| format!("snapshot term {snapshot_term} exceeds the leader's term"))?;
-        self.check_history(meta.last_log_id)?;
+        self.check_history(vote.leader_id.term, meta.last_log_id)?;
         self.raft
             .install_full_snapshot(
                 vote,

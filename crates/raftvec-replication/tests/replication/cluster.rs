@@ -40,6 +40,9 @@ pub struct Node {
 
 pub struct DiskImage(LogDiskImage, Arc<SimulatedFileSystem>);
 
+/// A node's disk together with its markers.
+pub struct MachineImage(SimulatedLogDisk, Arc<SimulatedFileSystem>);
+
 pub struct Cluster {
     pub cluster_id: ClusterId,
     pub network: MemoryNetwork,
@@ -145,6 +148,19 @@ impl Cluster {
         let node = self.nodes.get_mut(&node_id).unwrap();
         node.log_disk.restore_image(image.0);
         node.file_system = image.1;
+    }
+
+    pub fn copy_machine(&self, node_id: NodeId) -> MachineImage {
+        let node = &self.nodes[&node_id];
+        MachineImage(
+            node.log_disk.copy_with_markers(node_id),
+            node.file_system.copy_disk(),
+        )
+    }
+
+    pub fn restore_machine(&mut self, node_id: NodeId, image: MachineImage) {
+        let node = self.nodes.get_mut(&node_id).unwrap();
+        MachineImage(node.log_disk, node.file_system) = image;
     }
 
     pub async fn wipe_node(&mut self, node_id: NodeId) {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command_list;
+mod forced_rejoin;
 mod membership;
 mod mutations;
 mod reads;

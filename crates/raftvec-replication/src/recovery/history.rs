@@ -1,0 +1,58 @@
+//! Detection of a second history, and the terms that mark the operator override.
+//!
+//! The override continues without replicas whose terms it does not know. It therefore moves to the
+//! next *override epoch*, the upper half of the term. A returning replica can then neither win an
+//! election nor hold other entries under the new history's log ids.
+
+use std::sync::atomic::Ordering;
+
+use crate::handler::Rejection;
+use crate::instance::Instance;
+use crate::raft::LogId;
+
+const TERMS_PER_OVERRIDE_EPOCH: u64 = 1 << 32;
+
+fn get_override_epoch(term: u64) -> u64 {
+    term / TERMS_PER_OVERRIDE_EPOCH
+}
+
+/// Returns the first term of the override epoch after that of `term`.
+pub(super) fn get_override_term(term: u64) -> u64 {
+    (get_override_epoch(term) + 1) * TERMS_PER_OVERRIDE_EPOCH
+}
+
+impl Instance {
+    /// Stops the replica if the log of the leader of `leader_term` contradicts what is committed
+    /// here. Raft would skip the differing entries.
+    ///
+    /// The replica rebuilds unattended only if an override explains the contradiction. Otherwise
+    /// the fault model was exceeded, and it may hold the only copy of acknowledged writes.
+    pub fn check_history(
+        &self,
+        leader_term: u64,
+        leader_log_ids: impl IntoIterator<Item = LogId>,
+    ) -> Result<(), Rejection> {
+        let Some(committed) = self.log.get_committed() else {
+            return Ok(());
+        };
+        let conflict = leader_log_ids
+            .into_iter()
+            .take_while(|log_id| log_id.index <= committed.index)
+            .find(|&log_id| {
+                log_id > committed || (log_id.index == committed.index && log_id != committed)
+            });
+        // A deposed leader's log may differ. The term is read after `committed`, so it is at least
+        // that of the leader that committed it.
+        let Some(log_id) = conflict.filter(|_| leader_term >= self.log.get_summary().get_term())
+        else {
+            return Ok(());
+        };
+        if get_override_epoch(leader_term) <= get_override_epoch(committed.leader_id.term) {
+            self.group.may_hold_only_copy.store(true, Ordering::Relaxed);
+        }
+        let reason =
+            format!("the leader's log id {log_id} contradicts the committed log id {committed}");
+        self.group.request_rebuild(&reason);
+        Err(reason.into())
+    }
+}
