@@ -1,0 +1,7 @@
+//! Fault tests on real processes.
+
+mod fixture;
+mod majority;
+#[cfg(debug_assertions)]
+mod mutations;
+mod random_faults;

@@ -1,0 +1,60 @@
+//! Shows that the checker finds deliberate bugs in real processes.
+
+use std::time::Duration;
+
+use raftvec_faults::Step::{AwaitRecovery, Begin, Heal, Inject, Wait};
+use raftvec_faults::{Activity, Fault, FaultKind, Step, run_plan};
+use raftvec_history::Rule;
+
+use crate::fixture::Fixture;
+
+const RUN_WORKLOAD: Step = Wait(Duration::from_secs(3));
+
+async fn assert_mutation_breaks(mutation: &str, rule: Rule, plan: &[Step]) {
+    let mut fixture = Fixture::create(3).await;
+    fixture.config.environment = vec![("RAFTVEC_MUTATION".to_owned(), mutation.to_owned())];
+    let report = run_plan(&fixture.config, 1, plan).await.unwrap();
+    assert!(
+        report.verdict.violation_counts.contains_key(&rule),
+        "{report}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ignored_session_token_is_caught() {
+    let isolation = Fault::new(FaultKind::Isolate, 0);
+    let plan = [
+        RUN_WORKLOAD,
+        Inject(isolation),
+        RUN_WORKLOAD,
+        Heal(isolation),
+    ];
+    assert_mutation_breaks("IgnoreSessionToken", Rule::SessionOrder, &plan).await;
+}
+
+/// The node restarts from a snapshot while it is isolated, so it cannot catch up.
+#[tokio::test(flavor = "multi_thread")]
+async fn serving_before_catch_up_is_caught() {
+    let [isolation, kill] = [FaultKind::Isolate, FaultKind::Kill].map(|kind| Fault::new(kind, 0));
+    let plan = [
+        Begin(Activity::Trim, 0),
+        Inject(kill),
+        RUN_WORKLOAD,
+        Inject(isolation),
+        Heal(kill),
+        RUN_WORKLOAD,
+        Heal(isolation),
+        AwaitRecovery,
+    ];
+    assert_mutation_breaks("ServeBeforeCatchUp", Rule::CatchUp, &plan).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skipped_deduplication_is_caught() {
+    assert_mutation_breaks("SkipDeduplication", Rule::AtMostOnce, &[RUN_WORKLOAD]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_stale_backfill_is_caught() {
+    assert_mutation_breaks("AcceptStaleBackfill", Rule::BackfillVersion, &[]).await;
+}
