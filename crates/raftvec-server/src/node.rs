@@ -1,5 +1,6 @@
 //! Assembles a node, runs it and stops it in order.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use raftvec_api::data_server::DataServer;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_client::{Client, GrpcConfig, GrpcConnector, build_channel};
 use raftvec_cluster::{ClusterConfig, NodeResources};
-use raftvec_log::LogStore;
+use raftvec_log::{LogConfig, LogError, LogStore};
 use raftvec_snapshot::OsFileSystem;
 use raftvec_transfer::BlockingExecutor;
 use raftvec_transport::{GrpcTransport, TransportError, create_peer_service};
@@ -35,6 +36,7 @@ use crate::{ClusterNode, NodeConfig};
 
 /// Time that requests in progress get to finish when the node stops.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs a node until `shutdown_signal` completes or the node fails.
 pub async fn run_node(
@@ -54,7 +56,12 @@ pub async fn run_node(
         // Nodes on one machine would otherwise all connect from 127.0.0.1.
         local_ip: Some(listeners.peer.local_addr()?.ip()).filter(|ip| ip.is_loopback()),
     };
-    let log_store = LogStore::open(&config.build_log_config()?)?;
+    let log_config = config.build_log_config()?;
+    let mut shutdown_signal = std::pin::pin!(shutdown_signal);
+    let log_store = tokio::select! {
+        log_store = open_log_store(&log_config) => log_store?,
+        () = &mut shutdown_signal => return Ok(()),
+    };
     install_abort_hook();
     let node = Node::start(cluster_config, peer_config, log_store.clone())?;
 
@@ -91,6 +98,19 @@ pub async fn run_node(
     }
     log_store.close();
     Ok(())
+}
+
+/// Opening may have to create a log file, so it waits while the disk is full.
+async fn open_log_store(config: &LogConfig) -> Result<LogStore, LogError> {
+    loop {
+        match LogStore::open(config) {
+            Err(LogError::Io { path, source }) if source.kind() == ErrorKind::StorageFull => {
+                tracing::warn!(?path, "the disk is full; waiting for space to open the log");
+                tokio::time::sleep(DISK_FULL_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// A panic may leave a state machine half updated. The cluster tolerates a crash, but not a

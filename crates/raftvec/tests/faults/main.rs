@@ -5,3 +5,4 @@ mod majority;
 #[cfg(debug_assertions)]
 mod mutations;
 mod random_faults;
+mod regressions;
