@@ -2,6 +2,7 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::ExitStatus;
 
 use anyhow::{Context, bail, ensure};
 use raftvec_harness::{DiskCopy, LocalNode};
@@ -16,6 +17,7 @@ pub struct FaultNode {
     pub proxy: Proxy,
     pub preload: Preload,
     disk_copy: Option<DiskCopy>,
+    unplanned_exit: Option<ExitStatus>,
 }
 
 impl FaultNode {
@@ -35,6 +37,7 @@ impl FaultNode {
             proxy,
             preload,
             disk_copy: None,
+            unplanned_exit: None,
         })
     }
 
@@ -104,7 +107,7 @@ impl FaultNode {
 
     /// Fails if the process has exited by itself, or if any of its threads has panicked.
     pub fn check_process(&mut self) -> anyhow::Result<()> {
-        let exit_status = self.local.try_wait()?;
+        self.unplanned_exit = self.unplanned_exit.or(self.local.try_wait()?);
         let name = &self.local.name;
         let log_bytes = std::fs::read(&self.local.log_path)?;
         let log = String::from_utf8_lossy(&log_bytes);
@@ -114,7 +117,7 @@ impl FaultNode {
                 Vec::from_iter(log[offset..].lines().take(2)).join(" ")
             );
         }
-        if let Some(status) = exit_status {
+        if let Some(status) = self.unplanned_exit {
             bail!(
                 "node {name} ended with {status}: {}",
                 log.lines().next_back().unwrap_or_default()

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::history::History;
 use super::model::Model;
 use super::{CheckResult, Mismatch};
-use crate::{Event, Interval, Lookup, Outcome, Rule, ShardIndex, Timestamp, Violation};
+use crate::{Interval, Lookup, Outcome, Rule, ShardIndex, Timestamp, Violation};
 
 pub(super) fn check_majority_loss(history: &History, loss: Interval) -> Vec<Violation> {
     let rule = Rule::MajorityRequired;
@@ -108,11 +108,7 @@ fn check_final_replica(
 
 /// A history that ends early could hide any loss.
 pub(super) fn check_completion(history: &History) -> Option<Violation> {
-    let is_complete = history
-        .events
-        .iter()
-        .any(|event| matches!(event, Event::FinalPlacement { .. }));
-    (!is_complete).then(|| Violation {
+    (!history.is_complete).then(|| Violation {
         rule: Rule::Liveness,
         time: history
             .writes

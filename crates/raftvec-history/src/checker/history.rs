@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use crate::{
-    Answer, Change, Event, Item, Outcome, Positions, Read, ShardIndex, TenantIndex, Write, WriteId,
+    Answer, Change, Event, Item, Lookup, Outcome, Positions, Read, ShardIndex, TenantIndex,
+    Timestamp, Write, WriteId,
 };
 
 pub(super) struct History<'a> {
@@ -11,6 +12,8 @@ pub(super) struct History<'a> {
     pub writes: BTreeMap<WriteId, &'a Write>,
     /// The reads that succeeded.
     pub answers: Vec<(&'a Read, &'a Answer)>,
+    /// Whether the run reached its final reads.
+    pub is_complete: bool,
     inferred_positions: HashMap<WriteId, Positions>,
 }
 
@@ -20,6 +23,7 @@ impl<'a> History<'a> {
             events,
             writes: BTreeMap::new(),
             answers: Vec::new(),
+            is_complete: false,
             inferred_positions: HashMap::new(),
         };
         for event in events {
@@ -30,6 +34,7 @@ impl<'a> History<'a> {
                         result: Ok(answer), ..
                     },
                 ) => history.answers.push((read, answer)),
+                Event::FinalPlacement { .. } => history.is_complete = true,
                 _ => {}
             }
         }
@@ -55,6 +60,33 @@ impl<'a> History<'a> {
             }
         }
         positions
+    }
+
+    /// Returns the answers that the known writes determine: all of them in a complete history.
+    ///
+    /// A run that ends early leaves writes unresolved. Any later read may show the effect of a
+    /// delete that was still being retried, and a count that of an upsert that was never read.
+    pub fn list_determined_answers(&self) -> Vec<(&'a Read, &'a Answer)> {
+        let is_unresolved = |write: &&&Write| {
+            matches!(write.outcome, Outcome::Unknown(_))
+                && !matches!(
+                    write.change,
+                    Change::Upsert { .. } | Change::Fence | Change::ActivateGeneration(_)
+                )
+        };
+        let start_times = self
+            .writes
+            .values()
+            .filter(is_unresolved)
+            .map(|write| write.interval.start);
+        let cutoff_time = start_times.min().unwrap_or(Timestamp::MAX);
+        let mut answers = self.answers.clone();
+        if !self.is_complete {
+            answers.retain(|(read, _)| {
+                read.interval.end < cutoff_time && !matches!(read.lookup, Lookup::Count(_))
+            });
+        }
+        answers
     }
 
     /// Returns the upsert that the payload of `item` names, and the item's shard.

@@ -88,7 +88,7 @@ pub fn check_history(events: &[Event]) -> Verdict {
     violations.extend(order::check_client_order(&history));
 
     let results: Vec<_> = history
-        .answers
+        .list_determined_answers()
         .par_iter()
         .map(|&(read, answer)| (read, reads::check_answer(&history, &model, read, answer)))
         .collect();

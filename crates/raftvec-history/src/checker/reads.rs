@@ -80,6 +80,7 @@ pub(super) fn check_answer(
                 iter_matching(*filter).filter(|(key, _)| id_range.contains(&key.id)),
             )?;
         }
+
         Lookup::Count(filter) => {
             let expected_count = iter_matching(*filter).count() as u64;
             require!(

@@ -369,6 +369,17 @@ fn crash_and_unfinished_history_are_rejected() {
 }
 
 #[test]
+fn unresolved_delete_is_not_a_lost_write_in_an_unfinished_history() {
+    let mut history = Builder::with_two_items();
+    history.add_write(11, Change::DeleteTenant, Outcome::Unknown(String::new()));
+    history.add_get(11, []);
+    assert_eq!(
+        check_history(&history.events).violation_counts,
+        [(Rule::Liveness, 1)].into()
+    );
+}
+
+#[test]
 fn history_round_trips_through_a_file() {
     let mut history = Builder::with_two_items();
     history.add_query(10, build_query(0, 2), &rank_items(0, [1, 2], 10));
