@@ -1,5 +1,6 @@
 //! Low-priority threads that link, repair and calibrate the indexes of all local replicas.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
@@ -12,27 +13,37 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Starts one worker for each core. They run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
+    let poll_lock = Arc::new(Mutex::new(()));
     for worker_index in 0..get_core_count() {
-        let (cluster, stop) = (cluster.clone(), stop.clone());
+        let (cluster, stop, poll_lock) = (cluster.clone(), stop.clone(), poll_lock.clone());
         std::thread::Builder::new()
             .name(format!("index-{worker_index}"))
-            .spawn(move || run_worker(&cluster, &stop))?;
+            .spawn(move || run_worker(&cluster, &stop, &poll_lock))?;
     }
     Ok(())
 }
 
-fn run_worker(cluster: &ClusterNode, stop: &CancellationToken) {
+fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex<()>) {
     // On Linux the nice value belongs to the calling thread.
     if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
         tracing::warn!(%error, "cannot lower the priority of an index worker");
     }
     while !stop.is_cancelled() {
-        let mut did_work = false;
-        for replica in cluster.list_replicas() {
-            did_work |= replica.machine.shard.run_index_maintenance();
-        }
-        if !did_work {
-            std::thread::sleep(IDLE_INTERVAL);
+        if !maintain_indexes(cluster) {
+            // One idle worker polls. The others block here until it finds work.
+            let _guard = poll_lock.lock();
+            while !stop.is_cancelled() && !maintain_indexes(cluster) {
+                std::thread::sleep(IDLE_INTERVAL);
+            }
         }
     }
+}
+
+/// Does one step of work on each replica, and returns whether there was any.
+fn maintain_indexes(cluster: &ClusterNode) -> bool {
+    let mut did_work = false;
+    for replica in cluster.list_replicas() {
+        did_work |= replica.machine.shard.run_index_maintenance();
+    }
+    did_work
 }

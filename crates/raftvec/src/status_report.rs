@@ -48,6 +48,7 @@ fn format_node_table(nodes: &[(&Node, &NodeStatus)]) -> String {
         };
         [
             &node.name,
+            &node.id.to_string(),
             &node.rack,
             &node.http_address,
             state,
@@ -55,7 +56,7 @@ fn format_node_table(nodes: &[(&Node, &NodeStatus)]) -> String {
         ]
         .map(str::to_owned)
     });
-    format_table(["NODE", "RACK", "HTTP", "STATE", "WAITING FOR"], rows)
+    format_table(["NODE", "ID", "RACK", "HTTP", "STATE", "WAITING FOR"], rows)
 }
 
 fn format_replica_table(nodes: &[(&Node, &NodeStatus)]) -> String {
