@@ -4,7 +4,8 @@ use std::ops::{Bound, Not, RangeBounds};
 
 use crate::filter::Kind;
 use crate::{
-    Filter, FilterList, IdList, ItemId, MatchCondition, MatchValue, RangeCondition, match_value,
+    Filter, FilterList, IdList, ItemId, MatchCondition, MatchValue, Number, RangeCondition,
+    match_value,
 };
 
 impl From<Kind> for Filter {
@@ -43,10 +44,13 @@ impl Filter {
     }
 
     /// Matches the items whose `key` has a number in `range`.
-    pub fn range(key: impl Into<String>, range: impl RangeBounds<f64>) -> Self {
-        let split_bound = |bound: Bound<&f64>| match bound {
-            Bound::Excluded(&value) => (Some(value), None),
-            Bound::Included(&value) => (None, Some(value)),
+    pub fn range<N: Copy + Into<Number>>(
+        key: impl Into<String>,
+        range: impl RangeBounds<N>,
+    ) -> Self {
+        let split_bound = |bound: Bound<&N>| match bound {
+            Bound::Excluded(&value) => (Some(value.into()), None),
+            Bound::Included(&value) => (None, Some(value.into())),
             Bound::Unbounded => (None, None),
         };
         let (gt, gte) = split_bound(range.start_bound());

@@ -4,6 +4,7 @@
 //! behavior to them.
 
 mod error;
+mod exact_number;
 mod filter_builder;
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
+use crate::exact_number::ExactNumber;
 use crate::limits::MAX_KEY_BYTES;
 use crate::{Error, Result};
 
@@ -12,8 +13,8 @@ use crate::{Error, Result};
 pub enum PayloadValue<'a> {
     /// A string.
     Text(&'a str),
-    /// A number that an `i64` represents exactly, however it is written.
-    Integer(i64),
+    /// A number that an `i64` or a `u64` represents exactly, however it is written.
+    Integer(i128),
     /// Any other number.
     Float(f64),
     /// `true` or `false`.
@@ -24,10 +25,10 @@ pub enum PayloadValue<'a> {
 
 impl PayloadValue<'_> {
     /// Returns the value if it is a number.
-    pub fn as_number(self) -> Option<f64> {
+    pub(crate) fn as_number(self) -> Option<ExactNumber> {
         match self {
-            Self::Integer(integer) => Some(integer as f64),
-            Self::Float(float) => Some(float),
+            Self::Integer(integer) => Some(integer.into()),
+            Self::Float(float) => Some(float.into()),
             _ => None,
         }
     }
@@ -123,19 +124,18 @@ impl<'de, F: FnMut(PayloadValue<'_>)> Visitor<'de> for PathVisitor<'_, F> {
     }
 
     fn visit_i64<E>(self, value: i64) -> Result<(), E> {
-        self.report_value(PayloadValue::Integer(value))
+        self.report_value(PayloadValue::Integer(value.into()))
     }
 
     fn visit_u64<E>(self, value: u64) -> Result<(), E> {
-        self.report_value(
-            i64::try_from(value).map_or(PayloadValue::Float(value as f64), PayloadValue::Integer),
-        )
+        self.report_value(PayloadValue::Integer(value.into()))
     }
 
     fn visit_f64<E>(self, value: f64) -> Result<(), E> {
-        let is_integer = value.fract() == 0.0 && value.abs() < i64::MAX as f64;
+        let is_integer =
+            value.fract() == 0.0 && (i64::MIN as f64..u64::MAX as f64).contains(&value);
         self.report_value(if is_integer {
-            PayloadValue::Integer(value as i64)
+            PayloadValue::Integer(value as i128)
         } else {
             PayloadValue::Float(value)
         })

@@ -1,14 +1,15 @@
 //! Validates a [`Filter`] and evaluates it on items.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeBounds};
 
+use crate::exact_number::ExactNumber;
 use crate::filter::Kind;
 use crate::limits::{MAX_FILTER_CONDITION_COUNT, MAX_FILTER_DEPTH};
 use crate::validation::require_field;
 use crate::{
-    Error, Filter, ItemId, MatchValue, PayloadPath, PayloadValue, RangeCondition, Result,
-    match_value,
+    Error, Filter, ItemId, MatchValue, Number, PayloadPath, PayloadValue, RangeCondition, Result,
+    match_value, number,
 };
 
 /// The parts of an item that a filter can test. Only those that it does test are requested.
@@ -85,7 +86,7 @@ enum ValueTest {
     Exists,
     In(ValueSet),
     NotIn(ValueSet),
-    Range(RangeInclusive<f64>),
+    Range(NumberRanges),
 }
 
 impl ValueTest {
@@ -94,9 +95,9 @@ impl ValueTest {
             Self::Exists => true,
             Self::In(values) => values.contains(value),
             Self::NotIn(values) => !values.contains(value),
-            Self::Range(range) => value
+            Self::Range(ranges) => value
                 .as_number()
-                .is_some_and(|number| range.contains(&number)),
+                .is_some_and(|number| ranges.iter().all(|range| range.contains(&number))),
         }
     }
 }
@@ -104,7 +105,7 @@ impl ValueTest {
 #[derive(Clone, Debug, Default)]
 struct ValueSet {
     texts: BTreeSet<String>,
-    integers: BTreeSet<i64>,
+    integers: BTreeSet<i128>,
     booleans: BTreeSet<bool>,
 }
 
@@ -114,7 +115,7 @@ impl ValueSet {
         for value in values {
             match require_field("filter match value", &value.kind)? {
                 match_value::Kind::Text(text) => set.texts.insert(text.clone()),
-                match_value::Kind::Integer(integer) => set.integers.insert(*integer),
+                match_value::Kind::Integer(integer) => set.integers.insert((*integer).into()),
                 match_value::Kind::Boolean(boolean) => set.booleans.insert(*boolean),
             };
         }
@@ -189,21 +190,32 @@ impl Compiler {
     }
 }
 
-fn compile_range(range: &RangeCondition) -> Result<RangeInclusive<f64>> {
-    for (name, bound) in [
-        ("gt", range.gt),
-        ("gte", range.gte),
-        ("lt", range.lt),
-        ("lte", range.lte),
-    ] {
-        if let Some(bound) = bound.filter(|bound| !bound.is_finite()) {
-            return Err(Error::invalid_argument(format!(
-                "filter range on key {:?} has {name}={bound}; bounds must be finite",
-                range.key
-            )));
+/// The exclusive and the inclusive bounds of a range condition.
+type NumberRanges = [(Bound<ExactNumber>, Bound<ExactNumber>); 2];
+
+fn compile_range(range: &RangeCondition) -> Result<NumberRanges> {
+    let compile_bound = |name: &str, number: Option<Number>, create_bound: fn(_) -> _| {
+        let Some(number) = number else {
+            return Ok(Bound::Unbounded);
+        };
+        match *require_field(name, &number.kind)? {
+            number::Kind::Float(float) if !float.is_finite() => {
+                Err(Error::invalid_argument(format!(
+                    "filter range on key {:?} has {name}={float}; bounds must be finite",
+                    range.key
+                )))
+            }
+            kind => Ok(create_bound(kind.into())),
         }
-    }
-    let lower_bounds = range.gt.map(f64::next_up).into_iter().chain(range.gte);
-    let upper_bounds = range.lt.map(f64::next_down).into_iter().chain(range.lte);
-    Ok(lower_bounds.fold(f64::NEG_INFINITY, f64::max)..=upper_bounds.fold(f64::INFINITY, f64::min))
+    };
+    Ok([
+        (
+            compile_bound("gt", range.gt, Bound::Excluded)?,
+            compile_bound("lt", range.lt, Bound::Excluded)?,
+        ),
+        (
+            compile_bound("gte", range.gte, Bound::Included)?,
+            compile_bound("lte", range.lte, Bound::Included)?,
+        ),
+    ])
 }

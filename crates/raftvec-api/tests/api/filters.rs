@@ -58,6 +58,24 @@ fn conditions_follow_their_definitions() {
 }
 
 #[test]
+fn range_compares_large_integers_exactly() {
+    for center in [(1_u64 << 60) + 1, u64::MAX - 1] {
+        for value in center - 1..=center + 1 {
+            let payload = json!({ "n": value }).to_string();
+            assert_eq!(
+                evaluate_filter(&Filter::range("n", center..center + 1), &payload),
+                value == center
+            );
+        }
+    }
+    let payload = json!({ "n": (1_u64 << 60) + 1 }).to_string();
+    assert!(!evaluate_filter(
+        &Filter::range("n", ..=2_f64.powi(60)),
+        &payload
+    ));
+}
+
+#[test]
 fn deepest_valid_filter_can_be_decoded_from_the_log() {
     let filter = (1..MAX_FILTER_DEPTH).fold(Filter::has_id([1]), |inner, _| Filter::and([inner]));
     assert!(Predicate::compile(&filter).is_ok());
@@ -127,6 +145,10 @@ fn evaluate_reference(filter: &Filter, payload: &Value) -> bool {
         Some(match_value::Kind::Integer(integer)) => value.as_f64() == Some(*integer as f64),
         _ => unreachable!(),
     };
+    let get_float = |bound: Option<raftvec_api::Number>| match bound?.kind? {
+        raftvec_api::number::Kind::Float(float) => Some(float),
+        _ => unreachable!(),
+    };
     match filter.kind.as_ref().unwrap() {
         Kind::And(list) => list
             .filters
@@ -143,9 +165,8 @@ fn evaluate_reference(filter: &Filter, payload: &Value) -> bool {
         Kind::MatchExcept(except) => {
             list_values(&except.key).any(|value| !is_equal(value, &except.values[0].kind))
         }
-        Kind::Range(range) => {
-            list_values(&range.key).any(|value| (range.gte..range.lt).contains(&value.as_f64()))
-        }
+        Kind::Range(range) => list_values(&range.key)
+            .any(|value| (get_float(range.gte)..get_float(range.lt)).contains(&value.as_f64())),
         Kind::IsEmpty(key) => list_values(key).len() == 0,
         Kind::HasId(_) | Kind::HasVector(_) => unreachable!(),
     }

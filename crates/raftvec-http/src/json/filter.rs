@@ -1,7 +1,7 @@
 //! Qdrant's filter language.
 
 use raftvec_api::filter::Kind;
-use raftvec_api::{Filter, MatchValue, RangeCondition};
+use raftvec_api::{Filter, MatchValue, Number, RangeCondition};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -152,21 +152,29 @@ fn parse_range(key: &str, condition: &Value) -> ParseResult<Filter> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Range {
-        gt: Option<f64>,
-        gte: Option<f64>,
-        lt: Option<f64>,
-        lte: Option<f64>,
+        gt: Option<serde_json::Number>,
+        gte: Option<serde_json::Number>,
+        lt: Option<serde_json::Number>,
+        lte: Option<serde_json::Number>,
     }
     let Range { gt, gte, lt, lte } =
         Range::deserialize(condition).map_err(|error| format!("range: {error}"))?;
     Ok(Kind::Range(RangeCondition {
         key: key.to_owned(),
-        gt,
-        gte,
-        lt,
-        lte,
+        gt: gt.and_then(convert_number),
+        gte: gte.and_then(convert_number),
+        lt: lt.and_then(convert_number),
+        lte: lte.and_then(convert_number),
     })
     .into())
+}
+
+fn convert_number(number: serde_json::Number) -> Option<Number> {
+    number
+        .as_u64()
+        .map(Number::from)
+        .or(number.as_i64().map(Number::from))
+        .or(number.as_f64().map(Number::from))
 }
 
 #[cfg(test)]
@@ -184,7 +192,7 @@ mod tests {
             "should": [{"has_vector": "v2"}, {"must": [{"is_empty": {"key": "c"}}]}],
         });
         let expected = Filter::and([
-            Filter::range("a.b", 1.0..),
+            Filter::range("a.b", 1_u64..),
             !Filter::has_id([raftvec_api::ItemId::from(1), "x".into()]),
             Filter::or([Filter::has_vector("v2"), Filter::is_empty("c")]),
         ]);
