@@ -76,6 +76,9 @@ impl Instance {
             self.commit_change(ChangeMembers::RemoveNodes(learners))
                 .await?;
         }
+        // If no entry was needed, this may be a deposed leader whose group has changed since.
+        let confirmation = self.confirm_read_index().await;
+        confirmation.map_err(|error| ReplicationError::Unavailable(error.to_string()))?;
         // The removed nodes may now delete their replicas. Polls after a power loss would wait for
         // them unless the disk shows that the change is committed.
         self.log

@@ -76,6 +76,18 @@ async fn learner_that_never_serves_is_not_promoted_and_can_be_removed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deposed_leader_does_not_report_its_obsolete_voters_as_current() {
+    let cluster = Cluster::start().await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.isolate_node(leader);
+    let result = cluster
+        .get_replica(leader)
+        .change_voters([1, 2, 3].into(), REQUEST_TIMEOUT)
+        .await;
+    assert!(result.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn leadership_moves_to_a_serving_voter_but_not_to_a_dead_one() {
     let mut cluster = Cluster::start().await;
     let [leader, follower, dead] = cluster.get_roles().await;
