@@ -1,0 +1,112 @@
+# 021: Independent audit
+
+This is an independent audit by a model that did not write the code. It listed the promises (now in
+[docs/guarantees.md](../docs/guarantees.md)), checked them with its own client and checker, and read
+the safety-critical code. The client uses Python's standard library over HTTP, shares nothing with
+`raftvec-history` or `raftvec-faults`, and is not in this repository. The auditor wrote the fixes
+for findings 1 to 3, so those fixes have had no independent review.
+
+## Random faults
+
+Twelve sessions ran against release processes, on three or five nodes with three shards. Eight
+wrote upserts and deletes of 24 keys each, 60% of them with an `Idempotency-Key`, and replayed old
+acknowledged requests at random. Two tenants spanned shards. Every read (query, get or scroll, with
+or without a token, on any node) covered a whole tenant. Another client migrated generations
+continuously. Vectors were a hash of the generation and the payload, so each score proves both.
+
+Each run had 15 faults in random order: SIGKILL, SIGTERM, pause, three kinds of partition with late
+delivery, loss of the majority, restart of all nodes with and without markers, an empty disk, an old
+disk with and without markers, overwritten bytes, truncated files, and a node replacement.
+
+| Build | Runs | Faults | Acknowledged | Refused | Unknown | Reads checked | Migrations | Violations |
+|---|---|---|---|---|---|---|---|---|
+| Before the fixes | 9 | 135 | 19,990 | 2,833 | 266 | 36,312 | 57 | 0 |
+| With fixes 1 to 4 | 3 | 45 | 9,693 | 1,233 | 92 | 17,527 | 23 | 0 |
+
+The checker looks for missing, stale and returned items, refused writes that apply, a write with two
+versions, a session that goes back, wrong scores, an acknowledgement without a majority, and a node
+that is not ready within 60 s. It rejects seven hand-written bad histories before each run.
+
+A wrong guess: its first version failed six runs, because it took a batch for atomic across shards.
+The promise is per shard. The same recorded histories pass with that one rule corrected.
+
+Not covered: loss of unsynced pages (killing a process keeps them), full disks, gRPC clients, TLS,
+client expiry, and large shards or high rates. The load was a few hundred requests per second.
+
+## Findings
+
+Random faults found none of these. Findings 1 to 4 came from reading the code.
+
+**1. A returning replica replaced the history that followed `force-rejoin`.** Fixed. Two nodes came
+back on old disks, were forced, elected a leader in term 3 and acknowledged a write. The third
+returned with term 6, won the election and answered reads without that write. The group ended with
+a mixture of both histories. When the terms were equal, the third node ignored the leader and did not
+serve. The cause is that the override chose its term from the replicas that answered, so it reused
+terms. It now moves to the next multiple of 2^32. Both cases failed on real processes before the
+fix and pass after it. Test:
+`write_after_the_override_survives_the_return_of_a_replica_with_a_later_term`.
+
+**2. A read index was a bare index.** Fixed. A replica with another history could get one before its
+first append, find it already applied, and answer. The leader now returns the log id, which the
+replica checks against its committed log. This was not reproduced apart from finding 1.
+
+**3. A replica destroyed the only good copy when a leader contradicted it.** Fixed. Restoring two
+virtual machines with their markers is outside the fault model, but the intact third replica then
+deleted its files unattended, which made a recoverable accident permanent. Never rebuilding would
+cost the operator a second command after every override. The term of finding 1 tells the cases
+apart: the replica rebuilds only if the leader's term shows a later override, and otherwise waits.
+Test: `contradicted_replica_keeps_the_only_copy_until_the_override`, which failed before the fix.
+
+**4. A deleted collection kept answering under its name.** Fixed by the catalog's author. With two of
+a shard's replicas partitioned from the catalog, the collection was deleted and created again. The
+old group answered a read that carried the new collection's token with deleted items, and
+acknowledged a write that was then lost. The deletion had waited only for reachable nodes. The name
+now stays reserved until no old shard can have a majority. Test:
+`name_is_not_reused_while_a_partitioned_majority_serves_the_deleted_collection`.
+
+**5. Range filters rounded integers above 2^53.** Fixed. The value 2^60 + 1 did not match
+`gt` 2^60 and `lt` 2^60 + 2, because bounds and values were doubles. Test:
+`range_compares_large_integers_exactly`.
+
+Remaining limits, from reading only:
+
+- Disks from before an earlier override can repeat that override's terms.
+- An override that ends a wait for the floor, after Raft has started, does not raise the term. A
+  contradicted replica then needs a second override.
+- A rebuild for a digest mismatch still trusts the majority.
+- If one shard refuses its part of a batch after another has applied its part, a retry with the same
+  `Idempotency-Key` returns 504 until the key expires, because the refusal is recorded too.
+
+## Input and recall
+
+All 30 bad requests got a 4xx with a message that located the problem, and changed nothing. A byte
+order mark, CRLF and the largest `timeout` were accepted.
+
+Recall was measured against brute force on 200,000 rows of 64 dimensions, and again after deleting
+half and restarting. Each mean has 20 queries, for one k (10, 100, 1,000), one filter (100%, 50%,
+10%, 1% of the rows) and queries that are like or unlike the data. No result was short.
+
+| Data | Lowest mean, loaded | Lowest mean, after the restart |
+|---|---|---|
+| Gaussian, cosine | 0.980 | 1.000 |
+| 20 very tight clusters, cosine | 0.999 | 1.000 |
+| Log-normal norms, dot | 1.000 | 1.000 |
+| Large offset, Euclidean | 1.000 | 1.000 |
+
+The audit did not record which queries used the graph and which a scan.
+
+## Changed fault tests
+
+The lines removed from test files were reviewed, up to the commit "Model-check the abandoned joint
+configuration in every test run".
+
+- "Allow the slow transfer test enough writes for one whole transfer" raised a loop bound from 5,000
+  to 8,000 writes and gave no reason. The simulated transfer ends at write 5,462 with one
+  installation, so the old bound rejected correct behavior. One transfer lasts about 5,000 writes, so
+  a repeated one still exceeds the bound, and `snapshots_installed == 1` is unchanged. The test is as
+  strict about the property that it names.
+- "Prevent a readmitted node from reviving an obsolete configuration" replaced an ignored model check
+  (bootstrap with two terms) by one with smaller bounds and no rollback. **That is less strict.** Its
+  author reports that the original hit a 420 s timeout without a violation, and that three other
+  ignored checks were reduced because they had never finished. The larger bounds are unverified.
+- The other changes follow renamed or removed functions, move tests, or add assertions.
