@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use raftvec_client::GrpcConfig;
+use raftvec_harness::{Dataset, LoadRates};
 use raftvec_server::{CA_CERTIFICATE_FILE, read_api_key, read_credential_file};
 use serde::Serialize;
 use tonic::transport::{Certificate, ClientTlsConfig};
+
+use crate::system::System;
 
 /// The options of every scenario.
 #[derive(Clone, clap::Args, Serialize)]
@@ -38,6 +41,21 @@ impl CommonOptions {
     pub fn get_phase_duration(&self) -> Duration {
         Duration::from_secs_f64(self.phase_s)
     }
+
+    pub fn create_dataset(&self) -> Result<Dataset> {
+        Dataset::new(self.seed, self.rows, self.tenants, self.dimension, 1)
+    }
+
+    /// Returns the arguments that select the same dataset and phase length.
+    pub fn list_arguments(&self) -> [String; 5] {
+        [
+            format!("--rows={}", self.rows),
+            format!("--tenants={}", self.tenants),
+            format!("--dimension={}", self.dimension),
+            format!("--seed={}", self.seed),
+            format!("--phase-s={}", self.phase_s),
+        ]
+    }
 }
 
 fn parse_phase_seconds(text: &str) -> Result<f64> {
@@ -49,21 +67,93 @@ fn parse_phase_seconds(text: &str) -> Result<f64> {
     Ok(seconds)
 }
 
-/// The cluster of a scenario that does not stop nodes.
-#[derive(Clone, Default, clap::Args)]
+/// The options of a scenario with open-loop load on three local nodes.
+#[derive(clap::Args)]
+pub struct LoadOptions {
+    #[command(flatten)]
+    pub common: CommonOptions,
+    /// Queries per second
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..))]
+    query_rate: u32,
+    /// Upserts and deletes per second
+    #[arg(long, default_value_t = 4_000)]
+    write_rate: u32,
+    #[command(flatten)]
+    qdrant: QdrantOptions,
+}
+
+impl LoadOptions {
+    pub fn get_rates(&self) -> LoadRates {
+        LoadRates {
+            queries_per_s: self.query_rate,
+            operations_per_s: self.write_rate,
+        }
+    }
+
+    pub fn select_cluster(&self) -> ClusterSelection {
+        ClusterSelection {
+            qdrant: self.qdrant.clone(),
+            ..ClusterSelection::default()
+        }
+    }
+}
+
+/// Selects and tunes Qdrant.
+#[derive(Clone, Default, PartialEq, clap::Args)]
+pub struct QdrantOptions {
+    /// Run a Qdrant cluster from this binary; needs a build with the `qdrant` feature
+    #[arg(long, value_name = "PATH")]
+    qdrant_binary: Option<PathBuf>,
+    /// Qdrant's hnsw_ef [default: 84 with one tenant, otherwise 20]
+    #[arg(long, value_name = "EF", requires = "qdrant_binary")]
+    pub qdrant_ef: Option<u64>,
+    /// Keep Qdrant's loaded shard in this directory, and start later runs from it
+    #[arg(long, value_name = "DIR", requires = "qdrant_binary")]
+    pub qdrant_cache_dir: Option<PathBuf>,
+}
+
+impl QdrantOptions {
+    /// Returns `None` without `--qdrant-binary`.
+    #[cfg(feature = "qdrant")]
+    pub fn create_system(&self, common: &CommonOptions) -> Result<Option<Box<dyn System>>> {
+        Ok(match &self.qdrant_binary {
+            Some(binary) => Some(Box::new(crate::qdrant::Qdrant::new(binary, self, common)?)),
+            None => None,
+        })
+    }
+
+    #[cfg(not(feature = "qdrant"))]
+    pub fn create_system(&self, _: &CommonOptions) -> Result<Option<Box<dyn System>>> {
+        ensure!(
+            self.qdrant_binary.is_none(),
+            "--qdrant-binary needs `cargo build --release -p raftvec-bench --features qdrant`"
+        );
+        Ok(None)
+    }
+}
+
+/// The cluster on which a scenario runs.
+#[derive(Clone, Default, PartialEq, clap::Args)]
 pub struct ClusterSelection {
     /// Start one node instead of three
     #[arg(long, conflicts_with = "addresses")]
     single_node: bool,
     #[command(flatten)]
     pub remote: RemoteCluster,
+    #[command(flatten)]
+    pub qdrant: QdrantOptions,
 }
 
 /// A cluster that is already running.
-#[derive(Clone, Default, clap::Args)]
+#[derive(Clone, Default, PartialEq, clap::Args)]
 pub struct RemoteCluster {
     /// gRPC addresses of a running cluster, in which a collection is created and then deleted
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        conflicts_with = "qdrant_binary"
+    )]
     pub addresses: Vec<String>,
     /// Directory with that cluster's ca.pem
     #[arg(long, value_name = "DIR", requires = "addresses")]

@@ -1,30 +1,36 @@
 //! The `restart`, `empty-disk` and `backlog` scenarios.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use raftvec_harness::{LoadRates, LocalNode, OpenLoop, RecoveryPlan, Workload, measure_recovery};
+use raftvec_harness::{OpenLoop, RecoveryPlan, Workload, measure_recovery};
 use serde::Serialize;
-
 use tokio::time::sleep;
 
-use crate::options::CommonOptions;
+use crate::options::{ClusterSelection, CommonOptions, LoadOptions};
 use crate::testbed::{Scenario, Testbed};
 
-/// The wait for full speed ends after this many phases.
-const FULL_SPEED_PHASE_COUNT: u32 = 30;
 const BACKLOG_CONCURRENCY: usize = 64;
 
 #[derive(clap::Args)]
 struct RecoveryOptions {
     #[command(flatten)]
-    common: CommonOptions,
-    /// Queries per second
-    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..))]
-    query_rate: u32,
-    /// Upserts and deletes per second
-    #[arg(long, default_value_t = 4_000)]
-    write_rate: u32,
+    load: LoadOptions,
+    /// The run fails if the node does not serve within this time
+    #[arg(long, value_name = "SECONDS", default_value_t = 1_200)]
+    serve_timeout_s: u64,
+    /// The longest wait for full speed, in multiples of --phase-s
+    #[arg(long, default_value_t = 30)]
+    full_speed_phases: u32,
+}
+
+/// What a killed node has on its disk when it returns.
+#[derive(Clone, Copy)]
+enum DiskState {
+    Warm,
+    Cold,
+    Empty,
 }
 
 /// The main figures of a recovery. The report's `recoveries` has the others.
@@ -36,31 +42,61 @@ pub struct RecoveryFigures {
 }
 
 impl RecoveryOptions {
-    /// Starts the load, and lets it run for one phase.
-    async fn warm_up(&self, testbed: &Testbed<'_>) -> OpenLoop {
-        testbed.log_step("warming up");
-        let rates = LoadRates {
-            queries_per_s: self.query_rate,
-            operations_per_s: self.write_rate,
-        };
-        let load = OpenLoop::start(&testbed.workload, rates);
-        sleep(testbed.phase_duration).await;
-        load
-    }
-
-    /// Kills a follower under load, applies `prepare_node`, and starts it one phase after the kill.
+    /// Kills a follower under load, and starts it one phase after the kill.
     async fn measure_outage(
         &self,
         testbed: &mut Testbed<'_>,
-        name: &'static str,
-        prepare_node: fn(&LocalNode) -> Result<()>,
+        disk_state: DiskState,
     ) -> Result<RecoveryFigures> {
-        let load = self.warm_up(testbed).await;
+        let load = testbed.start_load(self.load.get_rates()).await;
         let node_index = kill_follower(testbed).await?;
         let downtime = sleep(testbed.phase_duration);
-        prepare_node(&testbed.nodes[node_index])?;
+        let node = &testbed.nodes[node_index];
+        let name = match disk_state {
+            DiskState::Warm => "warm",
+            DiskState::Cold => {
+                node.evict_page_cache()?;
+                "cold"
+            }
+            DiskState::Empty => {
+                node.wipe_disk()?;
+                node.simulate_reboot()?;
+                testbed
+                    .workload
+                    .database
+                    .report_disk_loss(node_index)
+                    .await?;
+                "empty_disk"
+            }
+        };
         downtime.await;
-        measure_return(testbed, name, node_index, load).await
+        self.measure_return(testbed, name, node_index, load).await
+    }
+
+    async fn measure_return(
+        &self,
+        testbed: &mut Testbed<'_>,
+        name: &'static str,
+        node_index: usize,
+        load: OpenLoop,
+    ) -> Result<RecoveryFigures> {
+        let node_name = &testbed.nodes[node_index].name;
+        testbed.log_step(&format!("starting {node_name} ({name})"));
+        let plan = RecoveryPlan {
+            name,
+            node_index,
+            minimum_window: testbed.phase_duration,
+            serve_timeout: Duration::from_secs(self.serve_timeout_s),
+            full_speed_timeout: testbed.phase_duration * self.full_speed_phases,
+        };
+        let recovery = measure_recovery(plan, testbed.nodes, load).await?;
+        let figures = RecoveryFigures {
+            time_to_serve_s: recovery.time_to_serve_s,
+            time_to_full_speed_s: recovery.time_to_full_speed_s,
+            transferred_bytes: recovery.transferred_bytes,
+        };
+        testbed.recoveries.push(recovery);
+        Ok(figures)
     }
 }
 
@@ -69,32 +105,6 @@ async fn kill_follower(testbed: &mut Testbed<'_>) -> Result<usize> {
     testbed.log_step(&format!("killing {}", testbed.nodes[node_index].name));
     testbed.nodes[node_index].kill()?;
     Ok(node_index)
-}
-
-async fn measure_return(
-    testbed: &mut Testbed<'_>,
-    name: &'static str,
-    node_index: usize,
-    load: OpenLoop,
-) -> Result<RecoveryFigures> {
-    testbed.log_step(&format!(
-        "starting {} ({name})",
-        testbed.nodes[node_index].name
-    ));
-    let plan = RecoveryPlan {
-        name,
-        node_index,
-        minimum_window: testbed.phase_duration,
-        full_speed_timeout: testbed.phase_duration * FULL_SPEED_PHASE_COUNT,
-    };
-    let recovery = measure_recovery(plan, testbed.nodes, load).await?;
-    let figures = RecoveryFigures {
-        time_to_serve_s: recovery.time_to_serve_s,
-        time_to_full_speed_s: recovery.time_to_full_speed_s,
-        transferred_bytes: recovery.transferred_bytes,
-    };
-    testbed.recoveries.push(recovery);
-    Ok(figures)
 }
 
 #[derive(clap::Args)]
@@ -115,17 +125,21 @@ impl Scenario for Restart {
     type Figures = RestartFigures;
 
     fn get_options(&self) -> &CommonOptions {
-        &self.options.common
+        &self.options.load.common
+    }
+
+    fn select_cluster(&self) -> ClusterSelection {
+        self.options.load.select_cluster()
     }
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<RestartFigures> {
         let warm = self
             .options
-            .measure_outage(testbed, "warm", |_| Ok(()))
+            .measure_outage(testbed, DiskState::Warm)
             .await?;
         let cold = self
             .options
-            .measure_outage(testbed, "cold", LocalNode::evict_page_cache)
+            .measure_outage(testbed, DiskState::Cold)
             .await?;
         Ok(RestartFigures {
             warm,
@@ -145,14 +159,15 @@ impl Scenario for EmptyDisk {
     type Figures = RecoveryFigures;
 
     fn get_options(&self) -> &CommonOptions {
-        &self.options.common
+        &self.options.load.common
+    }
+
+    fn select_cluster(&self) -> ClusterSelection {
+        self.options.load.select_cluster()
     }
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<RecoveryFigures> {
-        let replace_machine = |node: &LocalNode| node.wipe_disk().and(node.simulate_reboot());
-        self.options
-            .measure_outage(testbed, "empty_disk", replace_machine)
-            .await
+        self.options.measure_outage(testbed, DiskState::Empty).await
     }
 }
 
@@ -170,7 +185,11 @@ impl Scenario for Backlog {
     type Figures = RecoveryFigures;
 
     fn get_options(&self) -> &CommonOptions {
-        &self.options.common
+        &self.options.load.common
+    }
+
+    fn select_cluster(&self) -> ClusterSelection {
+        self.options.load.select_cluster()
     }
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<RecoveryFigures> {
@@ -184,8 +203,10 @@ impl Scenario for Backlog {
             .workload
             .wait_until_indexed(Some(node_index))
             .await?;
-        let load = self.options.warm_up(testbed).await;
-        measure_return(testbed, "backlog", node_index, load).await
+        let load = testbed.start_load(self.options.load.get_rates()).await;
+        self.options
+            .measure_return(testbed, "backlog", node_index, load)
+            .await
     }
 }
 

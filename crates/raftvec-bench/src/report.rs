@@ -16,16 +16,16 @@ pub struct Report<Figures> {
     pub failed_conditions: Vec<String>,
     #[serde(flatten)]
     pub figures: Figures,
-    /// Of the bulk load, until every replica has indexed it.
-    pub rows_per_s: f64,
+    /// Of the bulk load, until every replica has indexed it. Absent if the rows came from a cache.
+    pub rows_per_s: Option<f64>,
     pub options: CommonOptions,
-    pub bulk_load: BulkLoad,
+    pub bulk_load: Option<BulkLoad>,
     pub recoveries: Vec<Recovery>,
     pub check: Verdict,
     pub nodes: Vec<NodeUsage>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 pub struct BulkLoad {
     pub acknowledged_s: f64,
     pub indexed_s: f64,
@@ -57,21 +57,19 @@ impl NodeUsage {
     }
 }
 
-impl<Figures: Serialize> Report<Figures> {
-    /// Prints the report. The text form has one value on each line, and the main figures last.
-    pub fn print(&self) -> Result<()> {
-        let mut output = io::stdout().lock();
-        if self.options.json {
-            return Ok(writeln!(output, "{}", serde_json::to_string(self)?)?);
-        }
-        let report = serde_json::to_value(self)?;
-        let mut fields: Vec<_> = report.as_object().into_iter().flatten().collect();
-        fields.sort_by_key(|(_, value)| !value.is_object() && !value[0].is_object());
-        for (name, value) in fields {
-            write_lines(&mut output, name, value)?;
-        }
-        Ok(())
+/// The text form has one value on each line, and the main figures last.
+pub fn print_report(report: &impl Serialize, is_json: bool) -> Result<()> {
+    let mut output = io::stdout().lock();
+    if is_json {
+        return Ok(writeln!(output, "{}", serde_json::to_string(report)?)?);
     }
+    let report = serde_json::to_value(report)?;
+    let mut fields: Vec<_> = report.as_object().into_iter().flatten().collect();
+    fields.sort_by_key(|(_, value)| !value.is_object() && !value[0].is_object());
+    for (name, value) in fields {
+        write_lines(&mut output, name, value)?;
+    }
+    Ok(())
 }
 
 fn write_lines(output: &mut impl Write, path: &str, value: &Value) -> io::Result<()> {

@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use raftvec_harness::{
-    ClusterOptions, Dataset, LocalCluster, LocalNode, RaftvecDatabase, Recovery, Workload,
-    check_run, find_raftvec_binary, list_allowed_cores, pin_current_thread,
+    LoadRates, LocalNode, OpenLoop, Recovery, Workload, check_run, find_raftvec_binary, wait_until,
 };
 use serde::Serialize;
 
-use crate::options::{ClusterSelection, CommonOptions};
-use crate::report::{BulkLoad, NodeUsage, Report};
+use crate::deployment::{Deployment, partition_cores};
+use crate::options::{ClusterSelection, CommonOptions, RemoteCluster};
+use crate::report::{BulkLoad, NodeUsage, Report, print_report};
+use crate::system::Raftvec;
 
-const CORES_PER_NODE: usize = 4;
-const MIN_LOAD_GENERATOR_CORE_COUNT: usize = 2;
+const STARTUP_TIMEOUT: Duration = Duration::from_mins(2);
 const IDLE_TIMEOUT_PHASE_COUNT: u32 = 6;
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A fifth of a core during [`IDLE_SAMPLE_INTERVAL`].
@@ -55,6 +55,14 @@ impl Testbed<'_> {
         );
     }
 
+    /// Starts the load, and lets it run for one phase.
+    pub async fn start_load(&self, rates: LoadRates) -> OpenLoop {
+        self.log_step("warming up");
+        let load = OpenLoop::start(&self.workload, rates);
+        tokio::time::sleep(self.phase_duration).await;
+        load
+    }
+
     /// Returns the CPU seconds of all server processes, if they are ours.
     pub fn get_cpu_seconds(&self) -> Result<Option<f64>> {
         let total: Duration = self
@@ -80,7 +88,12 @@ impl Testbed<'_> {
         Ok(())
     }
 
-    async fn load_rows(&self) -> Result<BulkLoad> {
+    /// Waits until the replicas of nodes that have just started or resumed serve and are indexed.
+    pub async fn wait_until_recovered(&self) -> Result<()> {
+        wait_until(STARTUP_TIMEOUT, || self.workload.wait_until_indexed(None)).await
+    }
+
+    pub async fn load_rows(&self) -> Result<BulkLoad> {
         self.log_step("loading and indexing the rows");
         let started_at = self.workload.get_time();
         let get_elapsed_s = || (self.workload.get_time() - started_at).as_secs_f64();
@@ -94,8 +107,11 @@ impl Testbed<'_> {
         })
     }
 
-    async fn build_report<S: Scenario>(mut self, scenario: &S) -> Result<Report<S::Figures>> {
-        let bulk_load = self.load_rows().await?;
+    pub async fn build_report<S: Scenario>(
+        mut self,
+        scenario: &S,
+        bulk_load: Option<BulkLoad>,
+    ) -> Result<Report<S::Figures>> {
         let figures = scenario.measure_figures(&mut self).await?;
         let options = scenario.get_options().clone();
         let raw_bytes = options.rows * self.workload.dataset.get_row_bytes() as u64;
@@ -119,7 +135,7 @@ impl Testbed<'_> {
             valid: failed_conditions.is_empty(),
             failed_conditions,
             figures,
-            rows_per_s: options.rows as f64 / bulk_load.indexed_s,
+            rows_per_s: bulk_load.map(|load| options.rows as f64 / load.indexed_s),
             options,
             bulk_load,
             recoveries: self.recoveries,
@@ -131,82 +147,31 @@ impl Testbed<'_> {
 
 /// Runs `scenario` and prints its report.
 pub fn run_scenario(scenario: &impl Scenario) -> Result<()> {
+    let (options, selection) = (scenario.get_options(), scenario.select_cluster());
+    let (node_cores, runtime) = partition_cores(selection.get_local_node_count())?;
+    if node_cores.is_empty() {
+        return runtime.block_on(run_on_remote_cluster(scenario, &selection.remote));
+    }
+    let system = match selection.qdrant.create_system(options)? {
+        Some(qdrant) => qdrant,
+        None => Box::new(Raftvec(find_raftvec_binary()?)),
+    };
+    runtime.block_on(async {
+        let mut deployment = Deployment::start(system.as_ref(), &node_cores, options).await?;
+        print_report(&deployment.build_report(scenario).await?, options.json)
+    })
+}
+
+async fn run_on_remote_cluster(scenario: &impl Scenario, remote: &RemoteCluster) -> Result<()> {
     let options = scenario.get_options();
-    let dataset = Dataset::new(
-        options.seed,
-        options.rows,
-        options.tenants,
-        options.dimension,
-        1,
-    )?;
-    // The checks run after the measurement, so their threads start before this one is pinned.
-    rayon::ThreadPoolBuilder::new().build_global()?;
-    let mut cluster = match scenario.select_cluster().get_local_node_count() {
-        0 => None,
-        node_count => Some(create_pinned_cluster(node_count)?),
+    let mut deployment = Deployment::connect(remote, options).await?;
+    let run = async {
+        deployment.load_rows().await?;
+        print_report(&deployment.build_report(scenario).await?, options.json)
     };
-    let result = tokio::runtime::Runtime::new()?.block_on(run_on_cluster(
-        scenario,
-        dataset,
-        cluster.as_mut(),
-    ));
-    if let (Err(_), Some(cluster)) = (&result, &cluster) {
-        eprint!("{}", cluster.format_log_tails());
-    }
-    result
-}
-
-/// Gives each node its own cores and this thread the rest, if there are enough.
-fn create_pinned_cluster(node_count: usize) -> Result<LocalCluster> {
-    let mut cluster =
-        LocalCluster::create(ClusterOptions::new(find_raftvec_binary()?, node_count))?;
-    let cores = list_allowed_cores()?;
-    let node_core_count = node_count * CORES_PER_NODE;
-    if cores.len() < node_core_count + MIN_LOAD_GENERATOR_CORE_COUNT {
-        eprintln!(
-            "warning: the nodes and the load generator share {} cores",
-            cores.len()
-        );
-        return Ok(cluster);
-    }
-    for (node, node_cores) in cluster.nodes.iter_mut().zip(cores.chunks(CORES_PER_NODE)) {
-        node.cores = node_cores.to_vec();
-    }
-    pin_current_thread(&cores[node_core_count..])?;
-    Ok(cluster)
-}
-
-async fn run_on_cluster(
-    scenario: &impl Scenario,
-    dataset: Dataset,
-    cluster: Option<&mut LocalCluster>,
-) -> Result<()> {
-    let selection = scenario.select_cluster();
-    let config = selection.remote.build_grpc_config()?;
-    let (addresses, nodes) = match cluster {
-        Some(cluster) => {
-            cluster.start_nodes()?;
-            cluster.initialize().await?;
-            (cluster.list_grpc_addresses(), cluster.nodes.as_mut_slice())
-        }
-        None => (selection.remote.addresses, Default::default()),
-    };
-    let is_local = !nodes.is_empty();
-    let database = RaftvecDatabase::create(&addresses, &config, &dataset).await?;
-    let workload = Workload::new(dataset, Box::new(database));
-    let testbed = Testbed {
-        workload: workload.clone(),
-        nodes,
-        recoveries: Vec::new(),
-        phase_duration: scenario.get_options().get_phase_duration(),
-    };
-    let run = async { testbed.build_report(scenario).await?.print() };
-    if is_local {
-        return run.await;
-    }
     let result = tokio::select! {
         result = run => result,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
-    result.and(workload.database.delete_collection().await)
+    result.and(deployment.workload.database.delete_collection().await)
 }

@@ -14,15 +14,27 @@ fn run_bench(arguments: &str) -> Output {
         .unwrap()
 }
 
-/// Returns the report of a run, after asserting that its answers are correct.
 fn run_scenario(arguments: &str) -> Value {
+    let [report] = run_scenarios(arguments).try_into().unwrap();
+    report
+}
+
+/// Returns the report of each run, after asserting that its answers are correct.
+fn run_scenarios(arguments: &str) -> Vec<Value> {
     let output = run_bench(&format!("{arguments} --rows 3000 --phase-s 0.5 --json"));
     assert!(
         output.status.success(),
         "{}",
         String::from_utf8_lossy(&output.stderr)
     );
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let reports = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    reports
+        .map(Result::unwrap)
+        .inspect(assert_correct)
+        .collect()
+}
+
+fn assert_correct(report: &Value) {
     let check = &report["check"];
     assert_eq!(check["violation_count"], 0, "{report}");
     assert!(
@@ -34,7 +46,6 @@ fn run_scenario(arguments: &str) -> Value {
         "{report}"
     );
     assert_eq!(report["valid"], report["failed_conditions"][0].is_null());
-    report
 }
 
 #[track_caller]
@@ -66,6 +77,31 @@ fn backlog_writes_the_operations() {
 }
 
 #[test]
+fn snapshot_saves_every_replica_under_load() {
+    let report = run_scenario(&format!("snapshot --steady-phases 2 {LIGHT_LOAD}"));
+    assert_positive(&report, &["save_count", "mean_save_s"]);
+    assert_eq!(report["save_count"].as_u64().unwrap() % 3, 0);
+    assert_positive(&report["without_saves"]["writes"], &["p99_ms"]);
+}
+
+#[test]
+fn compare_alternates_systems_and_loads_each_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let other_binary = directory.path().join("other");
+    std::os::unix::fs::symlink(find_raftvec_binary().unwrap(), &other_binary).unwrap();
+    let other_binary = other_binary.to_str().unwrap();
+    let reports = run_scenarios(&format!(
+        "compare ingest --repetitions 2 --raftvec-binary {other_binary}"
+    ));
+    let is_other: Vec<_> = reports
+        .iter()
+        .map(|report| report["binary"] == other_binary)
+        .collect();
+    assert_eq!(is_other, [false, true, false, true]);
+    assert_eq!(reports[0]["bulk_load"], reports[2]["bulk_load"]);
+}
+
+#[test]
 fn search_is_correct_beside_writes() {
     let report =
         run_scenario("search --tenants 188 --dimension 33 --concurrency 4 --write-rate 400");
@@ -91,6 +127,8 @@ fn invalid_options_are_named() {
     for (arguments, expected) in [
         ("search --rows 5 --tenants 6", "tenants=6"),
         ("search --dimension 0", "dimension=0"),
+        ("compare faults", "SCENARIO=\"faults\""),
+        ("restart --qdrant-binary /absent", "--qdrant-binary"),
         ("restart --phase-s nan", "--phase-s"),
     ] {
         let output = run_bench(arguments);

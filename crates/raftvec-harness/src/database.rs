@@ -72,6 +72,20 @@ pub trait Database: Send + Sync {
     async fn count_rows(&self, replica_index: usize, tenant: u32) -> Result<u64>;
     /// Asks a replica for its state.
     async fn get_replica_state(&self, replica_index: usize) -> Result<ReplicaState>;
+    /// Does what an operator must do once a stopped replica's disk is lost.
+    async fn report_disk_loss(&self, _replica_index: usize) -> Result<()> {
+        Ok(())
+    }
+    /// Does what an operator must do once a replica's process has been started again.
+    async fn request_recovery(&self, _replica_index: usize) -> Result<()> {
+        Ok(())
+    }
+    /// Saves a snapshot of one replica, and returns when it is complete.
+    async fn save_snapshot(&self, replica_index: usize) -> Result<()>;
+    /// Returns the server arguments that turn off periodic snapshots.
+    fn list_manual_snapshot_arguments(&self) -> Vec<String> {
+        Vec::new()
+    }
     /// Deletes the collection.
     async fn delete_collection(&self) -> Result<()>;
 }

@@ -281,6 +281,16 @@ impl Database for RaftvecDatabase {
         })
     }
 
+    async fn save_snapshot(&self, replica_index: usize) -> Result<()> {
+        let address = &self.collection.replica_nodes[replica_index].grpc_address;
+        self.select_client().save_snapshots(address).await?;
+        Ok(())
+    }
+
+    fn list_manual_snapshot_arguments(&self) -> Vec<String> {
+        vec!["--recovery-budget-ms=86400000".to_owned()]
+    }
+
     async fn delete_collection(&self) -> Result<()> {
         self.select_client()
             .delete_collection(&self.collection.spec.name)

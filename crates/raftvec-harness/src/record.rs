@@ -35,12 +35,12 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn summarize_queries(&self, window: &Range<Duration>) -> LatencySummary {
+    pub fn summarize_queries(&self, windows: &[Range<Duration>]) -> LatencySummary {
         LatencySummary::new(self.queries.iter().filter_map(|query| {
             let scheduled_at = query
                 .plan
                 .scheduled_at
-                .filter(|time| window.contains(time))?;
+                .filter(|time| windows.iter().any(|window| window.contains(time)))?;
             Some((
                 query.interval.end - scheduled_at,
                 query.result.as_ref().err(),
@@ -48,15 +48,27 @@ impl Record {
         }))
     }
 
-    pub fn summarize_writes(&self, window: &Range<Duration>) -> LatencySummary {
-        let writes = self
-            .writes
-            .iter()
-            .filter(|write| window.contains(&write.scheduled_at));
+    pub fn summarize_writes(&self, windows: &[Range<Duration>]) -> LatencySummary {
+        let writes = self.writes.iter().filter(|write| {
+            windows
+                .iter()
+                .any(|window| window.contains(&write.scheduled_at))
+        });
         LatencySummary::new(writes.map(|write| {
             let error = write.result.as_ref().err().map(|error| &error.message);
             (write.interval.end - write.scheduled_at, error)
         }))
+    }
+
+    /// Counts the id and vector bytes of the acknowledged writes that were scheduled in `window`.
+    pub fn count_ingested_bytes(&self, window: &Range<Duration>, row_bytes: usize) -> usize {
+        self.writes
+            .iter()
+            .filter(|write| write.result.is_ok() && window.contains(&write.scheduled_at))
+            .map(|WriteRecord { batch, .. }| {
+                batch.ids.len() * (size_of::<u64>() + batch.revision.map_or(0, |_| row_bytes))
+            })
+            .sum()
     }
 
     /// Counts the upserted and deleted rows of the acknowledged writes.

@@ -14,7 +14,6 @@ use crate::{
     LatencySummary, LocalNode, MemoryUsage, OpenLoop, QueryPlan, ReplicaState, Workload, wait_until,
 };
 
-const SERVE_TIMEOUT: Duration = Duration::from_mins(20);
 const MAX_QUERY_P99_MS: f64 = 50.0;
 
 /// Which node returns, and how long it is observed.
@@ -26,6 +25,8 @@ pub struct RecoveryPlan {
     pub node_index: usize,
     /// The observation lasts at least this long from the start of the process.
     pub minimum_window: Duration,
+    /// Bounds the time to serve.
+    pub serve_timeout: Duration,
     /// Bounds the wait for full speed once the node serves.
     pub full_speed_timeout: Duration,
 }
@@ -86,7 +87,7 @@ pub async fn measure_recovery(
     let (workload, node_index) = (load.workload.clone(), plan.node_index);
     let initial_disk_bytes = nodes[node_index].get_disk_bytes();
     let started_at = workload.get_time();
-    let initial_state = start_until_serving(&workload, &mut nodes[node_index], node_index).await?;
+    let initial_state = start_until_serving(&workload, &mut nodes[node_index], &plan).await?;
     let served_at = workload.get_time();
 
     load.enable_local_routing();
@@ -119,8 +120,9 @@ pub async fn measure_recovery(
 async fn start_until_serving(
     workload: &Workload,
     node: &mut LocalNode,
-    replica_index: usize,
+    plan: &RecoveryPlan,
 ) -> Result<ReplicaState> {
+    let replica_index = plan.node_index;
     let probe = QueryPlan {
         uses_token: true,
         replica_index: Some(replica_index),
@@ -130,10 +132,11 @@ async fn start_until_serving(
     let session = workload.database.fork_session();
     node.start()?;
 
-    let answered = wait_until(SERVE_TIMEOUT, || {
+    let requested = session.request_recovery(replica_index);
+    let answered = wait_until(plan.serve_timeout, || {
         workload.send_query_in_session(probe, session.as_ref(), token_time)
     });
-    let recovered = wait_until(SERVE_TIMEOUT, || async {
+    let recovered = wait_until(plan.serve_timeout, || async {
         let state = session.get_replica_state(replica_index).await?;
         match &state.waiting_for {
             Some(reason) => bail!("the replica is {reason}"),
@@ -143,7 +146,7 @@ async fn start_until_serving(
     let mut get_exit_status = || node.try_wait()?.context("the node is running");
     let exited = wait_until(Duration::MAX, || future::ready(get_exit_status()));
     tokio::select! {
-        result = futures::future::try_join(recovered, answered) => Ok(result?.0),
+        result = futures::future::try_join3(requested, recovered, answered) => Ok(result?.1),
         status = exited => bail!("the returning node ended with {}", status?),
     }
 }

@@ -1,6 +1,7 @@
 //! Sends requests to the database and records them.
 
 use std::ops::Range;
+use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -74,6 +75,18 @@ impl Workload {
         self.send_batches(self.list_bulk_batches(), BULK_CONCURRENCY, report_progress)
             .await
             .context("the bulk load failed")
+    }
+
+    /// Records the initial rows as written, for a database that has restored them from a copy.
+    pub fn record_restored_rows(&self) {
+        let now = self.get_time();
+        let writes = self.list_bulk_batches().map(|batch| WriteRecord {
+            batch,
+            scheduled_at: now,
+            interval: now..now,
+            result: Ok(()),
+        });
+        self.record.lock().writes.extend(writes);
     }
 
     /// Sends `batches`, `concurrency` at a time, and repeats each until it is acknowledged.
@@ -265,11 +278,32 @@ impl Workload {
 
     /// Summarizes the finished queries that were scheduled in `window`.
     pub fn summarize_queries(&self, window: &Range<Duration>) -> LatencySummary {
-        self.record.lock().summarize_queries(window)
+        self.record
+            .lock()
+            .summarize_queries(slice::from_ref(window))
     }
 
     /// Summarizes the finished writes that were scheduled in `window`.
     pub fn summarize_writes(&self, window: &Range<Duration>) -> LatencySummary {
-        self.record.lock().summarize_writes(window)
+        self.record.lock().summarize_writes(slice::from_ref(window))
+    }
+
+    /// Summarizes the finished queries, and then the writes, that were scheduled in any of `windows`.
+    pub fn summarize_windows(
+        &self,
+        windows: &[Range<Duration>],
+    ) -> (LatencySummary, LatencySummary) {
+        let record = self.record.lock();
+        (
+            record.summarize_queries(windows),
+            record.summarize_writes(windows),
+        )
+    }
+
+    /// Counts the id and vector bytes of the acknowledged writes that were scheduled in `window`.
+    pub fn count_ingested_bytes(&self, window: &Range<Duration>) -> usize {
+        self.record
+            .lock()
+            .count_ingested_bytes(window, self.dataset.get_row_bytes())
     }
 }

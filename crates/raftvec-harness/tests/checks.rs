@@ -102,6 +102,10 @@ impl Database for MemoryDatabase {
         Ok(ReplicaState::default())
     }
 
+    async fn save_snapshot(&self, _: usize) -> Result<()> {
+        Ok(())
+    }
+
     async fn delete_collection(&self) -> Result<()> {
         Ok(())
     }

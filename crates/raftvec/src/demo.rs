@@ -11,6 +11,7 @@ use raftvec_harness::{
 };
 use tokio::time::sleep;
 
+const SERVE_TIMEOUT: Duration = Duration::from_mins(20);
 const NODE_COUNT: usize = 3;
 const TENANT_COUNT: u32 = 8;
 const DIMENSION: usize = 128;
@@ -59,6 +60,7 @@ async fn run_steps(cluster: &mut LocalCluster, options: &DemoOptions) -> Result<
         name,
         node_index,
         minimum_window: 2 * phase_duration,
+        serve_timeout: SERVE_TIMEOUT,
         full_speed_timeout: Duration::ZERO,
     };
 

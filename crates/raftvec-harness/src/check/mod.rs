@@ -73,7 +73,7 @@ struct Evidence<'a> {
 
 /// Checks every recorded answer, the contents of every replica, and recall.
 ///
-/// It consumes the record and occupies all cores, so call it once, after all load has ended.
+/// It occupies all cores, so no load may be running. A later call checks only the later answers.
 pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<Verdict> {
     let record = std::mem::take(&mut *workload.record.lock());
     let (dataset, queries, now) = (&workload.dataset, &record.queries, workload.get_time());
@@ -98,7 +98,7 @@ pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<V
         .context("cannot read the rows back")?;
     let mut violations = answers::find_incorrect_answers(&evidence);
     violations.extend(contents.violations);
-    Ok(Verdict {
+    let verdict = Verdict {
         violation_count: violations.len(),
         first_violations: violations
             .into_iter()
@@ -113,5 +113,7 @@ pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<V
         checked_answer_count: queries.iter().filter(|query| query.result.is_ok()).count(),
         checked_row_count: contents.checked_row_count,
         recall: recall::measure_recall(&evidence, recoveries),
-    })
+    };
+    workload.record.lock().writes = record.writes;
+    Ok(verdict)
 }

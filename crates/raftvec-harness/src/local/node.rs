@@ -52,6 +52,8 @@ pub struct LocalNode {
     pub cores: Vec<usize>,
     /// Each start appends its standard error to this file.
     pub log_path: PathBuf,
+    /// Translates these fields for the server's command. The default is for `raftvec serve`.
+    pub add_arguments: fn(&Self, &mut Command),
     binary: PathBuf,
     process: Option<Child>,
     pub(super) supervisor: Arc<Supervisor>,
@@ -83,6 +85,7 @@ impl LocalNode {
             environment: Vec::new(),
             cores: Vec::new(),
             log_path: supervisor.disk_directory.join(format!("{name}.log")),
+            add_arguments: Self::add_serve_arguments,
             binary: options.binary.clone(),
             process: None,
             name,
@@ -107,6 +110,20 @@ impl LocalNode {
 
     fn build_command(&self) -> Result<Command> {
         let mut command = Command::new(&self.binary);
+        (self.add_arguments)(self, &mut command);
+        command
+            .args(&self.arguments)
+            .envs(self.environment.iter().cloned())
+            .stderr(
+                File::options()
+                    .create(true)
+                    .append(true)
+                    .open(&self.log_path)?,
+            );
+        Ok(command)
+    }
+
+    fn add_serve_arguments(&self, command: &mut Command) {
         command
             .args(["serve", "--name", &self.name, "--rack", &self.rack])
             .args(["--http-addr", &self.http_address.to_string()])
@@ -120,16 +137,7 @@ impl LocalNode {
             .arg("--data-dir")
             .arg(&self.data_directory)
             .arg("--runtime-dir")
-            .arg(&self.runtime_directory)
-            .args(&self.arguments)
-            .envs(self.environment.iter().cloned())
-            .stderr(
-                File::options()
-                    .create(true)
-                    .append(true)
-                    .open(&self.log_path)?,
-            );
-        Ok(command)
+            .arg(&self.runtime_directory);
     }
 
     /// Sends SIGKILL, unless the node is stopped, and waits for the exit.

@@ -1,4 +1,4 @@
-//! Cores, CPU time and memory.
+//! Cores, CPU time, memory and disk writes.
 
 use std::fs;
 use std::time::Duration;
@@ -30,19 +30,27 @@ impl LocalNode {
 
     /// Returns the memory use of the process.
     pub fn get_memory_usage(&self) -> Result<MemoryUsage> {
-        let path = format!("/proc/{}/status", self.require_pid()?);
-        let status = fs::read_to_string(&path)?;
-        let parse_bytes = |field: &str| -> Result<u64> {
-            let value = status
-                .lines()
-                .find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
-            let kibibytes = value.with_context(|| format!("{path} lacks the field {field}"))?;
-            Ok(kibibytes.trim().parse::<u64>()? * 1_024)
-        };
         Ok(MemoryUsage {
-            resident_bytes: parse_bytes("VmRSS:")?,
-            peak_bytes: parse_bytes("VmHWM:")?,
+            resident_bytes: self.read_process_counter("status", "VmRSS:")? * 1_024,
+            peak_bytes: self.read_process_counter("status", "VmHWM:")? * 1_024,
         })
+    }
+
+    /// Returns the bytes that the process has sent to storage, in whole pages. Writes to tmpfs and
+    /// the file system's own journal are not included.
+    pub fn get_written_bytes(&self) -> Result<u64> {
+        self.read_process_counter("io", "write_bytes:")
+    }
+
+    fn read_process_counter(&self, file_name: &str, field: &str) -> Result<u64> {
+        let path = format!("/proc/{}/{file_name}", self.require_pid()?);
+        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
+        let value = text
+            .lines()
+            .find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+        Ok(value
+            .with_context(|| format!("{path} lacks the field {field}"))?
+            .parse()?)
     }
 }
 

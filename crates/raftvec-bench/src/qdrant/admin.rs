@@ -1,0 +1,215 @@
+//! Qdrant's administrative calls, over REST because several have no gRPC form.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use raftvec_harness::{Dataset, LocalNode, wait_until};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::{COLLECTION_NAME, TENANT_FIELD};
+
+const JOIN_TIMEOUT: Duration = Duration::from_mins(2);
+const GRAPH_DEGREE: u32 = 16;
+/// The node that the others bootstrap from. Scenarios never stop it.
+pub const FIRST_NODE_INDEX: usize = 0;
+
+pub struct Admin {
+    client: reqwest::Client,
+    addresses: Vec<SocketAddr>,
+}
+
+impl Admin {
+    pub fn new(nodes: &[LocalNode]) -> Result<Self> {
+        Ok(Self {
+            client: reqwest::Client::builder().no_proxy().build()?,
+            addresses: nodes.iter().map(|node| node.http_address).collect(),
+        })
+    }
+
+    /// Returns the `result` field of the response.
+    async fn send_request(
+        &self,
+        node_index: usize,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<Value> {
+        let url = format!("http://{}{path}", self.addresses[node_index]);
+        let mut request = self.client.request(method, &url);
+        if let Some(body) = &body {
+            request = request.json(body);
+        }
+        let response = request.send().await?;
+        let status = response.status();
+        ensure!(
+            status.is_success(),
+            "{url} answers {status}: {}",
+            response.text().await?
+        );
+        Ok(response.json::<Value>().await?["result"].take())
+    }
+
+    /// Sends a request to `suffix` under the collection's path.
+    async fn call_collection(
+        &self,
+        node_index: usize,
+        method: Method,
+        suffix: &str,
+        body: Option<Value>,
+    ) -> Result<Value> {
+        let path = format!("/collections/{COLLECTION_NAME}{suffix}");
+        self.send_request(node_index, method, &path, body).await
+    }
+
+    /// With several tenants, each gets its own graph and there is no global one.
+    pub async fn create_collection(&self, dataset: &Dataset) -> Result<()> {
+        let is_multi_tenant = dataset.corpus.get_tenant_count() > 1;
+        let collection = json!({
+            "vectors": {"size": dataset.generations[0].model.get_dimension(), "distance": "Cosine"},
+            "shard_number": 1,
+            "replication_factor": self.addresses.len(),
+            "write_consistency_factor": self.addresses.len() / 2 + 1,
+            "hnsw_config": {
+                "m": if is_multi_tenant { 0 } else { GRAPH_DEGREE },
+                "payload_m": GRAPH_DEGREE,
+                "ef_construct": 100,
+            },
+            "quantization_config": {"scalar": {"type": "int8", "always_ram": true}},
+        });
+        self.call_collection(FIRST_NODE_INDEX, Method::PUT, "", Some(collection))
+            .await?;
+        if is_multi_tenant {
+            let index = json!({
+                "field_name": TENANT_FIELD,
+                "field_schema": {"type": "keyword", "is_tenant": true},
+            });
+            self.call_collection(
+                FIRST_NODE_INDEX,
+                Method::PUT,
+                "/index?wait=true",
+                Some(index),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    pub async fn delete_collection(&self) -> Result<()> {
+        self.call_collection(FIRST_NODE_INDEX, Method::DELETE, "", None)
+            .await?;
+        Ok(())
+    }
+
+    /// Returns the replica's state, unless it is `Active`. A restarted node reports its old state
+    /// until it has caught up with consensus, so the first node has to agree.
+    pub async fn get_inactive_state(&self, node_index: usize) -> Result<Option<String>> {
+        let own_view = self
+            .call_collection(node_index, Method::GET, "/cluster", None)
+            .await?;
+        let mut state = own_view["local_shards"][0]["state"].clone();
+        if state == "Active" && node_index != FIRST_NODE_INDEX {
+            let view = self
+                .call_collection(FIRST_NODE_INDEX, Method::GET, "/cluster", None)
+                .await?;
+            let mut replicas = view["remote_shards"].as_array().into_iter().flatten();
+            let replica = replicas.find(|replica| replica["peer_id"] == own_view["peer_id"]);
+            state = replica.map_or(Value::Null, |replica| replica["state"].clone());
+        }
+        Ok((state != "Active").then(|| state.as_str().unwrap_or("absent").to_owned()))
+    }
+
+    pub async fn is_optimizing(&self, node_index: usize) -> Result<bool> {
+        let collection = self
+            .call_collection(node_index, Method::GET, "", None)
+            .await?;
+        ensure!(
+            collection["status"] != "red",
+            "optimizer_status={}",
+            collection["optimizer_status"]
+        );
+        Ok(collection["status"] == "yellow")
+    }
+
+    pub async fn get_peer_id(&self, node_index: usize) -> Result<u64> {
+        let cluster = self
+            .send_request(node_index, Method::GET, "/cluster", None)
+            .await?;
+        cluster["peer_id"]
+            .as_u64()
+            .context("/cluster lacks the field peer_id")
+    }
+
+    /// Removes a stopped node, so that an empty one may join under the same address.
+    pub async fn remove_peer(&self, node_index: usize) -> Result<()> {
+        let cluster = self
+            .send_request(FIRST_NODE_INDEX, Method::GET, "/cluster", None)
+            .await?;
+        let prefix = format!("http://{}:", self.addresses[node_index].ip());
+        let mut peers = cluster["peers"].as_object().into_iter().flatten();
+        let (peer_id, _) = peers
+            .find(|(_, peer)| {
+                peer["uri"]
+                    .as_str()
+                    .is_some_and(|uri| uri.starts_with(&prefix))
+            })
+            .with_context(|| format!("no peer's uri starts with {prefix}"))?;
+        let path = format!("/cluster/peer/{peer_id}?force=true");
+        self.send_request(FIRST_NODE_INDEX, Method::DELETE, &path, None)
+            .await?;
+        Ok(())
+    }
+
+    /// Starts a transfer to an empty node as soon as that has joined. The `snapshot` method is the
+    /// one that copies the built index.
+    pub async fn replicate_shard(&self, node_index: usize) -> Result<()> {
+        let source_peer_id = self.get_peer_id(FIRST_NODE_INDEX).await?;
+        wait_until(JOIN_TIMEOUT, || async {
+            let view = self
+                .call_collection(node_index, Method::GET, "/cluster", None)
+                .await?;
+            let transfer = json!({"replicate_shard": {
+                "shard_id": 0,
+                "from_peer_id": source_peer_id,
+                "to_peer_id": view["peer_id"],
+                "method": "snapshot",
+            }});
+            self.call_collection(FIRST_NODE_INDEX, Method::POST, "/cluster", Some(transfer))
+                .await
+        })
+        .await?;
+        Ok(())
+    }
+
+    /// Saves a snapshot of the node's replica, and returns its file name.
+    pub async fn create_snapshot(&self, node_index: usize) -> Result<String> {
+        let snapshot = self
+            .call_collection(node_index, Method::POST, "/shards/0/snapshots", None)
+            .await?;
+        let name = snapshot["name"].as_str();
+        Ok(name
+            .context("the snapshot lacks the field name")?
+            .to_owned())
+    }
+
+    pub async fn delete_snapshot(&self, node_index: usize, name: &str) -> Result<()> {
+        let suffix = format!("/shards/0/snapshots/{name}");
+        self.call_collection(node_index, Method::DELETE, &suffix, None)
+            .await?;
+        Ok(())
+    }
+
+    /// Replaces the node's replica, and no other, with the snapshot file `name`.
+    pub async fn restore_snapshot(&self, node_index: usize, name: &str) -> Result<()> {
+        let body = json!({"location": name, "priority": "no_sync"});
+        self.call_collection(
+            node_index,
+            Method::PUT,
+            "/shards/0/snapshots/recover",
+            Some(body),
+        )
+        .await?;
+        Ok(())
+    }
+}
