@@ -194,7 +194,7 @@ impl Workload {
     pub async fn finish(&mut self) -> anyhow::Result<()> {
         self.context.stop.cancel();
         wait_until_healthy(&self.client).await?;
-        timeout(LIVENESS_TIMEOUT, std::mem::take(&mut self.tasks).join_all())
+        timeout(LIVENESS_TIMEOUT, self.join_clients())
             .await
             .context("a request or the migration did not finish after the faults stopped")?;
         timeout(2 * LIVENESS_TIMEOUT, self.read_final_replicas())
@@ -210,6 +210,13 @@ impl Workload {
             .await
             .map(drop)
             .context("cannot delete the collection")
+    }
+
+    /// Unlike `join_all`, this leaves unfinished clients for [`Self::abort_clients`] if cancelled.
+    async fn join_clients(&mut self) {
+        while let Some(result) = self.tasks.join_next().await {
+            result.expect("a client does not panic");
+        }
     }
 
     async fn read_final_replicas(&self) -> anyhow::Result<()> {
