@@ -50,6 +50,7 @@ pub(super) struct SaveConditions {
     /// The time since an entry was applied.
     pub idle_duration: Duration,
     pub is_disk_full: bool,
+    pub lacks_derived_files: bool,
 }
 
 impl SaveConditions {
@@ -59,6 +60,7 @@ impl SaveConditions {
             || backlog.byte_count > MIN_LOG_LIMIT_BYTES.max(self.snapshot_bytes / 2)
             // Deletes free space only once a snapshot replaces the files and the log before them.
             || (self.is_disk_full && backlog.entry_count > 0)
+            || self.lacks_derived_files
             || self.has_finished_derived_work()
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct SaveHistory {
     /// The sums over the backlogs that snapshots have replaced.
     total_recovery_duration: Duration,
     total_log_bytes: u64,
+    /// A full disk made the last save omit the derived files that an earlier snapshot had.
+    lacks_derived_files: bool,
 }
 
 impl Instance {
@@ -56,7 +58,7 @@ impl Instance {
             }
             // Saving takes at most half of the time, even if the budget cannot be met.
             sleep(started_at.elapsed()).await;
-            if result.is_err() || conditions.is_disk_full {
+            if result.is_err() || conditions.is_disk_full || conditions.lacks_derived_files {
                 sleep(SAVE_RETRY_DELAY).await;
             }
         }
@@ -75,6 +77,7 @@ impl Instance {
             snapshot_bytes: self.get_snapshot_bytes(),
             last_save_duration: history.last_save_duration,
             idle_duration,
+            lacks_derived_files: history.lacks_derived_files,
             is_disk_full: self.group.services.disk_space.is_full(),
         }
     }
@@ -96,6 +99,18 @@ impl Instance {
         snapshot.map_or(0, |snapshot| snapshot.manifest().get_total_bytes())
     }
 
+    fn has_derived_files(&self) -> bool {
+        let snapshot = self.applier.repository.get_newest_snapshot();
+        snapshot.is_some_and(|snapshot| {
+            snapshot
+                .manifest()
+                .contents
+                .files
+                .iter()
+                .any(|file| file.is_derived)
+        })
+    }
+
     pub async fn save_snapshot(&self) -> Result<u64, ReplicationError> {
         let mut history = self.save_history.lock().await;
         let (started_at, backlog) = (Instant::now(), self.measure_backlog(&history));
@@ -113,13 +128,23 @@ impl Instance {
             _ = self.log.purge_entries(log_id).await;
             _ = self.log.sync().await;
         }
+        let expects_derived_files = history.lacks_derived_files || self.has_derived_files();
         if let Err(error) = self.applier.write_snapshot(meta, writer).await {
             _ = self
                 .applier
                 .access_repository(Repository::collect_garbage)
                 .await;
+            // The fallback may occupy the space that the next attempt needs.
+            if self.group.services.disk_space.is_full()
+                && let Some(newest) = self.applier.repository.get_newest_snapshot()
+            {
+                _ = self
+                    .release_fallback(newest.manifest().last_applied_index)
+                    .await;
+            }
             return Err(ReplicationError::from_storage(error));
         }
+        history.lacks_derived_files = expects_derived_files && !self.has_derived_files();
         history.last_save_duration = started_at.elapsed();
         history.saved_apply_duration += backlog.apply_duration;
         history.total_recovery_duration += backlog.estimate_recovery_duration();
@@ -127,7 +152,7 @@ impl Instance {
         self.group.diagnostics.lock().snapshots_saved += 1;
         tracing::info!(snapshot_index, duration = ?history.last_save_duration, "saved a snapshot");
 
-        if self.group.services.disk_space.is_full() {
+        if self.group.services.disk_space.is_full() || history.lacks_derived_files {
             self.release_fallback(snapshot_index)
                 .await
                 .map_err(ReplicationError::from_storage)?;

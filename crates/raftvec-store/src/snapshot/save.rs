@@ -33,38 +33,56 @@ impl CapturedSnapshot {
 
     /// Writes the files that `repository` lacks. The handles protect the snapshot's files from
     /// garbage collection; keep them until its manifest is published.
+    ///
+    /// If the disk is too full for the indexes, they are omitted. The result can then still replace
+    /// a snapshot whose rows were deleted.
     pub fn write(self, repository: &Repository) -> Result<(SnapshotContents, Vec<FileHandle>)> {
         let Self {
             view,
             clients,
             index_captures,
         } = self;
-        let mut writer = SnapshotWriter {
-            repository,
-            files: Vec::new(),
-            handles: Vec::new(),
-        };
-        // Indexes go first, because an index reuses no slot while its capture exists.
-        let mut indexes = Vec::new();
-        for (generation, capture) in view.generations.iter().zip(index_captures) {
-            let generation_id = generation.metadata.id;
-            let handle = save_index(repository, &view, generation_id, &capture)?;
-            indexes.push(StoredIndex {
-                generation_id,
-                file: writer.add_file(handle, true),
-            });
+        match write_snapshot(repository, view.clone(), clients.clone(), index_captures) {
+            Err(error) if error.is_disk_full() => {
+                repository.collect_garbage()?;
+                write_snapshot(repository, view, clients, Vec::new())
+            }
+            result => result,
         }
-        let state_file = writer.write_state(view, clients)?;
-        let contents = SnapshotContents {
-            state: encode_versioned(&SnapshotRoot {
-                state_file,
-                indexes,
-            })
-            .into(),
-            files: writer.files,
-        };
-        Ok((contents, writer.handles))
     }
+}
+
+fn write_snapshot(
+    repository: &Repository,
+    view: View,
+    clients: ClientRecords,
+    index_captures: Vec<IndexCapture>,
+) -> Result<(SnapshotContents, Vec<FileHandle>)> {
+    let mut writer = SnapshotWriter {
+        repository,
+        files: Vec::new(),
+        handles: Vec::new(),
+    };
+    // Indexes go first, because an index reuses no slot while its capture exists.
+    let mut indexes = Vec::new();
+    for (generation, capture) in view.generations.iter().zip(index_captures) {
+        let generation_id = generation.metadata.id;
+        let handle = save_index(repository, &view, generation_id, &capture)?;
+        indexes.push(StoredIndex {
+            generation_id,
+            file: writer.add_file(handle, true),
+        });
+    }
+    let state_file = writer.write_state(view, clients)?;
+    let contents = SnapshotContents {
+        state: encode_versioned(&SnapshotRoot {
+            state_file,
+            indexes,
+        })
+        .into(),
+        files: writer.files,
+    };
+    Ok((contents, writer.handles))
 }
 
 struct SnapshotWriter<'a> {
