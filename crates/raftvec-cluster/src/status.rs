@@ -23,6 +23,7 @@ impl<S: ShardMachine> Member<S> {
         NodeReport {
             reconciled_version: view.state.version,
             is_disk_full: self.host.is_disk_full(),
+            is_disk_unwritable: self.host.is_disk_unwritable(),
             undeleted_group_ids: deleted_groups
                 .map(|group| group.id)
                 .filter(|&group_id| self.host.get_replica(group_id).is_some())

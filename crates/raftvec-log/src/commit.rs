@@ -27,6 +27,9 @@ pub(crate) struct SharedLog {
 pub(crate) struct LogState {
     pub groups: BTreeMap<u64, GroupState>,
     pub incarnation_count: u64,
+    /// The number of the batch that the writer has taken and not completed.
+    pub pending_batch_number: Option<u64>,
+    completed_batch_count: u64,
     /// The keys of `callbacks`, oldest change first.
     changed_group_ids: VecDeque<u64>,
     callbacks: BTreeMap<u64, Vec<Callback>>,
@@ -132,12 +135,18 @@ impl SharedLog {
         if !state.changed_group_ids.is_empty() {
             self.backend.wake_writer();
         }
-        (!batch.writes.is_empty()).then_some(batch)
+        if batch.writes.is_empty() {
+            return None;
+        }
+        state.pending_batch_number = Some(state.completed_batch_count);
+        Some(batch)
     }
 
     /// Updates the markers of a synced batch, then acknowledges it.
     pub fn complete_batch(&self, batch: Batch) {
         let mut state = self.state.lock();
+        state.pending_batch_number = None;
+        state.completed_batch_count += 1;
         for record in batch
             .writes
             .iter()

@@ -117,6 +117,11 @@ impl LogStore {
         self.get_shared().is_disk_full.load(Ordering::Relaxed)
     }
 
+    /// Identifies the batch that is being written. It stays the same while the disk is stalled.
+    pub fn get_pending_batch_number(&self) -> Option<u64> {
+        self.get_shared().lock_state().ok()?.pending_batch_number
+    }
+
     /// Writes the pending changes, stops the threads and unlocks the directory. This call blocks.
     pub fn close(&self) {
         self.owner.close();

@@ -94,9 +94,14 @@ impl Group {
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {
-        self.leader_vote
-            .borrow()
-            .map(|vote| vote.leader_id.voted_for)
+        let vote = (*self.leader_vote.borrow())?;
+        // Raft publishes no change of leader while a newer vote waits for a full or stalled disk.
+        let is_superseded = self
+            .log
+            .load()
+            .as_ref()
+            .is_some_and(|log| log.get_vote() > Some(vote));
+        (!is_superseded).then_some(vote.leader_id.voted_for)
     }
 
     pub async fn wait_for_leader_change(&self, previous_vote: Option<Vote>) {

@@ -66,6 +66,7 @@ impl Group {
         Ok(PollResponse {
             report: self.create_report(&log),
             phase: self.get_phase(),
+            disk_health: self.services.get_disk_health(),
         })
     }
 }

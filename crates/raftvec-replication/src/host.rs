@@ -11,6 +11,7 @@ use raftvec_transfer::{Donor, Fetcher};
 use raftvec_transport::Handler;
 use tokio::sync::SetOnce;
 
+use crate::disk_health::{DiskHealth, WriteTimer};
 use crate::disk_space::DiskSpace;
 use crate::group::{Group, Placement};
 use crate::handler::RaftHandler;
@@ -24,6 +25,7 @@ pub(crate) type GroupTable = Arc<RwLock<BTreeMap<GroupId, Arc<Group>>>>;
 pub(crate) struct HostServices {
     pub donor: Arc<Donor>,
     pub fetcher: Fetcher,
+    pub write_timer: WriteTimer,
     pub disk_space: Arc<DiskSpace>,
     pub fatal_error: SetOnce<String>,
 }
@@ -49,6 +51,7 @@ impl ReplicaHost {
         let services = Arc::new(HostServices {
             donor: Arc::new(Donor::new(options.executor)),
             fetcher: Fetcher::new(options.transport.clone(), options.executor),
+            write_timer: WriteTimer::new(options.log_store.clone()),
             disk_space: DiskSpace::start_monitor(options.clone()),
             fatal_error: SetOnce::new(),
         });
@@ -150,6 +153,11 @@ impl ReplicaHost {
     /// Returns whether this node's free space is below the reserve.
     pub fn is_disk_full(&self) -> bool {
         self.services.disk_space.is_full()
+    }
+
+    /// Returns whether this node transfers its leaderships because its disk is full or stalled.
+    pub fn is_disk_unwritable(&self) -> bool {
+        self.services.get_disk_health() == DiskHealth::Unwritable
     }
 
     /// Waits for a failure after which the process must exit: the log store has stopped, or the

@@ -86,6 +86,7 @@ impl Instance {
             failure = self.track_leader() => failure,
             failure = serve => failure,
             never = self.run_read_rounds() => match never {},
+            never = self.monitor_disk_health() => match never {},
             never = self.monitor_leader() => match never {},
             never = self.install_offered_snapshots() => match never {},
             never = self.maintain_snapshots() => match never {},

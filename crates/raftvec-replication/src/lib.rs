@@ -8,6 +8,7 @@
 //! runs unchanged in a deterministic simulation.
 
 mod config;
+mod disk_health;
 mod disk_space;
 mod error;
 mod failover;

@@ -11,6 +11,7 @@ use openraft::ChangeMembers;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::EmptyNode;
 
+use crate::disk_health::DiskHealth;
 use crate::group::wait_for_value;
 use crate::instance::Instance;
 use crate::raft::Membership;
@@ -136,7 +137,11 @@ impl Instance {
     /// Transfers leadership to one of `candidates`, and waits until another node leads.
     pub async fn transfer_leadership(&self, candidates: &BTreeSet<NodeId>) -> Result<()> {
         self.check_leadership()?;
-        let successor = self.select_successor(candidates).await?;
+        let (successor, _) = self.select_successor(candidates).await?;
+        self.transfer_to_successor(successor).await
+    }
+
+    pub async fn transfer_to_successor(&self, successor: NodeId) -> Result<()> {
         let old_vote = self.log.get_vote();
         let transfer = self.raft.trigger().transfer_leader(successor).await;
         transfer.map_err(|error| ReplicationError::Unavailable(error.to_string()))?;
@@ -149,9 +154,12 @@ impl Instance {
         }
     }
 
-    /// Returns the serving voter with the longest log. Writes are refused during a transfer, so it
-    /// must not start toward a node that cannot accept it.
-    async fn select_successor(&self, candidates: &BTreeSet<NodeId>) -> Result<NodeId> {
+    /// Returns the serving voter with the healthiest disk, and among those the longest log. Writes
+    /// are refused during a transfer, so it must not start toward a node that cannot accept it.
+    pub async fn select_successor(
+        &self,
+        candidates: &BTreeSet<NodeId>,
+    ) -> Result<(NodeId, DiskHealth)> {
         let mut voters = candidates & &self.list_voters();
         voters.remove(&self.group.host.node_id);
         if voters.is_empty() {
@@ -166,12 +174,15 @@ impl Instance {
         while let Ok(Some(successor)) = tokio::time::timeout_at(deadline, serving.next()).await {
             successors.push(successor);
         }
-        let best = successors
-            .into_iter()
-            .min_by_key(|(_, response)| Reverse(response.report.last_log_id));
-        best.map(|(node_id, _)| node_id).ok_or_else(|| {
-            ReplicationError::Unavailable(format!("no other voter in {candidates:?} is serving"))
-        })
+        let best = successors.into_iter().min_by_key(|(_, response)| {
+            (response.disk_health, Reverse(response.report.last_log_id))
+        });
+        best.map(|(node_id, response)| (node_id, response.disk_health))
+            .ok_or_else(|| {
+                ReplicationError::Unavailable(format!(
+                    "no other voter in {candidates:?} is serving"
+                ))
+            })
     }
 
     /// Transfers leadership, if this replica has it, and lets the pending proposals finish.

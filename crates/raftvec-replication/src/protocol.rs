@@ -13,6 +13,7 @@ use raftvec_transport::{Service, TransportError, decode_message, encode_message}
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk_health::DiskHealth;
 use crate::group::Group;
 use crate::raft::{LogId, LogPosition, TypeConfig, Vote};
 use crate::snapshot::SnapshotOffer;
@@ -107,6 +108,7 @@ impl From<AppendRefusal> for AppendError<TypeConfig> {
 pub(crate) struct PollResponse {
     pub report: ReplicaReport<LogPosition>,
     pub phase: ReplicaPhase,
+    pub disk_health: DiskHealth,
 }
 
 impl Group {

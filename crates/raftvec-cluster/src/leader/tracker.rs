@@ -50,6 +50,7 @@ impl HeartbeatTracker {
             .or_insert_with(|| TrackedNode::new(now));
         if node.process_id != Some(heartbeat.process_id)
             || now - node.last_heartbeat_at >= HEARTBEAT_TIMEOUT
+            || heartbeat.report.is_disk_unwritable
         {
             node.live_since = now;
         }

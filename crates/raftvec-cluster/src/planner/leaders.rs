@@ -9,7 +9,8 @@ use crate::catalog::{CATALOG_GROUP_ID, Command, Group};
 /// Each transfer pauses one shard's writes for a round trip, so few run at a time.
 pub(super) const MAX_LEADER_CHANGES_PER_PLAN: usize = 8;
 
-/// A node in a restart loop never reaches this uptime, so it is not given leadership.
+/// A node in a restart loop, or whose disk is repeatedly full or stalled, never reaches this
+/// uptime, so it is not given leadership.
 const MIN_LEADER_UPTIME: Duration = Duration::from_secs(30);
 
 impl Planner<'_> {

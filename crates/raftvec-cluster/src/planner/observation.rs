@@ -22,6 +22,8 @@ pub(crate) struct NodeReport {
     /// The catalog version for which the node has opened its replicas.
     pub reconciled_version: u64,
     pub is_disk_full: bool,
+    /// The disk is full or stalled.
+    pub is_disk_unwritable: bool,
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
     /// Groups of deleted collections whose replicas the node has yet to delete.
     pub undeleted_group_ids: BTreeSet<GroupId>,
@@ -48,7 +50,7 @@ pub(crate) struct Leadership {
 pub(crate) struct NodeObservation {
     /// Time since the last heartbeat, or since this leader began to expect one.
     pub heartbeat_age: Duration,
-    /// Time for which one process has sent heartbeats without a timeout.
+    /// Time for which one process has sent heartbeats without a timeout or an unwritable disk.
     pub uptime: Duration,
     /// Time since the node last reported a full disk.
     pub full_disk_age: Option<Duration>,

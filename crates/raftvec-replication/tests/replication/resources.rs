@@ -16,13 +16,15 @@ async fn set_free_space(cluster: &Cluster, node_id: NodeId, byte_count: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_disk_refuses_writes_keeps_its_snapshots_and_recovers_without_a_restart() {
+async fn full_disk_refuses_writes_keeps_a_snapshot_and_recovers_without_a_restart() {
     let mut cluster = Cluster::start().await;
     let leader = cluster.wait_for_leader().await;
     cluster.write_until_trimmed().await;
     cluster.write_commands(3).await;
-    let manifests = cluster.list_files(leader, ".manifest");
-    set_free_space(&cluster, leader, 0).await;
+    let snapshot_index = cluster.get_status(leader).snapshot_index;
+    for node_id in cluster.get_roles().await.into_iter().rev() {
+        set_free_space(&cluster, node_id, 0).await;
+    }
     assert!(cluster.get_host(leader).is_disk_full());
     let waiting_for = cluster.get_status(leader).waiting_for;
     assert!(waiting_for.unwrap().contains("disk space"));
@@ -31,10 +33,13 @@ async fn full_disk_refuses_writes_keeps_its_snapshots_and_recovers_without_a_res
         Err(Refusal::DiskFull.into())
     );
     assert!(cluster.get_replica(leader).save_snapshot().await.is_err());
-    assert_eq!(cluster.list_files(leader, ".manifest"), manifests);
+    assert_eq!(cluster.list_files(leader, ".manifest").len(), 1);
+    assert!(cluster.get_status(leader).snapshot_index >= snapshot_index);
     cluster.assert_converged().await;
 
-    set_free_space(&cluster, leader, u64::MAX).await;
+    for node_id in cluster.get_roles().await {
+        set_free_space(&cluster, node_id, u64::MAX).await;
+    }
     assert!(!cluster.get_replica(leader).is_disk_full());
     cluster.write_until_trimmed().await;
 }
@@ -87,6 +92,28 @@ async fn failed_sync_of_a_snapshot_never_leads_to_trimming() {
         cluster.start_node(1);
         cluster.assert_converged().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_space_transfers_leadership_to_the_follower_that_has_space() {
+    let cluster = Cluster::start().await;
+    let [leader, full_follower, healthy_follower] = cluster.get_roles().await;
+    set_free_space(&cluster, full_follower, 16 << 20).await;
+    set_free_space(&cluster, leader, 16 << 20).await;
+    assert_eq!(cluster.wait_for_leader().await, healthy_follower);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_cannot_store_a_vote_stops_claiming_leadership() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.nodes[&leader].log_disk.set_full(true);
+    cluster.write_commands(1).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!cluster.get_status(leader).is_leader);
+    cluster.write_commands(20).await;
+    cluster.nodes[&leader].log_disk.set_full(false);
+    cluster.assert_converged().await;
 }
 
 #[tokio::test(start_paused = true)]
