@@ -13,6 +13,8 @@ use tokio::time::Instant;
 /// requests in flight than a remote one.
 const REMOTE_LOAD_PENALTY: u32 = 16;
 const RESPONSIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Further reads would wait in the connection, where the node cannot refuse them.
+const MAX_IN_FLIGHT_COUNT: u32 = 1_024;
 const MIN_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(1);
 
@@ -38,6 +40,10 @@ impl NodeState {
     pub fn track_request(self: &Arc<Self>) -> InFlightGuard {
         self.in_flight_count.fetch_add(1, Relaxed);
         InFlightGuard(self.clone())
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.in_flight_count.load(Relaxed) > MAX_IN_FLIGHT_COUNT
     }
 
     pub fn get_load(&self) -> u32 {

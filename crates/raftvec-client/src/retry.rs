@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use raftvec_api::{Error, ErrorCode, Result};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use crate::replica::{HedgeDelay, NodeState, Replica};
@@ -52,6 +53,12 @@ where
     // Attempts that were sent and not refused. While there is one, a write may still apply.
     let unresolved_count = AtomicU32::new(0);
     let run_attempt = |host: Arc<NodeState>| async {
+        if !destination.is_write && host.is_saturated() {
+            return Err(Error::overloaded(format!(
+                "too many requests to node {} are in progress",
+                host.node.id
+            )));
+        }
         // A write sent to a paused or cut-off node has an unknown outcome. One that is held back
         // by a failed ping is refused.
         if destination.is_write && !host.has_responded_recently() {
@@ -96,6 +103,7 @@ struct ShardCall<'a> {
     /// Nodes that have failed in this round.
     failed_node_ids: Vec<u64>,
     last_error: Option<Error>,
+    overload_retry_permit: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> ShardCall<'a> {
@@ -116,6 +124,7 @@ impl<'a> ShardCall<'a> {
             pending_replicas: Vec::new(),
             failed_node_ids: Vec::new(),
             last_error: None,
+            overload_retry_permit: None,
         }
     }
 
@@ -217,10 +226,7 @@ impl<'a> ShardCall<'a> {
             self.route
                 .topology
                 .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
-        } else if self.route.topology.is_forwarding
-            && elapsed >= FORWARDED_OVERLOAD_TIMEOUT
-            && self.pending_replicas.is_empty()
-        {
+        } else if self.pending_replicas.is_empty() && !self.acquire_overload_retry(elapsed) {
             return Err(self.build_timeout_error());
         }
         let mut backoff = (elapsed / BACKOFF_DIVISOR)
@@ -237,6 +243,17 @@ impl<'a> ShardCall<'a> {
         self.failed_node_ids.clear();
         self.next_attempt_time = Instant::now() + backoff;
         Ok(())
+    }
+
+    /// Returns whether this call may start another round although the shard is overloaded.
+    fn acquire_overload_retry(&mut self, elapsed: Duration) -> bool {
+        if self.route.topology.is_forwarding && elapsed >= FORWARDED_OVERLOAD_TIMEOUT {
+            return false;
+        }
+        if self.overload_retry_permit.is_none() {
+            self.overload_retry_permit = self.shard.overload_retry_permits.try_acquire().ok();
+        }
+        self.overload_retry_permit.is_some()
     }
 
     fn handle_success(&self, replica: &Arc<Replica>, latency: Duration) {

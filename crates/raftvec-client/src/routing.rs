@@ -12,11 +12,16 @@ use raftvec_api::sharding::{get_item_shard, get_tenant_shards};
 use raftvec_api::{
     CollectionSpec, Error, ItemId, Result, SessionToken, ShardRoute, Target, TenantLayout,
 };
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::replica::{HedgeDelay, Replica};
 use crate::topology::TopologyCache;
 use crate::write_id::WriteIdAllocator;
+
+/// Calls to one shard that retry `OVERLOADED` at a time. The others return it to their callers, so
+/// that retries do not multiply the load.
+const MAX_OVERLOAD_RETRY_COUNT: usize = 16;
 
 /// Lives as long as the collection's UUID, across topology versions.
 pub(crate) struct CollectionState {
@@ -47,6 +52,8 @@ pub(crate) struct ShardState {
     /// The preferred leader is first.
     pub replicas: ArcSwap<Vec<Arc<Replica>>>,
     pub leader_node_id: Mutex<Option<u64>>,
+    /// A call holds one permit while it retries after `OVERLOADED`.
+    pub overload_retry_permits: Semaphore,
     /// The highest log index in any response.
     pub observed_index: AtomicU64,
     pub write_ids: WriteIdAllocator,
@@ -62,6 +69,7 @@ impl ShardState {
         Self {
             index,
             replicas: ArcSwap::default(),
+            overload_retry_permits: Semaphore::new(MAX_OVERLOAD_RETRY_COUNT),
             leader_node_id: Mutex::new(None),
             observed_index: AtomicU64::new(0),
             write_ids: WriteIdAllocator::new(),

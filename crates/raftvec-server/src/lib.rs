@@ -16,6 +16,7 @@ mod node;
 mod read_pool;
 mod shard_machine;
 mod shard_service;
+mod wait_queue;
 
 pub use config::NodeConfig;
 pub use credentials::{

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use raftvec_api::{Error, Result};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
+
+use crate::wait_queue::WaitQueue;
 
 /// Unlinked vector values, of one byte each in the index, that a core scans in about 1 ms.
 const UNLINKED_VALUE_LIMIT: u64 = 24 << 20;
@@ -23,9 +25,18 @@ pub struct VectorLoad {
 /// Above the limit, admits a write once the backlog is below what it was at the previous
 /// admission. Writes then continue at most of the linking rate while the backlog shrinks, even
 /// when a whole index is being rebuilt.
-#[derive(Default)]
 pub struct LinkThrottle {
     threshold: Mutex<Option<Threshold>>,
+    queue: WaitQueue,
+}
+
+impl Default for LinkThrottle {
+    fn default() -> Self {
+        Self {
+            threshold: Mutex::default(),
+            queue: WaitQueue::new(MAX_DELAY),
+        }
+    }
 }
 
 struct Threshold {
@@ -61,7 +72,7 @@ impl LinkThrottle {
                 .min(limit.max(threshold.unlinked_count))
                 .saturating_sub(load.vector_count.div_ceil(4));
         };
-        timeout(MAX_DELAY, admission).await.map_err(|_| {
+        self.queue.wait_for(admission).await.ok_or_else(|| {
             Error::overloaded(format!(
                 "the shard has {} vectors that wait for indexing",
                 get_unlinked_count()

@@ -1,13 +1,18 @@
 //! Binds the node's three ports and serves routes on them.
 
+use std::future::{Ready, ready};
+use std::io;
 use std::net::ToSocketAddrs;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum_server::accept::NoDelayAcceptor;
+use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use tokio::net::TcpListener;
+use futures::TryStreamExt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Server, ServerTlsConfig};
@@ -32,6 +37,7 @@ pub struct Listeners {
 
 impl Listeners {
     pub async fn bind(config: &NodeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+        raise_descriptor_limit();
         Ok(Self {
             http: bind_listener("--http-addr", &config.http_addr, credentials).await?,
             grpc: bind_listener("--grpc-addr", &config.grpc_addr, credentials).await?,
@@ -57,6 +63,44 @@ async fn bind_listener(
         .with_context(describe_failure)
 }
 
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, maximum, "cannot raise the limit of open files");
+    }
+}
+
+/// Returns whether a quarter of the file descriptors remains for the log, snapshots and outgoing
+/// connections. The kernel assigns the lowest free number, so all below that of `stream` are in use.
+fn has_descriptor_reserve(stream: &TcpStream) -> bool {
+    getrlimit(Resource::Nofile)
+        .current
+        .is_none_or(|limit| (stream.as_raw_fd() as u64) < limit / 4 * 3)
+}
+
+/// Closes the connections that would use the descriptor reserve, and sets `TCP_NODELAY`.
+#[derive(Clone)]
+struct HttpAcceptor;
+
+impl<S> Accept<TcpStream, S> for HttpAcceptor {
+    type Stream = TcpStream;
+    type Service = S;
+    type Future = Ready<io::Result<(TcpStream, S)>>;
+
+    fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
+        if !has_descriptor_reserve(&stream) {
+            return ready(Err(io::Error::other("too many open connections")));
+        }
+        ready(stream.set_nodelay(true).map(|()| (stream, service)))
+    }
+}
+
 /// Serves gRPC until `stop` is cancelled and the requests in progress have finished.
 pub async fn serve_grpc(
     listener: TcpListener,
@@ -73,7 +117,9 @@ pub async fn serve_grpc(
     if let Some(tls) = tls {
         server = server.tls_config(tls)?;
     }
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let incoming = TcpIncoming::from(listener)
+        .with_nodelay(Some(true))
+        .try_filter(|stream| ready(has_descriptor_reserve(stream)));
     Ok(server
         .add_routes(routes.into())
         .serve_with_incoming_shutdown(incoming, stop.cancelled())
@@ -97,16 +143,11 @@ pub async fn serve_http(
     match tls {
         Some(tls) => {
             server
-                .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor::new()))
+                .acceptor(RustlsAcceptor::new(tls).acceptor(HttpAcceptor))
                 .serve(service)
                 .await?
         }
-        None => {
-            server
-                .acceptor(NoDelayAcceptor::new())
-                .serve(service)
-                .await?
-        }
+        None => server.acceptor(HttpAcceptor).serve(service).await?,
     }
     Ok(())
 }

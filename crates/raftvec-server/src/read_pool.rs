@@ -6,17 +6,19 @@ use std::time::Duration;
 use raftvec_api::{Error, Result};
 use tokio::sync::Semaphore;
 
+use crate::wait_queue::WaitQueue;
+
 /// Limits the number of reads that run at once, and refuses those that wait too long.
 pub struct ReadPool {
     thread_permits: Arc<Semaphore>,
-    queue_timeout: Duration,
+    queue: WaitQueue,
 }
 
 impl ReadPool {
     pub fn new(thread_count: usize, queue_timeout: Duration) -> Self {
         Self {
             thread_permits: Arc::new(Semaphore::new(thread_count)),
-            queue_timeout,
+            queue: WaitQueue::new(queue_timeout),
         }
     }
 
@@ -25,17 +27,11 @@ impl ReadPool {
         &self,
         read: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = tokio::time::timeout(
-            self.queue_timeout,
-            self.thread_permits.clone().acquire_owned(),
-        )
-        .await
-        .map_err(|_| {
-            Error::overloaded(format!(
-                "the read waited {:?} for a thread",
-                self.queue_timeout
-            ))
-        })?;
+        let permit = self
+            .queue
+            .wait_for(self.thread_permits.clone().acquire_owned())
+            .await
+            .ok_or_else(|| Error::overloaded("too many reads wait for a thread"))?;
         tokio::task::spawn_blocking(move || {
             let _permit = permit;
             read()
