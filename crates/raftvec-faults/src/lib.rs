@@ -11,8 +11,8 @@ mod workload;
 
 use rand::prelude::*;
 
-pub use health::LIVENESS_TIMEOUT;
-pub use injection::{FaultCluster, FaultClusterConfig};
+pub use health::{LIVENESS_TIMEOUT, wait_until_healthy};
+pub use injection::{Breakpoint, FaultCluster, FaultClusterConfig, Preload, Proxy};
 pub use plan::{Activity, Fault, FaultKind, Step, generate_plan};
 pub use report::{Coverage, Report};
 pub use scenario::{observe_cluster, run_plan};

@@ -8,3 +8,5 @@ mod preload;
 mod proxy;
 
 pub use cluster::{FaultCluster, FaultClusterConfig};
+pub use preload::{Breakpoint, Preload};
+pub use proxy::Proxy;

@@ -17,8 +17,11 @@ const NO_BREAKPOINT: i64 = 0;
 /// A file operation at which the calling thread waits until the breakpoint is cleared.
 #[derive(Clone, Copy)]
 pub enum Breakpoint {
+    /// A write to a file of a new snapshot.
     SnapshotWrite = 1,
+    /// The removal of a manifest, which precedes the trimming of the log.
     SnapshotTrim,
+    /// A write to a file that is being downloaded.
     TransferWrite,
 }
 
@@ -39,6 +42,7 @@ pub struct Preload {
 }
 
 impl Preload {
+    /// Stores the library and its control block below `parent_directory`.
     pub fn create(parent_directory: &Path) -> io::Result<Self> {
         let directory = TempDir::with_prefix_in("preload-", parent_directory)?;
         fs::write(directory.path().join(LIBRARY_FILE), LIBRARY)?;
@@ -69,6 +73,7 @@ impl Preload {
         unsafe { &*self.mapping.as_ptr().cast() }
     }
 
+    /// Makes writes fail if `is_full`, and delays each fsync by `sync_delay_ms`.
     pub fn set_disk_conditions(&self, is_full: bool, sync_delay_ms: u32) {
         self.get_control()
             .is_disk_full
@@ -78,6 +83,7 @@ impl Preload {
             .store(sync_delay_ms.into(), SeqCst);
     }
 
+    /// Sets the offset of the real-time clock, and advances the monotonic clock.
     pub fn shift_clocks(&self, realtime_offset_s: i32, monotonic_jump_s: u32) {
         self.get_control()
             .realtime_offset_s
@@ -87,6 +93,7 @@ impl Preload {
             .fetch_add(monotonic_jump_s.into(), SeqCst);
     }
 
+    /// Replaces the current breakpoint.
     pub fn set_breakpoint(&self, breakpoint: Breakpoint) {
         self.get_control()
             .reached_breakpoint
@@ -96,10 +103,12 @@ impl Preload {
             .store(breakpoint as i64, SeqCst);
     }
 
+    /// Releases the threads that wait at the breakpoint.
     pub fn clear_breakpoint(&self) {
         self.get_control().breakpoint.store(NO_BREAKPOINT, SeqCst);
     }
 
+    /// Returns whether a thread has waited at `breakpoint` since it was set.
     pub fn has_reached(&self, breakpoint: Breakpoint) -> bool {
         self.get_control().reached_breakpoint.load(SeqCst) == breakpoint as i64
     }

@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -24,9 +28,28 @@ pub enum Obstruction {
 
 pub type Obstructions = BTreeSet<(IpAddr, Obstruction)>;
 
+/// A bandwidth that all connections of a proxy share.
+struct RateLimit {
+    bytes_per_s: u64,
+    busy_until: Mutex<Instant>,
+}
+
+impl RateLimit {
+    /// Returns the time at which `byte_count` further bytes have been transmitted.
+    fn reserve_bytes(&self, byte_count: usize) -> Instant {
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s as f64);
+        let mut busy_until = self.busy_until.lock();
+        *busy_until = Instant::now().max(*busy_until) + duration;
+        *busy_until
+    }
+}
+
+/// Relays connections to a node's peer port until it is dropped.
 pub struct Proxy {
+    /// The address that the node must advertise.
     pub address: SocketAddr,
     obstructions: watch::Sender<Obstructions>,
+    response_limit: Arc<OnceLock<RateLimit>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -35,16 +58,29 @@ impl Proxy {
     pub async fn start(target: SocketAddr) -> io::Result<Self> {
         let listener = TcpListener::bind((target.ip(), 0)).await?;
         let (obstructions, receiver) = watch::channel(Obstructions::new());
+        let response_limit = Arc::new(OnceLock::new());
         Ok(Self {
+            response_limit: response_limit.clone(),
             address: listener.local_addr()?,
             obstructions,
             _task: AbortOnDropHandle::new(tokio::spawn(accept_connections(
-                listener, target, receiver,
+                listener,
+                target,
+                receiver,
+                response_limit,
             ))),
         })
     }
 
-    pub fn set_obstructions(&self, obstructions: Obstructions) {
+    /// Caps the node's responses, which include snapshot blocks. Only the first call has an effect.
+    pub fn limit_response_rate(&self, bytes_per_s: u64) {
+        self.response_limit.get_or_init(|| RateLimit {
+            bytes_per_s,
+            busy_until: Mutex::new(Instant::now()),
+        });
+    }
+
+    pub(crate) fn set_obstructions(&self, obstructions: Obstructions) {
         self.obstructions.send_replace(obstructions);
     }
 }
@@ -53,6 +89,7 @@ async fn accept_connections(
     listener: TcpListener,
     target: SocketAddr,
     obstructions: watch::Receiver<Obstructions>,
+    response_limit: Arc<OnceLock<RateLimit>>,
 ) {
     let mut connections = JoinSet::new();
     loop {
@@ -60,6 +97,7 @@ async fn accept_connections(
             let link = Link {
                 sender: sender.ip(),
                 obstructions: obstructions.clone(),
+                response_limit: response_limit.clone(),
             };
             connections.spawn(link.serve_connection(stream, target));
         }
@@ -70,6 +108,7 @@ async fn accept_connections(
 struct Link {
     sender: IpAddr,
     obstructions: watch::Receiver<Obstructions>,
+    response_limit: Arc<OnceLock<RateLimit>>,
 }
 
 impl Link {
@@ -108,6 +147,11 @@ impl Link {
         let mut buffer = vec![0; BUFFER_BYTES];
         loop {
             let result = reader.read(&mut buffer).await;
+            if let (Obstruction::HoldResponses, Some(limit), Ok(length)) =
+                (hold, self.response_limit.get(), &result)
+            {
+                sleep_until(limit.reserve_bytes(*length)).await;
+            }
             self.wait_for_state(hold, false).await;
             match result? {
                 0 => return writer.shutdown().await,
