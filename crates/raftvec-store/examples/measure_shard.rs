@@ -96,7 +96,9 @@ impl Workload {
                 .collect(),
             ..Item::default()
         });
-        Write::Upsert(Upsert { items: items.collect() })
+        Write::Upsert(Upsert {
+            items: items.collect(),
+        })
     }
 
     fn create_insert(&mut self) -> Write {
@@ -108,7 +110,9 @@ impl Workload {
         if self.random.random_bool(0.8) {
             return self.create_upsert(ids.into_iter());
         }
-        Write::Delete(IdList { ids: ids.map(ItemId::from).into() })
+        Write::Delete(IdList {
+            ids: ids.map(ItemId::from).into(),
+        })
     }
 
     fn draw_id(&mut self) -> u64 {
@@ -139,7 +143,11 @@ impl Workload {
     fn run_queries(&mut self) -> Result<()> {
         let start = Instant::now();
         for _ in 0..QUERY_COUNT {
-            let query = Query { vector: Some(self.create_vector(0)), k: 10, ..Query::default() };
+            let query = Query {
+                vector: Some(self.create_vector(0)),
+                k: 10,
+                ..Query::default()
+            };
             self.shard.read(&ReadRequest {
                 target: Some(Target::default()),
                 operation: Some(Read::Query(query)),
@@ -152,7 +160,9 @@ impl Workload {
 
     fn link_rows(&self) {
         let shard = &self.shard;
-        rayon::broadcast(|_| while shard.run_index_maintenance() || shard.get_unlinked_count() > 0 {});
+        rayon::broadcast(
+            |_| while shard.run_index_maintenance() || shard.get_unlinked_count() > 0 {},
+        );
     }
 
     fn save_snapshot(&self) -> Result<Snapshot> {
@@ -191,7 +201,11 @@ impl Workload {
     }
 
     fn run_step(&mut self, step: Step) -> Result<()> {
-        let Options { row_count, operation_count, .. } = self.options;
+        let Options {
+            row_count,
+            operation_count,
+            ..
+        } = self.options;
         match step {
             Step::Insert => self.apply_batches(self.count_batches(row_count), Self::create_insert),
             Step::Link => self.link_rows(),
@@ -207,7 +221,10 @@ impl Workload {
             Step::Query => self.run_queries()?,
             Step::Sleep => std::thread::sleep(Duration::from_secs(5)),
             Step::Replay => {
-                self.apply_batches(self.count_batches(operation_count), Self::create_mixed_write);
+                self.apply_batches(
+                    self.count_batches(operation_count),
+                    Self::create_mixed_write,
+                );
             }
             Step::SaveRepeatedly => self.save_repeatedly()?,
         }
@@ -235,7 +252,12 @@ impl Workload {
         let status = std::fs::read_to_string("/proc/self/status")?;
         let read_mebibytes = |field| -> Result<u64> {
             let value = status.lines().find_map(|line| line.strip_prefix(field));
-            Ok(value.context(field)?.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+            Ok(value
+                .context(field)?
+                .trim_end_matches("kB")
+                .trim()
+                .parse::<u64>()?
+                >> 10)
         };
         Ok(format!(
             "MiB: rows {}, index {}, resident {}, peak {}, locked {}",
@@ -273,7 +295,10 @@ fn main() -> Result<()> {
         dimension: options.dimension as u32,
         ..GenerationSpec::default()
     });
-    let spec = CollectionSpec { generations: generations.collect(), ..CollectionSpec::default() };
+    let spec = CollectionSpec {
+        generations: generations.collect(),
+        ..CollectionSpec::default()
+    };
     let mut workload = Workload {
         shard: Shard::new(ShardConfig::new("example", spec, 0)),
         repository: Repository::open(Arc::new(OsFileSystem), &options.directory, 1, 1)?,

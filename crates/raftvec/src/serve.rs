@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stderr};
 
 use raftvec_server::{NodeConfig, run_node};
+use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -20,7 +21,19 @@ pub async fn run_serve(config: NodeConfig) -> anyhow::Result<()> {
         // Reporting a failed write to stderr would panic, and a full disk causes such failures.
         .log_internal_errors(false)
         .init();
+    raise_resource_limits();
     run_node(config, listen_for_shutdown()?).await
+}
+
+/// Recovery keeps snapshot files open and locked in memory as far as the soft limits allow.
+fn raise_resource_limits() {
+    for resource in [Resource::Memlock, Resource::Nofile] {
+        let mut limit = getrlimit(resource);
+        limit.current = limit.maximum;
+        if let Err(error) = setrlimit(resource, limit) {
+            tracing::warn!(?resource, %error, "failed to raise a resource limit");
+        }
+    }
 }
 
 /// Returns a future that completes at the first SIGTERM or SIGINT after this call.

@@ -1,5 +1,6 @@
 //! The file system interface, with explicit durability.
 
+mod mapping;
 mod os;
 mod simulated;
 
@@ -9,6 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 
+pub(crate) use mapping::HUGE_PAGE_BYTES;
 pub use os::OsFileSystem;
 pub use simulated::{CrashMode, SimulatedFileSystem};
 
@@ -40,7 +42,7 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Returns a whole file, aligned to [`BUFFER_ALIGNMENT`].
     ///
-    /// The bytes are a copy, so later changes to the file do not affect them.
+    /// Later changes to the file or its disk do not affect the bytes.
     fn read_file(&self, path: &Path) -> io::Result<Bytes>;
 
     /// Atomically renames a file within its directory, replacing `to`.

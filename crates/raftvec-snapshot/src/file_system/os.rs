@@ -4,11 +4,16 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{self, Path};
+use std::sync::Once;
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
 
+use super::mapping::map_file;
 use super::{FileSystem, WritableFile};
+
+/// A smaller file is not worth a file descriptor and a lease.
+const MIN_MAPPED_BYTES: usize = 128 << 10;
 
 /// [`FileSystem`] on real disks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,9 +77,18 @@ impl FileSystem for OsFileSystem {
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        // A mapping of the file would show damage that happens after verification.
         let mut file = File::open(path)?;
-        let mut buffer = MmapMut::map_anon(file.metadata()?.len() as usize)?;
+        let length = file.metadata()?.len() as usize;
+        if length >= MIN_MAPPED_BYTES {
+            static FALLBACK_WARNING: Once = Once::new();
+            match map_file(path) {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => FALLBACK_WARNING.call_once(|| {
+                    tracing::warn!(?path, %error, "copying files that cannot be mapped safely; recovery is slower");
+                }),
+            }
+        }
+        let mut buffer = MmapMut::map_anon(length)?;
         // The advice fails only where the kernel has no transparent huge pages.
         let _ = buffer.advise(Advice::HugePage);
         file.read_exact(&mut buffer)?;

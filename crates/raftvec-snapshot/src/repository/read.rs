@@ -14,7 +14,7 @@ use crate::{Block, Error, FileRef, Result};
 /// The verified content of a data file.
 #[derive(Clone, Debug)]
 pub struct LoadedFile {
-    /// A copy of the content, aligned to [`crate::BUFFER_ALIGNMENT`].
+    /// The content, aligned to [`crate::BUFFER_ALIGNMENT`]. Later damage does not affect it.
     pub bytes: Bytes,
     /// Keeps the file in the repository.
     pub handle: FileHandle,

@@ -5,5 +5,6 @@ mod damage;
 mod file_system;
 mod fixture;
 mod fuzz;
+mod mapping;
 mod repository;
 mod simulated_faults;

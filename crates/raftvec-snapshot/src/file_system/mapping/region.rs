@@ -1,0 +1,106 @@
+//! A range of addresses whose pages can be replaced while other threads read it.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::ptr;
+
+use libc::{c_int, c_void};
+
+use super::{check_status, get_last_error};
+
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// A memory mapping whose bytes never change once it is shared.
+pub(super) struct Region {
+    address: *mut c_void,
+    length: usize,
+}
+
+// SAFETY: a mapping belongs to no thread.
+unsafe impl Send for Region {}
+// SAFETY: no method that takes `&self` changes the value of a byte.
+unsafe impl Sync for Region {}
+
+impl Region {
+    /// Maps all of `file`, reads it and keeps its pages from being evicted. An unreadable page is an
+    /// error here, and so never a `SIGBUS` later.
+    ///
+    /// # Safety
+    ///
+    /// The file must not change until the region is relocated or dropped.
+    pub unsafe fn map_and_lock(file: &File) -> io::Result<Self> {
+        let length = file.metadata()?.len() as usize;
+        let region = Self::map(length, libc::PROT_READ, 0, file.as_raw_fd())?;
+        // SAFETY: the region owns the range.
+        let status = unsafe { libc::mlock(region.address, length) };
+        check_status("mlock, which RLIMIT_MEMLOCK limits,", status)?;
+        Ok(region)
+    }
+
+    pub fn as_slice(&self) -> &[u8] {
+        // SAFETY: the range is readable and its bytes are constant while `self` exists.
+        unsafe { std::slice::from_raw_parts(self.address.cast(), self.length) }
+    }
+
+    /// Replaces the pages with an anonymous copy, which unlocks and unmaps the file.
+    ///
+    /// # Safety
+    ///
+    /// After an error the range may be unmapped, so the process must end.
+    pub unsafe fn relocate_pages(&self) -> io::Result<()> {
+        let copy = Self::allocate(self.length)?;
+        // SAFETY: `copy` is writable, unshared and as long as `self`. `mremap` holds the lock of the
+        // address space while it replaces the pages, so a concurrent read either uses an old page
+        // or faults, waits and uses a new one. Both have the same bytes.
+        let address = unsafe {
+            copy.address
+                .copy_from_nonoverlapping(self.address, self.length);
+            let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+            libc::mremap(copy.address, self.length, self.length, flags, self.address)
+        };
+        if address == libc::MAP_FAILED {
+            return Err(get_last_error("mremap"));
+        }
+        std::mem::forget(copy);
+        Ok(())
+    }
+
+    /// Linux aligns an anonymous mapping for huge pages only if its length is a multiple of their
+    /// size, so this maps such a length and then shrinks it.
+    fn allocate(length: usize) -> io::Result<Self> {
+        let mut region = Self::map(
+            length.next_multiple_of(HUGE_PAGE_BYTES),
+            libc::PROT_READ | libc::PROT_WRITE,
+            libc::MAP_ANONYMOUS,
+            -1,
+        )?;
+        // SAFETY: the region owns the range, and without flags the mapping does not move.
+        if unsafe { libc::mremap(region.address, region.length, length, 0) } == libc::MAP_FAILED {
+            return Err(get_last_error("mremap"));
+        }
+        region.length = length;
+        Ok(region)
+    }
+
+    fn map(length: usize, protection: c_int, flags: c_int, descriptor: c_int) -> io::Result<Self> {
+        let flags = flags | libc::MAP_PRIVATE;
+        // SAFETY: the kernel chooses an unused range.
+        let address =
+            unsafe { libc::mmap(ptr::null_mut(), length, protection, flags, descriptor, 0) };
+        if address == libc::MAP_FAILED {
+            return Err(get_last_error("mmap"));
+        }
+        // SAFETY: the range is mapped, and the advice changes no byte. It fails only where the
+        // kernel has no transparent huge pages.
+        unsafe { libc::madvise(address, length, libc::MADV_HUGEPAGE) };
+        Ok(Self { address, length })
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        // SAFETY: the region owns the range, and no slice outlives it.
+        unsafe { libc::munmap(self.address, self.length) };
+    }
+}
