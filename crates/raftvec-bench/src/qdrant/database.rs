@@ -212,7 +212,7 @@ impl Database for QdrantDatabase {
                 }),
                 ..SearchParams::default()
             }),
-            ..SearchPoints::default()
+            ..QueryPoints::default()
         };
         let response = self.send_request(query.replica_index, |mut client| async move {
             client.query(request.clone()).await

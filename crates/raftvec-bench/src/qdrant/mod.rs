@@ -92,6 +92,7 @@ fn add_arguments(node: &LocalNode, command: &mut Command) {
             "LOGGER__ON_DISK__LOG_FILE",
             node.log_path.display().to_string(),
         ),
+        ("LOGGER__ON_DISK__BUFFER_SIZE_BYTES", 0.to_string()),
         // The access log would have a line for each poll.
         (
             "LOGGER__ON_DISK__LOG_LEVEL",
