@@ -1,4 +1,4 @@
-//! Measures the index alone on the reference distribution: build, search, save, load and churn.
+//! Measures the index alone on the reference distribution: build, search and churn.
 //!
 //! `cargo run --release -p raftvec-index --example measure -- [ROW_COUNT]` uses every core that the
 //! process may run on for maintenance, and one for queries.
@@ -159,21 +159,6 @@ impl Benchmark {
         );
     }
 
-    fn measure_file(&self) -> anyhow::Result<()> {
-        let mut bytes = Vec::new();
-        let start = Instant::now();
-        self.index.capture(0).save(&mut bytes)?;
-        println!(
-            "save to memory: {:.2?}, {} bytes",
-            start.elapsed(),
-            bytes.len()
-        );
-        let start = Instant::now();
-        let _loaded = GenerationIndex::load(CONFIG, 0, &bytes, &self.rows)?;
-        println!("load from memory: {:.2?}", start.elapsed());
-        Ok(())
-    }
-
     /// Replaces `row_count` random rows.
     fn measure_churn(&mut self, row_count: u64) {
         let mut rng = SmallRng::seed_from_u64(1);
@@ -223,7 +208,6 @@ fn main() -> anyhow::Result<()> {
             Some(&|row| row % modulus == 0),
         );
     }
-    benchmark.measure_file()?;
     benchmark.measure_churn(row_count);
     benchmark.measure_steady_search();
     Ok(())

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU32, AtomicU64, Ordering};
 
 use memmap2::MmapMut;
 use parking_lot::Mutex;
-use rayon::prelude::*;
 
 const FIRST_CHUNK_SLOT_COUNT: usize = 4;
 const CHUNK_COUNT: usize = 28;
@@ -16,7 +15,6 @@ pub(crate) const MAX_SLOT_COUNT: u32 = get_chunk_start(CHUNK_COUNT) as u32;
 /// Chunks of this size are mapped, so their pages are not resident until they are written.
 const MIN_MAPPED_BYTES: usize = 128 << 10;
 const MIN_HUGE_PAGE_BYTES: usize = 8 << 20;
-const COPY_BLOCK_BYTES: usize = 2 << 20;
 
 /// An atomic integer.
 ///
@@ -128,22 +126,5 @@ impl<T: Element> Column<T> {
                 unsafe { std::slice::from_raw_parts(chunk.as_ptr(), slots.len() * self.stride) };
             Some((slots, elements.chunks_exact(self.stride)))
         })
-    }
-
-    /// Reserves the first slots and overwrites them with `bytes`, in parallel.
-    pub fn copy_from_bytes(&mut self, mut bytes: &[u8]) {
-        self.reserve((bytes.len() / self.get_bytes_per_slot()) as u32);
-        for index in 0..self.allocations.get_mut().len() {
-            let source;
-            (source, bytes) = bytes.split_at(self.get_chunk_bytes(index).min(bytes.len()));
-            let chunk = self.chunks[index].get_mut().cast::<u8>();
-            // SAFETY: the chunk is allocated and at least as long as `source`, `&mut self` excludes
-            // other references to it, and any bytes are valid elements.
-            let target = unsafe { std::slice::from_raw_parts_mut(chunk, source.len()) };
-            target
-                .par_chunks_mut(COPY_BLOCK_BYTES)
-                .zip(source.par_chunks(COPY_BLOCK_BYTES))
-                .for_each(|(target, source)| target.copy_from_slice(source));
-        }
     }
 }

@@ -2,12 +2,19 @@
 
 use std::sync::atomic::AtomicU64;
 
+use parking_lot::Mutex;
+
 use crate::IndexConfig;
+use crate::file::{FileSizes, SaveHistory};
 use crate::planner::CostModel;
 
 pub(crate) struct Context {
     pub config: IndexConfig,
     pub cost_model: CostModel,
+    pub file_sizes: FileSizes,
+    pub next_table_id: AtomicU64,
+    /// Locked for the duration of a save.
+    pub save_history: Mutex<SaveHistory>,
     /// Sum of the tenants' unlinked rows.
     pub unlinked_count: AtomicU64,
     /// Rows linked since the index was created or loaded.
@@ -17,10 +24,13 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: IndexConfig, cost_model: CostModel) -> Self {
+    pub fn new(config: IndexConfig) -> Self {
         Self {
             config,
-            cost_model,
+            cost_model: CostModel::new(config.dimension),
+            file_sizes: FileSizes::default(),
+            next_table_id: AtomicU64::new(0),
+            save_history: Mutex::default(),
             unlinked_count: AtomicU64::new(0),
             link_count: AtomicU64::new(0),
             saved_link_count: AtomicU64::new(0),

@@ -7,9 +7,8 @@ use std::sync::atomic::Ordering;
 use parking_lot::{Mutex, RwLock};
 
 use crate::context::Context;
-use crate::file::{IndexCapture, LoadError, load_tenants};
+use crate::file::{FileStore, IndexCapture, LoadError, load_tenants};
 use crate::maintenance::Progress;
-use crate::planner::CostModel;
 use crate::search::{SearchRequest, rerank_rows};
 use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
@@ -43,42 +42,45 @@ pub struct GenerationIndex {
 impl GenerationIndex {
     /// Creates an empty index.
     pub fn new(config: IndexConfig) -> Self {
-        Self::with_cost_model(config, CostModel::new(config.dimension))
+        Self::with_context(Context::new(config))
     }
 
-    pub(crate) fn with_cost_model(config: IndexConfig, cost_model: CostModel) -> Self {
+    pub(crate) fn with_context(context: Context) -> Self {
         Self {
-            context: Arc::new(Context::new(config, cost_model)),
+            context: Arc::new(context),
             tenants: RwLock::default(),
             maintenance_queue: Mutex::default(),
         }
     }
 
-    /// Loads a file that [`IndexCapture::save`] wrote. `rows` are the rows at `position`.
+    /// Loads the `root` and the files of an [`IndexCapture::save`]. `rows` are the rows at `position`.
     ///
-    /// Rows in the file that are not live in `rows` are dropped, so the result holds exactly the
+    /// Saved rows that are not live in `rows` are dropped, so the result holds exactly the
     /// rows at `position`, and log replay continues with [`append`](Self::append) and
     /// [`remove`](Self::remove).
     ///
     /// # Errors
     ///
-    /// Fails if the file is malformed, or was saved with another `config` or `position`.
+    /// Fails if a file is malformed, a graph file is unreadable, or the index was saved with another
+    /// `config` or `position`.
     pub fn load(
         config: IndexConfig,
         position: u64,
-        bytes: &[u8],
+        root: &[u8],
+        store: &impl FileStore,
         rows: &(impl RowSource + Sync),
     ) -> Result<Self, LoadError> {
-        Self::new(config).load_file(position, bytes, rows)
+        Self::new(config).load_files(position, root, store, rows)
     }
 
-    pub(crate) fn load_file(
+    pub(crate) fn load_files(
         self,
         position: u64,
-        bytes: &[u8],
+        root: &[u8],
+        store: &impl FileStore,
         rows: &(impl RowSource + Sync),
     ) -> Result<Self, LoadError> {
-        for (id, tenant) in load_tenants(&self.context, position, bytes, rows)? {
+        for (id, tenant) in load_tenants(&self.context, position, root, store, rows)? {
             let tenant = Arc::new(tenant);
             self.schedule_tenant(&tenant);
             self.tenants.write().insert(id, tenant);
@@ -233,11 +235,11 @@ impl GenerationIndex {
         self.tenants.read().get(&tenant).cloned()
     }
 
-    /// A tenant with unlinked rows stays in the queue, so that other threads link them too.
+    /// A tenant with parallel work stays in the queue, so that other threads take part.
     fn take_scheduled_tenant(&self) -> Option<Arc<Tenant>> {
         let mut queue = self.maintenance_queue.lock();
         let tenant = queue.pop_front()?;
-        if tenant.has_unlinked_rows() {
+        if tenant.has_parallel_work() {
             queue.push_back(tenant.clone());
         } else {
             tenant.is_scheduled.store(false, Ordering::SeqCst);

@@ -101,6 +101,15 @@ fn sum_terms_in_lanes(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f
     })
 }
 
+/// Returns a mask with a bit for each of `words` that equals `expected`.
+#[inline(always)]
+pub(crate) fn find_equal_words(words: &[u32; 32], expected: u32) -> u32 {
+    let bits = words.iter().enumerate();
+    bits.fold(0, |mask, (index, &word)| {
+        mask | u32::from(word == expected) << index
+    })
+}
+
 /// Starts loading the first cache lines of `values`. The hardware prefetcher continues from there.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]

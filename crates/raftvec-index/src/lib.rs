@@ -26,7 +26,7 @@ mod tenant;
 mod tests;
 mod workload;
 
-pub use file::{IndexCapture, LoadError};
+pub use file::{FileId, FileStore, IndexCapture, LoadError, SavedIndex};
 pub use generation::{GenerationIndex, IndexStatistics};
 pub use metric::{Metric, Neighbor, normalize_vector, search_exact};
 

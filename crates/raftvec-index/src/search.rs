@@ -35,7 +35,8 @@ impl<R: RowSource> SearchRequest<'_, R> {
         // The unlinked slots are listed before the graph is searched, so a row that is linked in
         // between is in at least one of the two.
         let state = table.state.lock();
-        let graph = Graph::new(table, &state);
+        let view = state.in_place_view.clone();
+        let graph = Graph::new(table, view.as_deref(), &state);
         let slot_count = state.slot_count;
         let plan = self.plan_graph_search(&state);
         let (front, back) = state.link_queue.as_slices();
@@ -48,7 +49,7 @@ impl<R: RowSource> SearchRequest<'_, R> {
             is_hard: None,
             cost: 0,
         };
-        let mut collector = Collector::new(&table.slots, &query, self.k);
+        let mut collector = Collector::new(graph.slots, &query, self.k);
         if let Some(mut matches) =
             plan.and_then(|plan| self.search_graph(table, &graph, &query, plan, &mut report))
         {
@@ -123,7 +124,7 @@ impl<R: RowSource> SearchRequest<'_, R> {
                         .effort
                         .suffices_for_hard_query(contrast, search.get_capacity())
             };
-            if is_sufficient && is_order_reliable(table, query, &matches) {
+            if is_sufficient && is_order_reliable(graph, query, &matches) {
                 return Some(matches);
             }
             beam_width += beam_width.div_ceil(2);
@@ -133,12 +134,12 @@ impl<R: RowSource> SearchRequest<'_, R> {
 
 /// Returns false if the quantization error exceeds the range of distances in the beam, as it does
 /// for rows that are far from the table's center.
-fn is_order_reliable(table: &Table, query: &EncodedQuery, matches: &[Candidate]) -> bool {
+fn is_order_reliable(graph: &Graph, query: &EncodedQuery, matches: &[Candidate]) -> bool {
     let [first, .., last] = matches else {
         return false;
     };
     last.distance - first.distance
-        >= 2.0 * query.compute_error_bound(table.slots.get_record(last.slot), last.distance)
+        >= 2.0 * query.compute_error_bound(graph.slots.get_record(last.slot), last.distance)
 }
 
 /// Returns the `k` nearest distinct `candidates` by their original vectors.

@@ -7,9 +7,11 @@
 //! removed all those references and every earlier pin has been dropped. Records are written under
 //! the table's lock, so its holder may read any.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 
 use crate::column::Column;
+use crate::file::{SavedBlocks, SavedRecords};
 use crate::kernels::{Kernel, prefetch_slice};
 use crate::quantizer::{EncodedQuery, Record};
 
@@ -43,20 +45,32 @@ impl SlotState {
     }
 }
 
+/// Clones share the columns.
+#[derive(Clone)]
 pub(crate) struct Slots {
     kernel: Kernel,
-    pub states: Column<AtomicU8>,
-    pub rows: Column<AtomicU64>,
-    pub records: Column<AtomicU32>,
+    pub states: Arc<Column<AtomicU8>>,
+    pub rows: Arc<Column<AtomicU64>>,
+    pub records: Arc<Column<AtomicU32>>,
+    saved_records: Option<Arc<SavedBlocks<SavedRecords>>>,
 }
 
 impl Slots {
     pub fn new(record_word_count: usize) -> Self {
         Self {
             kernel: Kernel::get_fastest(),
-            states: Column::new(1),
-            rows: Column::new(1),
-            records: Column::new(record_word_count),
+            states: Column::new(1).into(),
+            rows: Column::new(1).into(),
+            records: Column::new(record_word_count).into(),
+            saved_records: None,
+        }
+    }
+
+    /// Returns a clone that reads a record from `saved_records` if it is there.
+    pub fn with_saved_records(&self, saved_records: Arc<SavedBlocks<SavedRecords>>) -> Self {
+        Self {
+            saved_records: Some(saved_records),
+            ..self.clone()
         }
     }
 
@@ -87,6 +101,14 @@ impl Slots {
         SlotState::load(&self.states.get(slot)[0])
     }
 
+    pub fn copy_states(&self, slot_count: u32) -> Vec<SlotState> {
+        let mut copy = Vec::with_capacity(slot_count as usize);
+        for (_, states) in self.states.iter_chunks(slot_count) {
+            copy.extend(states.map(|state| SlotState::load(&state[0])));
+        }
+        copy
+    }
+
     pub fn is_linked(&self, slot: u32) -> bool {
         self.get_state(slot) == SlotState::Linked
     }
@@ -110,13 +132,18 @@ impl Slots {
 
     #[inline(always)]
     pub fn get_record(&self, slot: u32) -> Record<'_> {
+        if let Some(saved) = &self.saved_records
+            && let Some(words) = saved.find_record(slot)
+        {
+            return Record(words);
+        }
         view_record(self.records.get(slot))
     }
 
     #[inline(always)]
     pub fn prefetch_records(&self, slots: &[u32]) {
         for &slot in slots {
-            prefetch_slice(self.records.get(slot));
+            prefetch_slice(self.get_record(slot).0);
         }
     }
 
@@ -150,6 +177,11 @@ impl Slots {
         slot_count: u32,
         mut consume: impl FnMut(u32, Record, f32),
     ) {
+        if self.saved_records.is_some() {
+            let searchable = (0..slot_count).filter(|&slot| self.get_state(slot).is_searchable());
+            let records = searchable.map(|slot| (slot, self.get_record(slot)));
+            return self.estimate_record_distances(query, records, consume);
+        }
         for ((slots, states), (_, records)) in self
             .states
             .iter_chunks(slot_count)

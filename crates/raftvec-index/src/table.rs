@@ -1,6 +1,7 @@
 //! A tenant's encoded rows under one quantizer, with their graph and its bookkeeping.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, Weak};
 
 use hashbrown::HashSet;
@@ -10,7 +11,8 @@ use rand::prelude::*;
 use crate::RowSource;
 use crate::calibration::{Calibrations, QuerySource};
 use crate::context::Context;
-use crate::graph::{Adjacency, Graph};
+use crate::file::InPlaceView;
+use crate::graph::{Adjacency, Graph, SlotSet};
 use crate::quantizer::{Quantizer, Record};
 use crate::slots::{SlotState, Slots};
 use crate::workload::{QueryReport, Workload};
@@ -29,12 +31,14 @@ impl GracePeriod {
     pub fn has_ended(&self) -> bool {
         let has_ended = self.0.strong_count() == 0;
         // Pairs with the release decrement in `Arc::drop`: the holders' reads happen before reuse.
-        std::sync::atomic::fence(std::sync::atomic::Ordering::Acquire);
+        fence(Ordering::Acquire);
         has_ended
     }
 }
 
 pub(crate) struct Table {
+    /// Unique within the index, and kept by a save and a load.
+    pub id: u64,
     pub context: Arc<Context>,
     pub quantizer: Quantizer,
     pub slots: Slots,
@@ -46,8 +50,14 @@ pub(crate) struct Table {
 
 #[derive(Default)]
 pub(crate) struct TableState {
+    /// Set from a load until the table holds all its records and edge lists.
+    pub in_place_view: Option<Arc<InPlaceView>>,
     pub slot_count: u32,
     pub free_slots: Vec<u32>,
+    /// Slots that a load found free. They count as deleted until a sweep has checked the edges.
+    pub loaded_free_slots: Vec<u32>,
+    /// Slots that received a row since the last save.
+    pub filled_slots: SlotSet,
     /// Removed rows that the next sweep resolves to slots, which saves a map from row to slot.
     pub removed_rows: HashSet<u64>,
     /// Dead slots that are not counted in `removed_rows`: being swept, or found dead by a load.
@@ -108,6 +118,7 @@ impl Table {
     pub fn new(context: Arc<Context>, center: Vec<f32>) -> Self {
         let quantizer = Quantizer::new(context.config, center);
         Self {
+            id: context.next_table_id.fetch_add(1, Ordering::Relaxed),
             context,
             slots: Slots::new(quantizer.get_record_word_count()),
             quantizer,
@@ -124,6 +135,7 @@ impl Table {
             .pop()
             .unwrap_or_else(|| self.add_slot(&mut state));
         self.slots.fill_slot(slot, row, Record(&words));
+        state.filled_slots.insert(slot);
         state.append_count += 1;
         if state.has_graph {
             state.link_queue.push_back(slot);
@@ -136,14 +148,14 @@ impl Table {
         state.slot_count += 1;
         self.slots.reserve(state.slot_count);
         if state.has_graph {
-            self.adjacency.lists.reserve(state.slot_count);
+            self.adjacency.reserve(state.slot_count);
         }
         state.slot_count - 1
     }
 
     /// Queues every unlinked slot for linking.
     pub fn enable_graph(&self, state: &mut TableState) {
-        self.adjacency.lists.reserve(state.slot_count);
+        self.adjacency.reserve(state.slot_count);
         state.has_graph = true;
         state.link_queue = (0..state.slot_count)
             .filter(|&slot| self.slots.get_state(slot) == SlotState::Unlinked)
@@ -159,8 +171,9 @@ impl Table {
         state.find_due_measurement().is_some()
     }
 
+    /// For maintenance, which starts once the table has no `in_place_view`.
     pub fn pin_graph(&self) -> Graph<'_> {
-        Graph::new(self, &self.state.lock())
+        Graph::new(self, None, &self.state.lock())
     }
 
     /// Returns a random live slot and its original vector, or `None` if they are too rare.
@@ -181,7 +194,7 @@ impl Table {
 
     pub fn get_memory_bytes(&self) -> usize {
         let state = self.state.lock();
-        let edge_bytes = usize::from(state.has_graph) * self.adjacency.lists.get_bytes_per_slot();
+        let edge_bytes = usize::from(state.has_graph) * self.adjacency.get_bytes_per_slot();
         size_of::<Self>()
             + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
             + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 
 use crate::RowSource;
+use crate::file::copy_loaded_block;
 use crate::maintenance::{Jobs, Progress, link_batch};
 use crate::table::Table;
 
@@ -122,13 +123,23 @@ impl Tenant {
         let _previous = self.state.lock().tables.previous.take();
     }
 
-    pub fn has_unlinked_rows(&self) -> bool {
-        self.state.lock().published_unlinked_count > 0
+    /// Returns whether rows wait to be linked, or loaded blocks to be copied.
+    pub fn has_parallel_work(&self) -> bool {
+        let state = self.state.lock();
+        state.published_unlinked_count > 0
+            || state.tables.current.state.lock().in_place_view.is_some()
     }
 
     pub fn run_maintenance(&self, rows: &impl RowSource) -> Progress {
         if self.state.lock().is_removed {
             return Progress::Idle;
+        }
+        if self
+            .get_tables()
+            .iter()
+            .any(|table| copy_loaded_block(table))
+        {
+            return Progress::Advanced;
         }
         let job_progress = self
             .jobs

@@ -11,12 +11,12 @@ const SAMPLING_INTERVAL: usize = 16;
 
 // A CUSUM test on the share of hard queries, which is 15% for the calibrated ones. The score rises
 // if the share exceeds 30%.
-const HARD_QUERY_INCREMENT: u32 = 7;
-const EASY_QUERY_DECREMENT: u32 = 3;
-const SHIFTED_SCORE: u32 = 35;
+const HARD_QUERY_INCREMENT: u8 = 7;
+const EASY_QUERY_DECREMENT: u8 = 3;
+const SHIFTED_SCORE: u8 = 35;
 /// Above `SHIFTED_SCORE`, so the first queries are treated as shifted until they prove easy.
-const INITIAL_SCORE: u32 = 70;
-const MAX_SCORE: u32 = 150;
+const INITIAL_SCORE: u8 = 70;
+const MAX_SCORE: u8 = 150;
 
 /// What one search observed.
 pub(crate) struct QueryReport {
@@ -27,14 +27,17 @@ pub(crate) struct QueryReport {
     pub cost: usize,
 }
 
+/// For queries without and with a filter. Calibration has no filters, so the second score may stay
+/// high, and it must not slow the queries without one.
+pub(crate) type ShiftScores = [u8; 2];
+
 pub(crate) struct Workload {
     sample: VecDeque<Arc<[f32]>>,
     query_count: usize,
     /// Cost of the queries since the sample was last measured, in the planner's unit.
     pub serving_cost: u64,
-    /// For queries without and with a filter. Calibration has no filters, so the second score may
-    /// stay high, and it must not slow the queries without one.
-    shift_scores: [u32; 2],
+    /// Saved with the calibrations that they were measured against.
+    pub shift_scores: ShiftScores,
 }
 
 impl Default for Workload {
@@ -52,7 +55,7 @@ impl Workload {
     pub fn record_query(&mut self, query: &[f32], report: &QueryReport) {
         let score = &mut self.shift_scores[usize::from(report.is_filtered)];
         match report.is_hard {
-            Some(true) => *score = (*score + HARD_QUERY_INCREMENT).min(MAX_SCORE),
+            Some(true) => *score = score.saturating_add(HARD_QUERY_INCREMENT).min(MAX_SCORE),
             Some(false) => *score = score.saturating_sub(EASY_QUERY_DECREMENT),
             None => {}
         }

@@ -1,274 +1,245 @@
-//! Validates an index file and copies its columns into memory, in parallel.
+//! Loads the files of a save in parallel, and reconciles them with the rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use rayon::prelude::*;
-use serde::de::DeserializeOwned;
 
-use super::{COLUMN_ALIGNMENT, FORMAT_VERSION, FileHeader, MAGIC, TableHeader};
+use super::decode::BlockDecoder;
+use super::layout::Layout;
+use super::parse::{LoadResult, check_below, check_equal, take_value};
+use super::read::read_blocks;
+use super::save::Checkpoint;
+use super::section::strip_signature;
+use super::{BlockId, Content, FileStore, InPlaceView, Root, TableHeader};
 use crate::RowSource;
-use crate::column::{Column, Element, MAX_SLOT_COUNT};
+use crate::column::MAX_SLOT_COUNT;
 use crate::context::Context;
-use crate::graph::Edge;
 use crate::slots::SlotState;
 use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
 
 const SLOTS_PER_TASK: usize = 1 << 14;
-const BYTES_PER_TASK: usize = 1 << 20;
+/// A counter below this cannot overflow.
+const COUNTER_LIMIT: u64 = u64::MAX / 2;
 
-/// Why an index file cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum LoadError {
-    /// A field differs from the value that the caller or the format requires.
-    #[error("index file has {field}={actual}, expected {expected}")]
-    Mismatch {
-        /// The header field that differs.
-        field: &'static str,
-        /// The value in the file.
-        actual: String,
-        /// The requested value.
-        expected: String,
-    },
-    /// The file violates the format.
-    #[error("index file is malformed: {0}")]
-    Malformed(String),
-}
-
-fn check_equal<T: PartialEq + std::fmt::Debug>(
-    field: &'static str,
-    actual: T,
-    expected: T,
-) -> Result<(), LoadError> {
-    if actual == expected {
-        return Ok(());
-    }
-    Err(LoadError::Mismatch {
-        field,
-        actual: format!("{actual:?}"),
-        expected: format!("{expected:?}"),
-    })
-}
-
-fn check_below<T: PartialOrd + std::fmt::Display>(
-    field: &str,
-    value: Option<T>,
-    limit: T,
-) -> Result<(), LoadError> {
-    match value {
-        Some(value) if value >= limit => Err(LoadError::Malformed(format!(
-            "{field}={value} is not less than {limit}"
-        ))),
-        _ => Ok(()),
-    }
-}
+type SharedRows<'a> = &'a (dyn RowSource + Sync);
 
 pub(crate) fn load_tenants(
     context: &Arc<Context>,
     position: u64,
-    bytes: &[u8],
-    rows: &(impl RowSource + Sync),
-) -> Result<Vec<(u32, Tenant)>, LoadError> {
-    let mut reader = FileReader { bytes, offset: 0 };
-    check_equal("magic", reader.read_bytes(MAGIC.len())?, &MAGIC)?;
-    check_equal("format_version", reader.read_u32()?, FORMAT_VERSION)?;
-    let header: FileHeader = reader.read_header()?;
-    check_equal("config", header.config, context.config)?;
-    check_equal("position", header.position, position)?;
-
-    let mut tenants: Vec<(TableSection, Option<TableSection>)> = Vec::new();
-    for _ in 0..header.table_count {
-        let section = TableSection::read(&mut reader, context)?;
-        match tenants.last_mut() {
-            Some((current, previous @ None)) if current.header.tenant == section.header.tenant => {
-                *previous = Some(section);
-            }
-            last => {
-                let last_tenant = last.map(|(current, _)| current.header.tenant);
-                check_below("preceding tenant", last_tenant, section.header.tenant)?;
-                tenants.push((section, None));
-            }
-        }
-    }
-    check_equal("length", bytes.len(), reader.offset)?;
-    tenants
-        .into_par_iter()
-        .map(|(current, previous)| {
-            Ok((current.header.tenant, load_tenant(current, previous, rows)?))
-        })
-        .collect()
-}
-
-fn load_tenant(
-    current: TableSection,
-    previous: Option<TableSection>,
-    rows: &(impl RowSource + Sync),
-) -> Result<Tenant, LoadError> {
-    let slots = 0..current.header.slot_count;
-    let current = current.load_table(|row| rows.is_live(row))?;
-    // The migration restarts, so the rows that it has copied are dropped from the previous table.
-    let previous = previous.map(|section| {
-        let searchable = slots.filter(|&slot| current.slots.get_state(slot).is_searchable());
-        let copied_rows: HashSet<u64> =
-            searchable.map(|slot| current.slots.get_row(slot)).collect();
-        section.load_table(|row| rows.is_live(row) && !copied_rows.contains(&row))
+    root: &[u8],
+    store: &impl FileStore,
+    rows: SharedRows,
+) -> LoadResult<Vec<(u32, Tenant)>> {
+    let root: Root = take_value(&mut strip_signature(root)?)?;
+    check_equal("config", root.config, context.config)?;
+    check_equal("position", root.position, position)?;
+    let tables = LoadedTables::create(context, &root.tables)?;
+    tables.load_blocks(&root, store, rows)?;
+    let states = tables.copy_states();
+    let tenants = tables.create_tenants(&root.tables, rows)?;
+    let last_table_id = tables.0.keys().copied().max();
+    context
+        .next_table_id
+        .store(last_table_id.map_or(0, |id| id + 1), Ordering::Relaxed);
+    let Root { graph, codes, .. } = root;
+    context.save_history.lock().confirmed = Some(Checkpoint {
+        graph,
+        codes,
+        states,
     });
-    let tables = Tables {
-        current,
-        previous: previous.transpose()?,
-    };
-    let row_count = tables
-        .iter()
-        .map(|table| table.state.lock().get_live_count() as u64)
-        .sum();
-    Ok(Tenant::new(tables, row_count))
+    Ok(tenants)
 }
 
-/// An empty table and the parts of the file that will fill it.
-struct TableSection<'a> {
-    header: TableHeader,
-    table: Box<Table>,
-    lists: &'a [u8],
-    rows: &'a [u8],
-    records: &'a [u8],
-    states: &'a [u8],
-}
+/// The tables that are being loaded, by id.
+struct LoadedTables<'a>(BTreeMap<u64, (&'a TableHeader, Arc<Table>)>);
 
-impl<'a> TableSection<'a> {
-    fn read(reader: &mut FileReader<'a>, context: &Arc<Context>) -> Result<Self, LoadError> {
-        let mut header: TableHeader = reader.read_header()?;
-        let slot_count = header.slot_count;
-        let list_count = if header.has_graph { slot_count } else { 0 };
-        check_below("slot_count", Some(slot_count), MAX_SLOT_COUNT)?;
-        check_below("change_count", Some(header.change_count), u64::MAX / 2)?;
-        check_below(
-            "entry_point",
-            header.entry_points.iter().copied().max(),
-            list_count,
-        )?;
-        if !header.center.is_empty() {
-            check_equal(
-                "center dimension",
-                header.center.len(),
-                context.config.dimension,
-            )?;
+impl<'a> LoadedTables<'a> {
+    /// Creates tables whose slots are reserved and free.
+    fn create(context: &Arc<Context>, headers: &'a [TableHeader]) -> LoadResult<Self> {
+        let mut tables = BTreeMap::new();
+        for header in headers {
+            header.validate(context.config.dimension)?;
+            let table = Table {
+                id: header.table_id,
+                ..Table::new(context.clone(), header.center.clone())
+            };
+            table.slots.reserve(header.slot_count);
+            table.adjacency.reserve(header.get_list_count());
+            tables.insert(table.id, (header, Arc::new(table)));
         }
-        let table = Box::new(Table::new(
-            context.clone(),
-            std::mem::take(&mut header.center),
-        ));
-        Ok(Self {
-            lists: reader.read_column(&table.adjacency.lists, list_count)?,
-            rows: reader.read_column(&table.slots.rows, slot_count)?,
-            records: reader.read_column(&table.slots.records, slot_count)?,
-            states: reader.read_column(&table.slots.states, slot_count)?,
-            header,
+        check_equal("distinct table count", tables.len(), headers.len())?;
+        Ok(Self(tables))
+    }
+
+    fn load_blocks(&self, root: &Root, store: &impl FileStore, rows: SharedRows) -> LoadResult {
+        self.validate_layout(&root.graph)?;
+        self.validate_layout(&root.codes)?;
+        let mut lists = read_blocks(store, Content::Graph, &root.graph, |block, sections| {
+            self.create_decoder(block).decode_graph(sections)
+        })?
+        .into_values();
+        let mut records = read_blocks(store, Content::Codes, &root.codes, |block, sections| {
+            self.create_decoder(block).decode_codes(sections, rows)
+        })?
+        .into_values();
+        for (header, table) in self.0.values() {
+            let block_count = table
+                .context
+                .file_sizes
+                .list_blocks(table.id, header.saved_slot_count)
+                .count();
+            let view = InPlaceView::new(
+                table,
+                records.by_ref().take(block_count).collect(),
+                lists.by_ref().take(block_count).collect(),
+            );
+            table.state.lock().in_place_view = Some(Arc::new(view));
+        }
+        Ok(())
+    }
+
+    fn validate_layout(&self, layout: &Layout) -> LoadResult {
+        check_below("sequence", layout.sequence, COUNTER_LIMIT)?;
+        let expected_blocks = self.0.values().flat_map(|(header, table)| {
+            table
+                .context
+                .file_sizes
+                .list_blocks(table.id, header.saved_slot_count)
+        });
+        let mut blocks = layout.blocks.keys().copied();
+        for expected in expected_blocks.map(Some).chain([None]) {
+            check_equal("block", blocks.next(), expected)?;
+        }
+        Ok(())
+    }
+
+    /// `block` is in a validated layout.
+    fn create_decoder(&self, block: BlockId) -> BlockDecoder<'_> {
+        let (header, table) = &self.0[&block.table_id];
+        BlockDecoder {
             table,
-        })
+            slots: table
+                .context
+                .file_sizes
+                .get_block_slots(block, header.saved_slot_count),
+            list_count: header.get_list_count(),
+        }
     }
 
-    fn validate_columns(&self) -> Result<(), LoadError> {
-        let find_max_word = |bytes: &[u8]| {
-            bytes
-                .as_chunks()
-                .0
-                .iter()
-                .fold(0, |max, &word| u32::from_le_bytes(word).max(max))
-        };
-        let max_edge = self
-            .lists
-            .par_chunks(BYTES_PER_TASK)
-            .map(find_max_word)
-            .max();
-        check_below("edge", max_edge, Edge::new(self.header.slot_count, false).0)?;
-        check_below(
-            "slot state",
-            self.states.iter().copied().max(),
-            SlotState::Deleted as u8 + 1,
-        )
+    fn copy_states(&self) -> HashMap<u64, Vec<SlotState>> {
+        let tables = self.0.values();
+        tables
+            .map(|(header, table)| (table.id, table.slots.copy_states(header.saved_slot_count)))
+            .collect()
     }
 
-    fn load_table(self, is_live: impl Fn(u64) -> bool + Sync) -> Result<Arc<Table>, LoadError> {
-        self.validate_columns()?;
-        let Self {
-            header, mut table, ..
-        } = self;
-        table.adjacency.lists.copy_from_bytes(self.lists);
-        table.slots.rows.copy_from_bytes(self.rows);
-        table.slots.records.copy_from_bytes(self.records);
-        table.slots.states.copy_from_bytes(self.states);
+    fn create_tenants(
+        &self,
+        headers: &[TableHeader],
+        rows: SharedRows,
+    ) -> LoadResult<Vec<(u32, Tenant)>> {
+        let groups = Vec::from_iter(headers.chunk_by(|a, b| a.tenant == b.tenant));
+        for pair in groups.windows(2) {
+            check_below("preceding tenant", pair[0][0].tenant, pair[1][0].tenant)?;
+        }
+        let tenants = groups.into_par_iter().map(|headers| {
+            check_below("table count of a tenant", headers.len(), 3)?;
+            Ok((
+                headers[0].tenant,
+                self.create_tenant(&headers[0], headers.get(1), rows),
+            ))
+        });
+        tenants.collect()
+    }
 
-        // Free slots become deleted too. They are then reused only after a sweep, so the reuse
-        // invariant holds whatever edges the file contains.
+    fn create_tenant(
+        &self,
+        current: &TableHeader,
+        previous: Option<&TableHeader>,
+        rows: SharedRows,
+    ) -> Tenant {
+        let slots = 0..current.slot_count;
+        let current = self.finish_table(current, |row| rows.is_live(row));
+        // The migration restarts, so the rows that it has copied are dropped from the previous table.
+        let previous = previous.map(|header| {
+            let searchable = slots.filter(|&slot| current.slots.get_state(slot).is_searchable());
+            let copied_rows: HashSet<u64> =
+                searchable.map(|slot| current.slots.get_row(slot)).collect();
+            self.finish_table(header, |row| {
+                rows.is_live(row) && !copied_rows.contains(&row)
+            })
+        });
+        let tables = Tables { current, previous };
+        let row_count = tables
+            .iter()
+            .map(|table| table.state.lock().get_live_count() as u64)
+            .sum();
+        Tenant::new(tables, row_count)
+    }
+
+    /// Deletes the rows that are not live, and restores the table's bookkeeping.
+    fn finish_table(
+        &self,
+        header: &TableHeader,
+        is_live: impl Fn(u64) -> bool + Sync,
+    ) -> Arc<Table> {
+        let table = &self.0[&header.table_id].1;
         let slots = &table.slots;
-        let deleted_count = (0..header.slot_count)
+        let mut dead_slots: Vec<u32> = (0..header.slot_count)
             .into_par_iter()
             .with_min_len(SLOTS_PER_TASK)
             .filter(|&slot| {
                 !(slots.get_state(slot).is_searchable() && is_live(slots.get_row(slot)))
             })
-            .map(|slot| slots.set_state(slot, SlotState::Deleted))
-            .count();
-
+            .collect();
         let mut state = table.state.lock();
+        state.deleted_count = dead_slots.len();
+        // Free slots become deleted too. They are then reused only after a sweep, so the reuse
+        // invariant holds whatever edges the files contain.
+        dead_slots.retain(|&slot| {
+            let was_free = slots.get_state(slot) == SlotState::Free;
+            slots.set_state(slot, SlotState::Deleted);
+            was_free
+        });
+        state.loaded_free_slots = dead_slots;
         state.slot_count = header.slot_count;
-        state.deleted_count = deleted_count;
         state.append_count = header.slot_count.into();
-        state.entry_points = Arc::new(header.entry_points);
+        state.entry_points = Arc::new(header.entry_points.clone());
         state.change_count = header.change_count;
         state.checked_change_count = header.checked_change_count;
-        state.calibrations = header.calibrations;
+        state.calibrations = header.calibrations.clone();
+        state.workload.shift_scores = header.shift_scores;
         if header.has_graph {
             table.enable_graph(&mut state);
         }
-        drop(state);
-        Ok(table.into())
+        table.clone()
     }
 }
 
-struct FileReader<'a> {
-    bytes: &'a [u8],
-    offset: usize,
-}
-
-impl<'a> FileReader<'a> {
-    fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], LoadError> {
-        let (offset, file_length) = (self.offset, self.bytes.len());
-        let bytes = self
-            .bytes
-            .get(offset..offset.saturating_add(length))
-            .ok_or_else(|| {
-                LoadError::Malformed(format!(
-                    "{length} bytes at offset={offset} exceed file_length={file_length}"
-                ))
-            })?;
-        self.offset += length;
-        Ok(bytes)
+impl TableHeader {
+    fn get_list_count(&self) -> u32 {
+        if self.has_graph { self.slot_count } else { 0 }
     }
 
-    fn read_u32(&mut self) -> Result<u32, LoadError> {
-        self.read_bytes(size_of::<u32>())
-            .map(bytemuck::pod_read_unaligned)
-    }
-
-    fn read_header<T: DeserializeOwned>(&mut self) -> Result<T, LoadError> {
-        let offset = self.offset;
-        let length = self.read_u32()?;
-        postcard::from_bytes(self.read_bytes(length as usize)?)
-            .map_err(|error| LoadError::Malformed(format!("header at offset={offset}: {error}")))
-    }
-
-    fn read_column(
-        &mut self,
-        column: &Column<impl Element>,
-        slot_count: u32,
-    ) -> Result<&'a [u8], LoadError> {
-        self.offset = self.offset.next_multiple_of(COLUMN_ALIGNMENT);
-        self.read_bytes(
-            column
-                .get_bytes_per_slot()
-                .saturating_mul(slot_count as usize),
-        )
+    fn validate(&self, dimension: usize) -> LoadResult {
+        check_below("table_id", self.table_id, COUNTER_LIMIT)?;
+        check_below("change_count", self.change_count, COUNTER_LIMIT)?;
+        check_below("slot_count", self.slot_count, MAX_SLOT_COUNT)?;
+        check_below(
+            "saved_slot_count",
+            self.saved_slot_count,
+            self.slot_count + 1,
+        )?;
+        for &slot in &self.entry_points {
+            check_below("entry_point", slot, self.get_list_count())?;
+        }
+        if self.center.is_empty() {
+            return Ok(());
+        }
+        check_equal("center dimension", self.center.len(), dimension)
     }
 }

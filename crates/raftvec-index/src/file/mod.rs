@@ -1,47 +1,137 @@
-//! The index file.
+//! Incremental index files.
 //!
-//! After `MAGIC` and `FORMAT_VERSION` come a `FileHeader` and, for each table, a `TableHeader` and
-//! the columns in their in-memory layout: edge lists (if it has a graph), rows, records and states.
-//! Headers are postcard with a u32 length prefix. Columns start at multiples of `COLUMN_ALIGNMENT`.
-//! Checksums are the snapshot repository's job.
+//! A table is saved in *blocks* of consecutive slots, each with two kinds of [`Content`]. Per content,
+//! a block is one section of a *base file*, which holds all its slots, followed by any number of
+//! sections of *delta files*, which hold what changed between two saves. The *root* describes the
+//! tables and says which sections are current. Checksums are the [`FileStore`]'s job.
 
+mod decode;
+mod edge_delta;
+mod encode;
+mod in_place;
+mod layout;
 mod load;
+mod parse;
+mod read;
 mod save;
+mod section;
 
-pub use load::LoadError;
+use std::ops::Range;
+
+use bytes::Bytes;
+pub(crate) use in_place::{InPlaceView, SavedBlocks, SavedLists, SavedRecords, copy_loaded_block};
+use layout::Layout;
 pub(crate) use load::load_tenants;
-pub use save::IndexCapture;
+pub use parse::LoadError;
+pub(crate) use save::SaveHistory;
+pub use save::{IndexCapture, SavedIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::IndexConfig;
 use crate::calibration::Calibrations;
+use crate::workload::ShiftScores;
 
-const MAGIC: [u8; 4] = *b"RVIX";
-const FORMAT_VERSION: u32 = 1;
-const COLUMN_ALIGNMENT: usize = 64;
+/// The root and every file start with a magic and the format version (little-endian u32).
+const SIGNATURE: &[u8] = b"RVIX\x03\x00\x00\x00";
 
 const _: () = assert!(
     cfg!(target_endian = "little"),
-    "columns are stored in little-endian byte order"
+    "slots are stored in little-endian byte order"
 );
 
-#[derive(Serialize, Deserialize)]
-struct FileHeader {
-    config: IndexConfig,
-    /// The file holds every row that is live at this log index.
-    position: u64,
-    table_count: u64,
+/// Identifies a file of a [`FileStore`] by its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId {
+    /// Hash of the content.
+    pub hash: u128,
+    /// Length of the content in bytes.
+    pub length: u64,
 }
 
-/// Tables are in ascending order of `tenant`. A tenant's second table is its previous one.
+/// Storage for immutable files. It may drop any file that is not pinned.
+pub trait FileStore: Sync {
+    /// Why a file cannot be read or written.
+    type Error: std::fmt::Display;
+
+    /// Pins `file` and returns true, unless it no longer exists.
+    fn pin_file(&self, file: FileId) -> bool;
+
+    /// Returns the verified content of `file`. A loaded index keeps it until its first maintenance.
+    fn read_file(&self, file: FileId) -> Result<Bytes, Self::Error>;
+
+    /// Stores and pins a file.
+    fn write_file(&self, bytes: &[u8]) -> Result<FileId, Self::Error>;
+}
+
+/// The granularity of a save. Tests use smaller values.
+#[derive(Clone, Copy)]
+pub(crate) struct FileSizes {
+    /// At most 2^16. Part of the file format.
+    pub block_slot_count: u32,
+    /// A file takes no further section once it has this length.
+    pub target_file_bytes: u64,
+}
+
+impl Default for FileSizes {
+    fn default() -> Self {
+        Self {
+            // A block's edge lists stay in the L2 cache while a load applies their deltas.
+            block_slot_count: 8192,
+            target_file_bytes: 16 << 20,
+        }
+    }
+}
+
+impl FileSizes {
+    fn list_blocks(self, table_id: u64, slot_count: u32) -> impl Iterator<Item = BlockId> {
+        (0..slot_count.div_ceil(self.block_slot_count))
+            .map(move |index| BlockId { table_id, index })
+    }
+
+    fn get_block_slots(self, block: BlockId, slot_count: u32) -> Range<u32> {
+        let start = block.index * self.block_slot_count;
+        start..slot_count.min(start + self.block_slot_count)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct BlockId {
+    table_id: u64,
+    index: u32,
+}
+
+/// No file mixes these, because codes can be recomputed from the rows and a graph cannot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    /// States, row numbers and edge lists.
+    Graph,
+    Codes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Root {
+    config: IndexConfig,
+    /// The files hold every row that is live at this log index.
+    position: u64,
+    /// In ascending order of `tenant`. A tenant's second table is its previous one.
+    tables: Vec<TableHeader>,
+    graph: Layout,
+    codes: Layout,
+}
+
 #[derive(Serialize, Deserialize)]
 struct TableHeader {
     tenant: u32,
+    table_id: u64,
     center: Vec<f32>,
+    /// The number of slots in the blocks.
+    saved_slot_count: u32,
+    /// Includes the slots that were added during the save, to which edges may lead.
     slot_count: u32,
     has_graph: bool,
     entry_points: Vec<u32>,
     change_count: u64,
     checked_change_count: u64,
     calibrations: Calibrations,
+    shift_scores: ShiftScores,
 }

@@ -1,21 +1,75 @@
-//! Writes an index while it changes.
+//! Writes what changed since the previous save, while the index keeps changing.
 
-use std::io::{self, BufWriter, Write};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytemuck::cast_slice;
-use raftvec_mutation::Mutation;
-use serde::Serialize;
+use hashbrown::HashMap;
 
-use super::{COLUMN_ALIGNMENT, FORMAT_VERSION, FileHeader, MAGIC, TableHeader};
+use super::encode::{TableEncoder, TakenChanges};
+use super::layout::{Layout, select_small_files};
+use super::section::{Section, SectionWriter, append_value, parse_sections};
+use super::{Content, FileId, FileStore, Root, SIGNATURE};
 use crate::context::Context;
-use crate::graph::MAX_DEGREE;
 use crate::slots::SlotState;
 use crate::table::{Pin, Table};
 use crate::tenant::Tables;
 
-const BUFFER_BYTES: usize = 256 << 10;
+/// The result of [`IndexCapture::save`]. All its files are pinned.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedIndex {
+    /// The argument for [`GenerationIndex::load`](crate::GenerationIndex::load), which the caller
+    /// stores.
+    pub root: Vec<u8>,
+    /// The files that a load requires.
+    pub graph_files: Vec<FileId>,
+    /// The files whose content a load can recompute from the rows.
+    pub code_files: Vec<FileId>,
+}
+
+/// What the files of one save hold.
+#[derive(Default)]
+pub(super) struct Checkpoint {
+    pub graph: Layout,
+    pub codes: Layout,
+    /// By table id.
+    pub states: HashMap<u64, Vec<SlotState>>,
+}
+
+impl Checkpoint {
+    /// Pins the files that exist, and returns the number of the others.
+    fn pin_files(&self, store: &impl FileStore) -> usize {
+        let files = self.graph.list_files().chain(self.codes.list_files());
+        files.filter(|&file| !store.pin_file(file)).count()
+    }
+}
+
+/// The saves that the next one can build on.
+///
+/// The caller may discard a completed save, for example if the disk fills up before its snapshot is
+/// published. The next save notices that its files are gone, and builds on the one before it.
+#[derive(Default)]
+pub(crate) struct SaveHistory {
+    pub(super) confirmed: Option<Checkpoint>,
+    /// The newest save, and the changes between `confirmed` and it.
+    unconfirmed: Option<(Checkpoint, Vec<TakenChanges>)>,
+}
+
+impl SaveHistory {
+    /// Afterwards the tables' change records are relative to the returned checkpoint.
+    fn select_checkpoint(&mut self, store: &impl FileStore) -> &Checkpoint {
+        if let Some((newest, changes)) = self.unconfirmed.take() {
+            let missing_count = newest.pin_files(store);
+            let is_more_complete = |older: &Checkpoint| older.pin_files(store) < missing_count;
+            if missing_count > 0 && self.confirmed.as_ref().is_some_and(is_more_complete) {
+                changes.into_iter().for_each(TakenChanges::return_to_table);
+            } else {
+                self.confirmed = Some(newest);
+            }
+        }
+        self.confirmed.get_or_insert_default()
+    }
+}
 
 /// Keeps the rows of one log position in an index until they are saved.
 pub struct IndexCapture {
@@ -51,145 +105,153 @@ impl IndexCapture {
         }
     }
 
-    /// Streams the index file to `writer` while appends, maintenance and searches continue.
+    /// Saves the index while appends, maintenance and searches continue. It reuses the files of the
+    /// previous save or load that `store` still has.
     ///
     /// # Errors
     ///
-    /// Returns the first error of `writer`.
-    pub fn save(&self, writer: &mut impl Write) -> io::Result<()> {
-        self.write_file(writer)
-    }
-
-    fn write_file(&self, writer: &mut dyn Write) -> io::Result<()> {
+    /// Returns the first write error of `store`. The next save then includes this one's changes.
+    pub fn save<S: FileStore>(&self, store: &S) -> Result<SavedIndex, S::Error> {
+        let mut history = self.context.save_history.lock();
         let link_count = self.context.link_count.load(Ordering::Relaxed);
-        let mut writer = FileWriter {
-            output: BufWriter::with_capacity(BUFFER_BYTES, writer),
-            offset: 0,
+        let previous = history.select_checkpoint(store);
+        let mut encoders = Vec::from_iter(self.tables.iter().map(|captured| {
+            let saved_states = previous.states.get(&captured.table.id);
+            TableEncoder::new(&captured.table, saved_states.map_or(&[], Vec::as_slice))
+        }));
+        let result = self.write_files(store, previous, &mut encoders);
+        let (states, changes): (_, Vec<_>) = std::iter::zip(&self.tables, encoders)
+            .map(|(captured, encoder)| ((captured.table.id, encoder.states), encoder.changes))
+            .unzip();
+        let root = match result {
+            Ok(root) => root,
+            Err(error) => {
+                changes.into_iter().for_each(TakenChanges::return_to_table);
+                return Err(error);
+            }
         };
-        writer.write_bytes(&MAGIC)?;
-        writer.write_bytes(&FORMAT_VERSION.to_le_bytes())?;
-        writer.write_header(&FileHeader {
-            config: self.context.config,
-            position: self.position,
-            table_count: self.tables.len() as u64,
-        })?;
-        for captured in &self.tables {
-            write_table(&mut writer, captured.tenant, &captured.table)?;
-        }
-        writer.output.flush()?;
+        let mut saved = SavedIndex {
+            root: SIGNATURE.to_vec(),
+            graph_files: root.graph.list_files().collect(),
+            code_files: root.codes.list_files().collect(),
+        };
+        append_value(&mut saved.root, &root);
+        let Root { graph, codes, .. } = root;
+        history.unconfirmed = Some((
+            Checkpoint {
+                graph,
+                codes,
+                states,
+            },
+            changes,
+        ));
         self.context
             .saved_link_count
-            .fetch_max(link_count, Ordering::Relaxed);
+            .store(link_count, Ordering::Relaxed);
+        Ok(saved)
+    }
+
+    fn write_files<S: FileStore>(
+        &self,
+        store: &S,
+        previous: &Checkpoint,
+        encoders: &mut [TableEncoder],
+    ) -> Result<Root, S::Error> {
+        let mut write_content = |content, layout: &Layout| {
+            let writer = ContentWriter {
+                store,
+                content,
+                layout: layout.clone(),
+                target_file_bytes: self.context.file_sizes.target_file_bytes,
+            };
+            writer.write_files(encoders)
+        };
+        Ok(Root {
+            config: self.context.config,
+            position: self.position,
+            graph: write_content(Content::Graph, &previous.graph)?,
+            codes: write_content(Content::Codes, &previous.codes)?,
+            tables: std::iter::zip(&self.tables, encoders)
+                .map(|(captured, encoder)| encoder.create_header(captured.tenant))
+                .collect(),
+        })
+    }
+}
+
+/// Brings the layout of one content up to date.
+struct ContentWriter<'a, S> {
+    store: &'a S,
+    content: Content,
+    layout: Layout,
+    target_file_bytes: u64,
+}
+
+impl<S: FileStore> ContentWriter<'_, S> {
+    fn write_files(mut self, encoders: &mut [TableEncoder]) -> Result<Layout, S::Error> {
+        let missing_files = self
+            .layout
+            .list_files()
+            .filter(|&file| !self.store.pin_file(file));
+        for file in Vec::from_iter(missing_files) {
+            self.layout.invalidate_file(file);
+        }
+        self.merge_small_delta_files()?;
+        self.write_sections(encoders)?;
+        self.layout.remove_unused_files();
+        Ok(self.layout)
+    }
+
+    fn merge_small_delta_files(&mut self) -> Result<(), S::Error> {
+        let mut writer = SectionWriter::new(self.store, self.target_file_bytes);
+        for file in select_small_files(self.layout.delta_files.keys(), self.target_file_bytes) {
+            let bytes = self.store.read_file(file).ok();
+            let Some(Ok(sections)) = bytes.as_deref().map(parse_sections) else {
+                self.layout.invalidate_file(file);
+                continue;
+            };
+            self.layout.delta_files.remove(&file);
+            let mut current = sections
+                .iter()
+                .filter(|section| self.layout.is_current_delta(section));
+            current.try_for_each(|section| writer.add_section(section))?;
+        }
+        self.layout.add_delta_files(writer.finish()?);
         Ok(())
     }
-}
 
-/// The states are copied first and define the file's contents. A slot that is linked in the copy has
-/// all its edges by then. One that is linked later is saved as unlinked, without any edges.
-fn write_table(writer: &mut FileWriter, tenant: u32, table: &Table) -> io::Result<()> {
-    let (header, mut states) = copy_metadata(tenant, table);
-    writer.write_header(&header)?;
-    if header.has_graph {
-        writer.start_column()?;
-        for slot in 0..header.slot_count {
-            let mut words = [0; MAX_DEGREE];
-            if is_graph_node(&states, slot) {
-                let list = table.adjacency.lock_list(slot);
-                let edges = list
-                    .iter()
-                    .filter(|edge| is_graph_node(&states, edge.get_target()));
-                words
-                    .iter_mut()
-                    .zip(edges)
-                    .for_each(|(word, edge)| *word = edge.0);
+    fn write_sections(&mut self, encoders: &mut [TableEncoder]) -> Result<(), S::Error> {
+        let mut delta_sizes = BTreeMap::new();
+        for encoder in &*encoders {
+            delta_sizes.extend(encoder.list_blocks().filter_map(|block| {
+                Some((block, encoder.estimate_delta_bytes(self.content, block)?))
+            }));
+        }
+        self.layout.plan_save(&delta_sizes, self.target_file_bytes);
+
+        let mut bases = SectionWriter::new(self.store, self.target_file_bytes);
+        let mut deltas = SectionWriter::new(self.store, self.target_file_bytes);
+        let mut payload = Vec::new();
+        for encoder in encoders {
+            for block in encoder.list_blocks() {
+                payload.clear();
+                let writer = if !self.layout.blocks.contains_key(&block) {
+                    encoder.encode_base(self.content, block, &mut payload);
+                    &mut bases
+                } else if delta_sizes[&block] > 0 {
+                    encoder.encode_delta(self.content, block, &mut payload);
+                    &mut deltas
+                } else {
+                    continue;
+                };
+                writer.add_section(&Section {
+                    block,
+                    sequence: self.layout.sequence,
+                    payload: &payload,
+                })?;
             }
-            writer.write_bytes(cast_slice(&words))?;
         }
-    }
-    writer.start_column()?;
-    for slot in 0..header.slot_count {
-        writer.write_bytes(&table.slots.get_row(slot).to_le_bytes())?;
-    }
-    write_records(writer, table, &states)?;
-
-    if raftvec_mutation::is_enabled(Mutation::WrongIndexPosition) && header.has_graph {
-        let unlinked = states
-            .iter_mut()
-            .filter(|state| **state == SlotState::Unlinked);
-        unlinked.for_each(|state| *state = SlotState::Linked);
-    }
-    writer.start_column()?;
-    writer.write_bytes(cast_slice(&states))
-}
-
-fn write_records(writer: &mut FileWriter, table: &Table, states: &[SlotState]) -> io::Result<()> {
-    writer.start_column()?;
-    let mut buffer = vec![0; table.quantizer.get_record_word_count()];
-    for (slot, state) in (0..).zip(states) {
-        if state.is_searchable() {
-            writer.write_bytes(cast_slice(table.slots.get_record(slot).0))?;
-        } else {
-            // The capture's pin does not keep an append from reusing this slot. The lock does.
-            let guard = table.state.lock();
-            buffer.copy_from_slice(table.slots.get_record(slot).0);
-            drop(guard);
-            writer.write_bytes(cast_slice(&buffer))?;
-        }
-    }
-    Ok(())
-}
-
-fn copy_metadata(tenant: u32, table: &Table) -> (TableHeader, Vec<SlotState>) {
-    let slot_count = table.state.lock().slot_count;
-    let states: Vec<SlotState> = (0..slot_count)
-        .map(|slot| table.slots.get_state(slot))
-        .collect();
-    // Read after the states, so that `has_graph` is set if any of them is linked.
-    let state = table.state.lock();
-    let header = TableHeader {
-        tenant,
-        center: table.quantizer.get_center().to_vec(),
-        slot_count,
-        has_graph: state.has_graph,
-        entry_points: state
-            .entry_points
-            .iter()
-            .copied()
-            .filter(|&slot| is_graph_node(&states, slot))
-            .collect(),
-        change_count: state.change_count,
-        checked_change_count: state.checked_change_count,
-        calibrations: state.calibrations.clone(),
-    };
-    (header, states)
-}
-
-fn is_graph_node(states: &[SlotState], slot: u32) -> bool {
-    matches!(
-        states.get(slot as usize),
-        Some(SlotState::Linked | SlotState::Deleted)
-    )
-}
-
-struct FileWriter<'a> {
-    output: BufWriter<&'a mut dyn Write>,
-    offset: usize,
-}
-
-impl FileWriter<'_> {
-    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.offset += bytes.len();
-        self.output.write_all(bytes)
-    }
-
-    fn write_header(&mut self, header: &impl Serialize) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(header).map_err(io::Error::other)?;
-        self.write_bytes(&(bytes.len() as u32).to_le_bytes())?;
-        self.write_bytes(&bytes)
-    }
-
-    fn start_column(&mut self) -> io::Result<()> {
-        let padding = self.offset.next_multiple_of(COLUMN_ALIGNMENT) - self.offset;
-        self.write_bytes(&[0; COLUMN_ALIGNMENT][..padding])
+        self.layout.add_base_files(bases.finish()?);
+        self.layout.add_delta_files(deltas.finish()?);
+        Ok(())
     }
 }

@@ -1,11 +1,15 @@
 //! Fixed-size edge lists that are read without a lock.
+//!
+//! An edge keeps its word until it is removed, so a save writes one word per added or removed edge.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::column::Column;
-use crate::kernels::prefetch_slice;
+use crate::file::{SavedBlocks, SavedLists};
+use crate::kernels::{find_equal_words, prefetch_slice};
 
 /// A list fills two cache lines.
 pub(crate) const MAX_DEGREE: usize = 32;
@@ -15,18 +19,13 @@ const LOCK_COUNT: usize = 1 << 16;
 /// holds at most one.
 static LIST_LOCKS: [Mutex<()>; LOCK_COUNT] = [const { Mutex::new(()) }; LOCK_COUNT];
 
-/// `(target + 1) << 1 | is_anchor`. A zero word ends a list, so zeroed memory holds empty lists.
+/// `(target + 1) << 1 | is_anchor`. A zero word is vacant, so zeroed memory holds empty lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Edge(pub u32);
 
 impl Edge {
     pub fn new(target: u32, is_anchor: bool) -> Self {
         Self((target + 1) << 1 | u32::from(is_anchor))
-    }
-
-    #[inline(always)]
-    fn from_word(word: u32) -> Option<Self> {
-        (word > 1).then_some(Self(word))
     }
 
     #[inline(always)]
@@ -39,21 +38,49 @@ impl Edge {
     }
 }
 
+/// Clones share the columns.
+#[derive(Clone)]
 pub(crate) struct Adjacency {
-    pub lists: Column<AtomicU32>,
+    pub lists: Arc<Column<AtomicU32>>,
+    /// For each list, a bit per word that changed since the last save. Written under its lock.
+    change_masks: Arc<Column<AtomicU32>>,
+    saved_lists: Option<Arc<SavedBlocks<SavedLists>>>,
 }
 
 impl Adjacency {
     pub fn new() -> Self {
         Self {
-            lists: Column::new(MAX_DEGREE),
+            lists: Column::new(MAX_DEGREE).into(),
+            change_masks: Column::new(1).into(),
+            saved_lists: None,
         }
+    }
+
+    /// Returns a clone whose `iter_edges` reads a list from `saved_lists` if it is there.
+    pub fn with_saved_lists(&self, saved_lists: Arc<SavedBlocks<SavedLists>>) -> Self {
+        Self {
+            saved_lists: Some(saved_lists),
+            ..self.clone()
+        }
+    }
+
+    pub fn reserve(&self, slot_count: u32) {
+        self.lists.reserve(slot_count);
+        self.change_masks.reserve(slot_count);
+    }
+
+    pub fn get_bytes_per_slot(&self) -> usize {
+        self.lists.get_bytes_per_slot() + self.change_masks.get_bytes_per_slot()
     }
 
     /// During a concurrent write, the result may mix edges of the old and the new list.
     #[inline(always)]
     pub fn iter_edges(&self, slot: u32) -> impl Iterator<Item = Edge> {
-        iter_list(self.lists.get(slot))
+        let saved = self
+            .saved_lists
+            .as_ref()
+            .and_then(|saved| saved.find_list(slot));
+        iter_list(saved.unwrap_or_else(|| load_words(self.lists.get(slot))))
     }
 
     #[inline(always)]
@@ -61,32 +88,62 @@ impl Adjacency {
         prefetch_slice(self.lists.get(slot));
     }
 
+    pub fn count_changed_words(&self, slot: u32) -> usize {
+        self.change_masks.get(slot)[0]
+            .load(Ordering::Relaxed)
+            .count_ones() as usize
+    }
+
     pub fn lock_list(&self, slot: u32) -> LockedList<'_> {
         let words = self.lists.get(slot);
-        let lock_index = words.as_ptr().addr() / size_of::<[u32; MAX_DEGREE]>() % LOCK_COUNT;
         LockedList {
             words,
-            _guard: LIST_LOCKS[lock_index].lock(),
+            change_mask: &self.change_masks.get(slot)[0],
+            _guard: get_lock(words).lock(),
         }
     }
 }
 
+fn get_lock(words: &[AtomicU32]) -> &'static Mutex<()> {
+    &LIST_LOCKS[words.as_ptr().addr() / size_of::<[u32; MAX_DEGREE]>() % LOCK_COUNT]
+}
+
 #[inline(always)]
-fn iter_list(words: &[AtomicU32]) -> impl Iterator<Item = Edge> {
-    words
-        .iter()
-        .map_while(|word| Edge::from_word(word.load(Ordering::Acquire)))
+fn load_words(words: &[AtomicU32]) -> [u32; MAX_DEGREE] {
+    let words = &words[..MAX_DEGREE];
+    std::array::from_fn(|index| words[index].load(Ordering::Acquire))
+}
+
+/// Skips the vacant words without a branch, because their positions are unpredictable.
+#[inline(always)]
+fn iter_list(words: [u32; MAX_DEGREE]) -> impl Iterator<Item = Edge> {
+    let (mut edges, mut count) = ([Edge(0); MAX_DEGREE], 0);
+    for word in words {
+        edges[count] = Edge(word);
+        count += usize::from(word >= Edge::new(0, false).0);
+    }
+    edges.into_iter().take(count)
+}
+
+/// Returns the indexes of the set bits of `mask` in ascending order.
+pub(crate) fn iter_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = mask.trailing_zeros() as usize;
+        mask &= mask.checked_sub(1)?;
+        Some(index)
+    })
 }
 
 /// An edge list that no other thread writes.
 pub(crate) struct LockedList<'a> {
     words: &'a [AtomicU32],
+    change_mask: &'a AtomicU32,
     _guard: MutexGuard<'static, ()>,
 }
 
 impl LockedList<'_> {
     pub fn iter(&self) -> impl Iterator<Item = Edge> {
-        iter_list(self.words)
+        iter_list(load_words(self.words))
     }
 
     pub fn to_vec(&self) -> Vec<Edge> {
@@ -95,10 +152,40 @@ impl LockedList<'_> {
         edges
     }
 
+    /// Writes only the words of the edges that are added or removed.
     pub fn set_edges(&self, edges: &[Edge]) {
         debug_assert!(edges.len() <= MAX_DEGREE);
-        for (index, word) in self.words.iter().enumerate() {
-            word.store(edges.get(index).map_or(0, |edge| edge.0), Ordering::Release);
+        let words = load_words(self.words);
+        let (mut kept_words, mut added_edges) = (0, 0);
+        for (index, edge) in edges.iter().enumerate() {
+            let matches = find_equal_words(&words, edge.0);
+            kept_words |= matches & matches.wrapping_neg();
+            added_edges |= u32::from(matches == 0) << index;
         }
+        let mut added = iter_set_bits(added_edges).map(|index| edges[index].0);
+        for index in iter_set_bits(!kept_words) {
+            let word = added.next().unwrap_or(0);
+            if word != words[index] {
+                self.set_word(index, word);
+            }
+        }
+    }
+
+    fn set_word(&self, index: usize, word: u32) {
+        self.words[index].store(word, Ordering::Release);
+        self.mark_changed(1 << index);
+    }
+
+    pub fn mark_changed(&self, mask: u32) {
+        let old_mask = self.change_mask.load(Ordering::Relaxed);
+        self.change_mask.store(old_mask | mask, Ordering::Relaxed);
+    }
+
+    /// Returns the words, and the mask of those that changed since the last call.
+    pub fn take_changes(&self) -> ([u32; MAX_DEGREE], u32) {
+        (
+            load_words(self.words),
+            self.change_mask.swap(0, Ordering::Relaxed),
+        )
     }
 }

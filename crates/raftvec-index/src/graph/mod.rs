@@ -13,26 +13,28 @@ mod slot_set;
 
 use std::sync::Arc;
 
-pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE};
+pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE, iter_set_bits};
 pub(crate) use beam::{BeamSearch, Candidate};
 pub(crate) use slot_set::SlotSet;
 
+use crate::file::InPlaceView;
 use crate::slots::Slots;
 use crate::table::{Pin, Table, TableState};
 
 /// Access to a table's graph for the duration of one operation.
 pub(crate) struct Graph<'a> {
-    slots: &'a Slots,
-    adjacency: &'a Adjacency,
+    pub slots: &'a Slots,
+    pub adjacency: &'a Adjacency,
     entry_points: Arc<Vec<u32>>,
     _pin: Pin,
 }
 
 impl<'a> Graph<'a> {
-    pub fn new(table: &'a Table, state: &TableState) -> Self {
+    /// `view` is the `in_place_view` of `state`.
+    pub fn new(table: &'a Table, view: Option<&'a InPlaceView>, state: &TableState) -> Self {
         Self {
-            slots: &table.slots,
-            adjacency: &table.adjacency,
+            slots: view.map_or(&table.slots, |view| &view.slots),
+            adjacency: view.map_or(&table.adjacency, |view| &view.adjacency),
             entry_points: state.entry_points.clone(),
             _pin: state.pin.clone(),
         }

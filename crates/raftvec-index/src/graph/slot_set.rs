@@ -18,6 +18,14 @@ impl SlotSet {
         was_absent
     }
 
+    pub fn insert_all(&mut self, other: &Self) {
+        self.words
+            .resize(self.words.len().max(other.words.len()), 0);
+        for (word, other_word) in self.words.iter_mut().zip(&other.words) {
+            *word |= other_word;
+        }
+    }
+
     #[inline(always)]
     pub fn remove(&mut self, slot: u32) {
         let (index, mask) = locate_bit(slot);
@@ -30,6 +38,16 @@ impl SlotSet {
     pub fn contains(&self, slot: u32) -> bool {
         let (index, mask) = locate_bit(slot);
         self.words.get(index).is_some_and(|word| word & mask != 0)
+    }
+}
+
+impl FromIterator<u32> for SlotSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(slots: I) -> Self {
+        let mut set = Self::default();
+        for slot in slots {
+            set.insert(slot);
+        }
+        set
     }
 }
 

@@ -39,11 +39,24 @@ pub(super) struct Sweep {
     grace_period: GracePeriod,
     deleted_slots: Vec<u32>,
     deleted_set: SlotSet,
+    /// This sweep's part of the table's `deleted_count`.
+    dead_count: usize,
 }
 
 impl Sweep {
     pub fn start_if_due(table: &Table) -> Option<Self> {
         let mut state = table.state.lock();
+        if !state.loaded_free_slots.is_empty() {
+            // Few edges lead to these, so sweeping them alone costs little more than one pass.
+            let deleted_slots = std::mem::take(&mut state.loaded_free_slots);
+            return Some(Self {
+                phase: Phase::Repair { slots: None },
+                grace_period: state.start_grace_period(),
+                deleted_set: deleted_slots.iter().copied().collect(),
+                dead_count: deleted_slots.len(),
+                deleted_slots,
+            });
+        }
         if state.get_dead_count() <= state.slot_count as usize / SLOTS_PER_DEAD_SLOT {
             return None;
         }
@@ -57,6 +70,7 @@ impl Sweep {
             grace_period: state.start_grace_period(),
             deleted_slots: Vec::new(),
             deleted_set: SlotSet::default(),
+            dead_count: state.deleted_count,
         })
     }
 
@@ -145,7 +159,7 @@ impl Sweep {
             Phase::Free { .. } => {
                 // Reversed, so that appends fill the slots in ascending order.
                 state.free_slots.extend(self.deleted_slots.iter().rev());
-                state.deleted_count = 0;
+                state.deleted_count -= self.dead_count;
                 return Progress::Finished;
             }
         }

@@ -30,20 +30,17 @@ fn run_writer(shared: &RwLock<Fixture>) {
 
 fn measure_saved_recall(shared: &RwLock<Fixture>, queries: &[Vec<f32>]) -> f64 {
     let fixture = shared.read();
-    let (config, capture, rows) = (
-        fixture.config,
-        fixture.index.capture(POSITION),
-        fixture.rows.clone(),
-    );
+    let (capture, captured) = (fixture.index.capture(POSITION), fixture.clone());
     drop(fixture);
     thread::yield_now();
-    let bytes = save_capture(&capture);
+    let saved = capture.save(&*captured.store).unwrap();
     drop(capture);
-    let loaded = Fixture::load(config, &bytes, rows).unwrap();
+    let loaded = captured.load(&saved.root).unwrap();
     assert_eq!(
         loaded.index.get_row_count(TENANT),
         loaded.rows.iter_live().count() as u64
     );
+    captured.store.retain_files(&saved);
     loaded.measure_recall(queries, 10, None)
 }
 
@@ -82,9 +79,31 @@ fn searches_and_saves_are_correct_during_writes_and_parallel_maintenance() {
     let fixture = shared.into_inner();
     fixture.finish_maintenance();
     fixture.assert_graph_is_connected();
+    fixture.assert_same_slots(&fixture.reload());
     fixture.assert_recall(
         &Generator::new(DIMENSION, 1).sample_clustered(500),
         10,
         None,
     );
+}
+
+#[test]
+fn results_do_not_change_while_loaded_files_are_copied() {
+    let mut generator = Generator::new(DIMENSION, 3);
+    let original = Fixture::build(Metric::Euclidean, generator.sample_clustered(3000));
+    for _ in 0..50 {
+        let loaded = original.reload();
+        thread::scope(|scope| {
+            scope.spawn(|| loaded.finish_maintenance());
+            scope.spawn(|| loaded.finish_maintenance());
+            scope.spawn(|| loaded.save());
+            for query in generator.sample_clustered(20) {
+                assert_eq!(
+                    loaded.search(&query, 10, None),
+                    original.search(&query, 10, None)
+                );
+            }
+        });
+        original.assert_same_slots(&loaded);
+    }
 }

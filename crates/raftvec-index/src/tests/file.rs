@@ -32,8 +32,9 @@ fn loaded_index_keeps_its_graph_and_calibration() {
             original.search(&query, 10, None)
         );
     }
-    assert_eq!(loaded.list_unfindable_rows(0..1100), [0; 0]);
+    original.assert_same_slots(&loaded);
     assert_eq!(loaded.save(), original.save());
+    assert_eq!(loaded.list_unfindable_rows(0..1100), [0; 0]);
 }
 
 #[test]
@@ -50,7 +51,7 @@ fn file_holds_the_captured_rows_whatever_follows_the_capture() {
         let mut generator = Generator::new(DIMENSION, 2);
         let mut fixture = build_partly_linked(&mut generator);
         fixture.remove_rows(0..100);
-        let (capture, captured_rows) = (fixture.index.capture(POSITION), fixture.rows.clone());
+        let (capture, captured) = (fixture.index.capture(POSITION), fixture.clone());
         let later_vectors = generator.sample_clustered(300);
         let replay = |fixture: &mut Fixture| {
             fixture.remove_rows(1100 - removed_count..1100);
@@ -61,8 +62,8 @@ fn file_holds_the_captured_rows_whatever_follows_the_capture() {
         replay(&mut fixture);
         fixture.index.remove_tenant(TENANT);
 
-        let mut loaded =
-            Fixture::load(fixture.config, &save_capture(&capture), captured_rows).unwrap();
+        let saved = capture.save(&*captured.store).unwrap();
+        let mut loaded = captured.load(&saved.root).unwrap();
         assert_eq!(loaded.index.get_row_count(TENANT), 1000);
         assert_eq!(loaded.list_unfindable_rows(0..1100), [0; 0]);
         replay(&mut loaded);
@@ -96,10 +97,16 @@ fn index_can_be_saved_at_every_step_of_a_sweep_and_a_migration() {
 fn file_with_another_position_or_config_is_refused() {
     let fixture = Fixture::new(DIMENSION, Metric::Dot);
     let get_error = |config, position| {
-        GenerationIndex::load(config, position, &fixture.save(), &fixture.rows)
-            .err()
-            .unwrap()
-            .to_string()
+        GenerationIndex::load(
+            config,
+            position,
+            &fixture.save().root,
+            &*fixture.store,
+            &fixture.rows,
+        )
+        .err()
+        .unwrap()
+        .to_string()
     };
     assert_eq!(
         get_error(fixture.config, 43),
@@ -117,38 +124,54 @@ fn file_with_another_position_or_config_is_refused() {
     );
 }
 
+/// Returns an index and a save of it that has base and delta files.
+fn save_with_deltas(generator: &mut Generator) -> (Fixture, SavedIndex) {
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(300));
+    fixture.save();
+    fixture.remove_rows(0..10);
+    fixture.append_vectors(generator.sample_clustered(5));
+    fixture.finish_maintenance();
+    let saved = fixture.save();
+    (fixture, saved)
+}
+
 #[test]
-fn truncated_file_is_refused() {
-    let fixture = build_partly_linked(&mut Generator::new(DIMENSION, 4));
-    let bytes = fixture.save();
-    for length in (0..300).chain((300..bytes.len()).rev().step_by(997)) {
-        assert!(
-            GenerationIndex::load(fixture.config, POSITION, &bytes[..length], &fixture.rows)
-                .is_err()
-        );
+fn truncated_root_is_refused() {
+    let (fixture, saved) = save_with_deltas(&mut Generator::new(DIMENSION, 4));
+    for length in 0..saved.root.len() {
+        assert!(fixture.load(&saved.root[..length]).is_err());
     }
 }
 
 #[test]
 fn corrupted_file_is_refused_or_usable_without_a_panic() {
     let mut generator = Generator::new(DIMENSION, 5);
-    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(300));
-    fixture.remove_rows(0..30);
-    let original = fixture.save();
-    for iteration in 0..1500 {
-        let mut bytes = original.clone();
-        // The headers, the whole file and the states in turn.
-        let range = [0..128, 0..bytes.len(), bytes.len() - 300..bytes.len()][iteration % 3].clone();
-        for _ in 0..generator.rng.random_range(1..4) {
-            bytes[generator.rng.random_range(range.clone())] ^=
-                1 << generator.rng.random_range(0..8);
+    let (mut fixture, saved) = save_with_deltas(&mut generator);
+    let original_files = fixture.store.files.lock().clone();
+    for iteration in 0..3000 {
+        let (mut root, mut files) = (saved.root.clone(), original_files.clone());
+        let rng = &mut generator.rng;
+        // The root, the first headers of a file, a whole file and its length in turn.
+        let bytes = match iteration % 4 {
+            0 => &mut root,
+            _ => files.values_mut().choose(rng).unwrap(),
+        };
+        for _ in 0..rng.random_range(1..4) {
+            let offset = rng.random_range(0..if iteration % 4 == 1 { 100 } else { bytes.len() });
+            bytes[offset] ^= 1 << rng.random_range(0..8);
         }
-        if let Ok(mut loaded) = Fixture::load(fixture.config, &bytes, fixture.rows.clone()) {
+        if iteration % 4 == 3 {
+            bytes.truncate(rng.random_range(0..bytes.len()));
+        }
+        fixture.store = Default::default();
+        *fixture.store.files.lock() = files;
+        if let Ok(mut loaded) = fixture.load(&root) {
             for k in [1, 5, 10, 20, 50, 100] {
                 loaded.search(&generator.sample_clustered(1)[0], k, None);
                 loaded.run_maintenance();
                 loaded.append_vectors(generator.sample_clustered(2));
             }
+            loaded.save();
         }
     }
 }

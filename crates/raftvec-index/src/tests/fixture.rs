@@ -6,7 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::prelude::*;
 
-use crate::graph::{Edge, SlotSet};
+use super::store::MemoryStore;
+use crate::context::Context;
+use crate::file::{FileSizes, copy_loaded_block};
+use crate::graph::{Edge, Graph, SlotSet};
 use crate::planner::CostModel;
 use crate::slots::SlotState;
 use crate::*;
@@ -52,20 +55,22 @@ impl RowSource for CountingRows<'_> {
     }
 }
 
-/// Creates an index that plans as if its tenants were 32 times as large.
+/// Creates an index that plans as if its tenants were 32 times as large, and has small files.
 pub fn create_index(config: IndexConfig) -> GenerationIndex {
     let default = CostModel::new(config.dimension);
     let cost_model = CostModel {
         expansion_cost: default.expansion_cost / 32,
         filter_cost: default.filter_cost / 32.0,
     };
-    GenerationIndex::with_cost_model(config, cost_model)
-}
-
-pub fn save_capture(capture: &IndexCapture) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    capture.save(&mut bytes).unwrap();
-    bytes
+    let file_sizes = FileSizes {
+        block_slot_count: 64,
+        target_file_bytes: 32 << 10,
+    };
+    GenerationIndex::with_context(Context {
+        cost_model,
+        file_sizes,
+        ..Context::new(config)
+    })
 }
 
 #[derive(Clone)]
@@ -73,6 +78,7 @@ pub struct Fixture {
     pub config: IndexConfig,
     pub index: Arc<GenerationIndex>,
     pub rows: Rows,
+    pub store: Arc<MemoryStore>,
 }
 
 impl Fixture {
@@ -82,6 +88,7 @@ impl Fixture {
             config,
             index: create_index(config).into(),
             rows: Rows::default(),
+            store: Arc::default(),
         }
     }
 
@@ -92,23 +99,26 @@ impl Fixture {
         fixture
     }
 
-    pub fn load(config: IndexConfig, bytes: &[u8], rows: Rows) -> Result<Self, LoadError> {
-        let index = create_index(config)
-            .load_file(POSITION, bytes, &rows)?
-            .into();
+    /// Returns a fixture with the same rows and store, and the index that `root` describes.
+    pub fn load(&self, root: &[u8]) -> Result<Self, LoadError> {
+        let index =
+            create_index(self.config).load_files(POSITION, root, &*self.store, &self.rows)?;
         Ok(Self {
-            config,
-            index,
-            rows,
+            index: index.into(),
+            ..self.clone()
         })
     }
 
-    pub fn save(&self) -> Vec<u8> {
-        save_capture(&self.index.capture(POSITION))
+    pub fn try_save(&self) -> Result<SavedIndex, &'static str> {
+        self.index.capture(POSITION).save(&*self.store)
+    }
+
+    pub fn save(&self) -> SavedIndex {
+        self.try_save().unwrap()
     }
 
     pub fn reload(&self) -> Self {
-        Self::load(self.config, &self.save(), self.rows.clone()).unwrap()
+        self.load(&self.save().root).unwrap()
     }
 
     fn prepare_vector(&self, vector: &[f32]) -> Vec<f32> {
@@ -253,6 +263,50 @@ impl Fixture {
                 SlotState::Linked
             };
             assert_ne!(table.slots.get_state(slot), forbidden, "slot={slot}");
+        }
+    }
+
+    /// Asserts that `loaded` has the same edges, and the same state and code for every live row,
+    /// both before and after it has copied its files.
+    #[track_caller]
+    pub fn assert_same_slots(&self, loaded: &Self) {
+        let list_slots = |fixture: &Self| {
+            // During a migration a row may be in both tables, and a load keeps the first.
+            let (mut slots, mut listed_rows) = (Vec::new(), HashSet::new());
+            for table in fixture
+                .index
+                .get_tenant(TENANT)
+                .unwrap()
+                .get_tables()
+                .iter()
+            {
+                let table_state = table.state.lock();
+                let graph = Graph::new(table, table_state.in_place_view.as_deref(), &table_state);
+                slots.extend((0..table_state.slot_count).map(|slot| {
+                    let (state, row) = (table.slots.get_state(slot), table.slots.get_row(slot));
+                    let is_live = state.is_searchable()
+                        && fixture.rows.is_live(row)
+                        && listed_rows.insert(row);
+                    let edges = table_state
+                        .has_graph
+                        .then(|| Vec::from_iter(graph.adjacency.iter_edges(slot)));
+                    (
+                        slot,
+                        edges,
+                        is_live.then(|| (state, row, graph.slots.get_record(slot).0.to_vec())),
+                    )
+                }));
+            }
+            slots
+        };
+        let (expected, in_place) = (list_slots(self), list_slots(loaded));
+        let tables = loaded.index.get_tenant(TENANT).unwrap().get_tables();
+        while tables.iter().any(|table| copy_loaded_block(table)) {}
+        for actual in [in_place, list_slots(loaded)] {
+            assert_eq!(actual.len(), expected.len());
+            for (actual, expected) in actual.iter().zip(&expected) {
+                assert_eq!(actual, expected);
+            }
         }
     }
 

@@ -7,5 +7,7 @@ mod concurrency;
 mod data;
 mod file;
 mod fixture;
+mod incremental;
 mod recall;
 mod scan;
+mod store;

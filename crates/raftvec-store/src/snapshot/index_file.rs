@@ -1,11 +1,13 @@
 //! Saves a generation's index under a header that identifies it, and loads or rebuilds it.
 
-use std::io::Write;
+use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
-use raftvec_index::{GenerationIndex, IndexCapture};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftvec_index::{FileId, FileStore, GenerationIndex, IndexCapture};
 use raftvec_mutation::{Mutation, is_enabled};
-use raftvec_snapshot::{Error, FileHandle, Repository, Result};
+use raftvec_snapshot::{Error, FileHandle, FileRef, Repository, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::StoredIndex;
@@ -14,7 +16,7 @@ use crate::rows::{Location, ParseResult, ensure};
 use crate::view::View;
 
 const MAGIC: [u8; 8] = *b"RVECGIDX";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -25,8 +27,6 @@ struct Header {
     collection_uuid_hash: u64,
     generation_id: u64,
     applied_index: u64,
-    /// Keeps the index that follows aligned to 64 bytes.
-    padding: [u64; 3],
 }
 
 impl Header {
@@ -38,26 +38,63 @@ impl Header {
             collection_uuid_hash: xxh3_64(view.config.collection_uuid.as_bytes()),
             generation_id,
             applied_index: view.applied_index,
-            padding: [0; 3],
         }
     }
 }
 
+/// A repository as the storage of index files, which stay pinned while it exists.
+struct IndexFiles<'a> {
+    repository: &'a Repository,
+    handles: Mutex<BTreeMap<FileId, FileHandle>>,
+}
+
+impl<'a> IndexFiles<'a> {
+    fn new(repository: &'a Repository) -> Self {
+        Self {
+            repository,
+            handles: Mutex::default(),
+        }
+    }
+
+    fn keep_handle(&self, handle: FileHandle) -> FileId {
+        let FileRef { hash, length } = handle.file_ref();
+        let file = FileId { hash, length };
+        self.handles.lock().insert(file, handle);
+        file
+    }
+}
+
+impl FileStore for IndexFiles<'_> {
+    type Error = Error;
+
+    fn pin_file(&self, FileId { hash, length }: FileId) -> bool {
+        let handle = self.repository.pin_existing_file(&FileRef { hash, length });
+        handle.map(|handle| self.keep_handle(handle)).is_some()
+    }
+
+    fn read_file(&self, FileId { hash, length }: FileId) -> Result<Bytes> {
+        Ok(self.repository.load_file(&FileRef { hash, length })?.bytes)
+    }
+
+    fn write_file(&self, bytes: &[u8]) -> Result<FileId> {
+        Ok(self.keep_handle(self.repository.write_file(&[bytes])?))
+    }
+}
+
+/// Writes the index files that `repository` lacks. Returns the root file and those that it lists.
 pub(super) fn save_index(
     repository: &Repository,
     view: &View,
     generation_id: u64,
     capture: &IndexCapture,
-) -> Result<FileHandle> {
-    let mut writer = repository.create_file()?;
-    writer
-        .write_all(bytemuck::bytes_of(&Header::new(view, generation_id)))
-        .and_then(|()| capture.save(&mut writer))
-        .map_err(|source| Error::Io {
-            path: format!("index of generation_id={generation_id}").into(),
-            source,
-        })?;
-    writer.finish()
+) -> Result<(FileHandle, Vec<FileHandle>)> {
+    let files = IndexFiles::new(repository);
+    let saved = capture.save(&files)?;
+    let header = Header::new(view, generation_id);
+    let root = repository.write_file(&[bytemuck::bytes_of(&header), &saved.root])?;
+    let handles = files.handles.into_inner();
+    let listed = saved.graph_files.iter().chain(&saved.code_files);
+    Ok((root, listed.map(|file| handles[file].clone()).collect()))
 }
 
 /// Loads the index of `generation`, or rebuilds it without a graph if its file is unusable.
@@ -104,7 +141,8 @@ fn load_index(
         "the file has {header:?}; expected {expected_header:?}"
     );
     let config = generation.metadata.get_index_config();
-    let index = GenerationIndex::load(config, view.applied_index, body, generation)
+    let files = IndexFiles::new(repository);
+    let index = GenerationIndex::load(config, view.applied_index, body, &files, generation)
         .map_err(|error| error.to_string())?;
     let (row_count, expected_count) = (
         index.get_statistics().row_count,

@@ -67,10 +67,13 @@ fn write_snapshot(
     let mut indexes = Vec::new();
     for (generation, capture) in view.generations.iter().zip(index_captures) {
         let generation_id = generation.metadata.id;
-        let handle = save_index(repository, &view, generation_id, &capture)?;
+        let (root, handles) = save_index(repository, &view, generation_id, &capture)?;
+        for handle in handles {
+            writer.add_file(handle, true);
+        }
         indexes.push(StoredIndex {
             generation_id,
-            file: writer.add_file(handle, true),
+            file: writer.add_file(root, true),
         });
     }
     let state_file = writer.write_state(view, clients)?;

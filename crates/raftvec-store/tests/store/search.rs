@@ -86,7 +86,8 @@ fn unusable_index_file_costs_only_relinking() {
     let older_snapshot = replica.try_save(&repository).unwrap();
     replica.shard.apply(&[(2, None)]);
     let snapshot = replica.try_save(&repository).unwrap();
-    let index_files = list_files(&snapshot, true);
+    let [graph_file, _code_file, root, _, _, other_generation] =
+        list_files(&snapshot, true).try_into().unwrap();
     let check_restore = |manifest: &Manifest| {
         let restored = replica.try_restore(&repository, manifest).unwrap();
         assert_eq!(restored.shard.get_unlinked_count(), ITEM_COUNT);
@@ -94,19 +95,15 @@ fn unusable_index_file_costs_only_relinking() {
         restored
     };
 
-    let (other_generation, other_position) = (index_files[1], list_files(&older_snapshot, true)[0]);
+    let other_position = list_files(&older_snapshot, true)[2];
     for wrong_file in [other_generation, other_position] {
-        check_restore(&replace_in_manifest(
-            snapshot.manifest(),
-            index_files[0],
-            wrong_file,
-        ));
+        check_restore(&replace_in_manifest(snapshot.manifest(), root, wrong_file));
     }
     file_system
-        .corrupt_byte(&repository.get_file_path(&index_files[0]), 100_000)
+        .corrupt_byte(&repository.get_file_path(&graph_file), 100_000)
         .unwrap();
     check_restore(snapshot.manifest());
-    assert!(!repository.has_file(&index_files[0]));
+    assert!(!repository.has_file(&graph_file));
     let restored = check_restore(snapshot.manifest());
     restored.finish_maintenance();
     assert_eq!(restored.shard.get_unlinked_count(), 0);

@@ -1,0 +1,214 @@
+//! Searches on the bytes of loaded files.
+//!
+//! Touching new memory is the slowest part of a load, so a load copies neither records nor edge
+//! lists. Searches read them from the files until maintenance has copied them to the table. No other
+//! maintenance runs meanwhile, and appends use new slots, so the files stay current.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Arc, Once};
+
+use bytes::Bytes;
+
+use super::edge_delta::EdgeDeltaReader;
+use crate::graph::{Adjacency, MAX_DEGREE};
+use crate::slots::Slots;
+use crate::table::Table;
+
+/// Blocks that are copied at the same time are this far apart, so that they share no huge page.
+const COPY_STRIDE: usize = 8;
+
+/// One content of a table's blocks. A block is `None` if the table already holds it.
+pub(crate) struct SavedBlocks<T> {
+    block_slot_count: u32,
+    blocks: Vec<Option<T>>,
+}
+
+impl<T> SavedBlocks<T> {
+    fn find_block(&self, slot: u32) -> Option<&T> {
+        self.blocks
+            .get((slot / self.block_slot_count) as usize)?
+            .as_ref()
+    }
+}
+
+impl SavedBlocks<SavedRecords> {
+    #[cold]
+    pub fn find_record(&self, slot: u32) -> Option<&[u32]> {
+        self.find_block(slot)?
+            .find_record(slot)
+            .map(bytemuck::cast_slice)
+    }
+}
+
+impl SavedBlocks<SavedLists> {
+    #[cold]
+    pub fn find_list(&self, slot: u32) -> Option<[u32; MAX_DEGREE]> {
+        Some(self.find_block(slot)?.read_list(slot))
+    }
+}
+
+/// The records of one block.
+pub(crate) struct SavedRecords {
+    pub(super) slots: Range<u32>,
+    pub(super) record_bytes: usize,
+    /// Arrays of records, aligned to a word.
+    pub(super) arrays: Vec<Bytes>,
+    /// For each slot, the index of an array and of a record in it. Out of range if it has none.
+    pub(super) locations: Vec<(u16, u16)>,
+}
+
+impl SavedRecords {
+    fn find_record(&self, slot: u32) -> Option<&[u8]> {
+        let &(array_index, record_index) =
+            self.locations.get((slot - self.slots.start) as usize)?;
+        let start = usize::from(record_index) * self.record_bytes;
+        self.arrays
+            .get(usize::from(array_index))?
+            .get(start..start + self.record_bytes)
+    }
+
+    pub(super) fn copy_to_table(&self, table: &Table) {
+        for slot in self.slots.clone() {
+            let words = self.find_record(slot).unwrap_or_default().as_chunks().0;
+            store_words(
+                table.slots.records.get(slot),
+                words.iter().copied().map(u32::from_le_bytes),
+            );
+        }
+    }
+}
+
+/// The edge lists of one block.
+pub(crate) struct SavedLists {
+    pub(super) slots: Range<u32>,
+    /// The lists of the first slots.
+    pub(super) base: Bytes,
+    /// Oldest first.
+    pub(super) deltas: Vec<EdgeDeltaReader>,
+    /// A word at or above this leads outside the table, and is read as vacant.
+    pub(super) word_limit: u32,
+}
+
+impl SavedLists {
+    #[inline(always)]
+    fn sanitize_word(&self, word: u32) -> u32 {
+        if word < self.word_limit { word } else { 0 }
+    }
+
+    #[inline(always)]
+    fn read_base_list(&self, slot: u32) -> [u32; MAX_DEGREE] {
+        let lists: &[[[u8; 4]; MAX_DEGREE]] = self.base.as_chunks().0.as_chunks().0;
+        let list = lists
+            .get((slot - self.slots.start) as usize)
+            .unwrap_or(&[[0; 4]; MAX_DEGREE]);
+        std::array::from_fn(|index| self.sanitize_word(u32::from_le_bytes(list[index])))
+    }
+
+    fn read_list(&self, slot: u32) -> [u32; MAX_DEGREE] {
+        let mut words = self.read_base_list(slot);
+        let start = (slot - self.slots.start) * MAX_DEGREE as u32;
+        for delta in &self.deltas {
+            delta.read_words(start..start + MAX_DEGREE as u32, |index, word| {
+                words[index as usize % MAX_DEGREE] = self.sanitize_word(word);
+            });
+        }
+        words
+    }
+
+    pub(super) fn copy_to_table(&self, table: &Table) {
+        let lists = &*table.adjacency.lists;
+        for slot in self.slots.clone() {
+            store_words(lists.get(slot), self.read_base_list(slot));
+        }
+        for delta in &self.deltas {
+            delta.read_words(0..(self.slots.len() * MAX_DEGREE) as u32, |index, word| {
+                let list = lists.get(self.slots.start + index / MAX_DEGREE as u32);
+                list[index as usize % MAX_DEGREE]
+                    .store(self.sanitize_word(word), Ordering::Relaxed);
+            });
+        }
+    }
+}
+
+#[inline(always)]
+pub(super) fn store_words(targets: &[AtomicU32], words: impl IntoIterator<Item = u32>) {
+    for (target, word) in targets.iter().zip(words) {
+        target.store(word, Ordering::Relaxed);
+    }
+}
+
+/// What searches use instead of a loaded table's own `slots` and `adjacency`.
+pub(crate) struct InPlaceView {
+    pub slots: Slots,
+    pub adjacency: Adjacency,
+    records: Arc<SavedBlocks<SavedRecords>>,
+    lists: Arc<SavedBlocks<SavedLists>>,
+    /// The first slot of each block, in the order of copying.
+    copy_tasks: Vec<(u32, Once)>,
+    next_task_index: AtomicUsize,
+}
+
+impl InPlaceView {
+    pub(super) fn new(
+        table: &Table,
+        records: Vec<Option<SavedRecords>>,
+        lists: Vec<Option<SavedLists>>,
+    ) -> Self {
+        let block_slot_count = table.context.file_sizes.block_slot_count;
+        let indexes =
+            (0..COPY_STRIDE).flat_map(|first| (first..records.len()).step_by(COPY_STRIDE));
+        let copy_tasks = indexes
+            .map(|index| (index as u32 * block_slot_count, Once::new()))
+            .collect();
+        let records = Arc::new(SavedBlocks {
+            block_slot_count,
+            blocks: records,
+        });
+        let lists = Arc::new(SavedBlocks {
+            block_slot_count,
+            blocks: lists,
+        });
+        Self {
+            slots: table.slots.with_saved_records(records.clone()),
+            adjacency: table.adjacency.with_saved_lists(lists.clone()),
+            records,
+            lists,
+            copy_tasks,
+            next_task_index: AtomicUsize::new(0),
+        }
+    }
+
+    /// Waits if another thread is running the task.
+    fn run_copy_task(&self, table: &Table, (slot, once): &(u32, Once)) {
+        once.call_once(|| {
+            if let Some(records) = self.records.find_block(*slot) {
+                records.copy_to_table(table);
+            }
+            if let Some(lists) = self.lists.find_block(*slot) {
+                lists.copy_to_table(table);
+            }
+        });
+    }
+}
+
+/// Copies one block from the loaded files, and releases them after the last. Returns false if the
+/// table holds all its blocks. Several threads may call it at once.
+pub(crate) fn copy_loaded_block(table: &Table) -> bool {
+    let Some(view) = table.state.lock().in_place_view.clone() else {
+        return false;
+    };
+    match view
+        .copy_tasks
+        .get(view.next_task_index.fetch_add(1, Ordering::Relaxed))
+    {
+        Some(task) => view.run_copy_task(table, task),
+        None => {
+            view.copy_tasks
+                .iter()
+                .for_each(|task| view.run_copy_task(table, task));
+            table.state.lock().in_place_view = None;
+        }
+    }
+    true
+}
