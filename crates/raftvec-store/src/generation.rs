@@ -1,8 +1,8 @@
 //! One embedding generation: its vector table, the map from items to vectors, and its index.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use bytemuck::{Pod, Zeroable};
 use raftvec_api::{Error, GenerationSpec, Metric, Result, Vector};
@@ -11,12 +11,10 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::item::{ItemRecord, ItemTable};
-use crate::rows::{
-    Location, MAX_SEGMENT_ROW_COUNT, ParseResult, Record, Rewrite, Segment, Table, ensure,
-};
+use crate::rows::{Location, ParseResult, Record, Rewrite, Segment, Table, ensure};
 
 /// A row number that no table reaches.
-const NO_VECTOR_ROW: u64 = u64::MAX;
+const UNSET_CELL: u64 = u64::MAX;
 
 /// The fixed-size part of a vector row. The row's data is the float32 values.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -27,17 +25,16 @@ pub(crate) struct VectorRecord {
 
 impl Record for VectorRecord {
     const MAGIC: [u8; 8] = *b"RVECVECT";
+    const MAX_SEGMENT_ROW_COUNT: usize = 1 << 13;
 }
 
 impl Segment<VectorRecord> {
     pub fn check_dimension(&self, dimension: u32) -> ParseResult<()> {
-        for offset in 0..self.get_row_count() {
-            let length = self.get_data(offset).len();
-            ensure!(
-                length == dimension as usize * size_of::<f32>(),
-                "the vector at offset={offset} has {length} bytes, but dimension={dimension}"
-            );
-        }
+        let length = self.data.get_uniform_length();
+        ensure!(
+            length == Some(dimension as usize * size_of::<f32>()),
+            "the vectors have uniform_length={length:?}, but dimension={dimension}"
+        );
         Ok(())
     }
 }
@@ -71,11 +68,12 @@ impl GenerationMetadata {
 pub(crate) struct Generation {
     pub metadata: GenerationMetadata,
     pub vectors: Table<VectorRecord>,
-    /// The vector row number of each item, by the item's [`Location`].
+    /// The vector row number of each item, by the item's [`Location`], unless it equals the item's
+    /// row number. A generation that every upsert has carried therefore allocates no cells.
     ///
     /// Views share the cells without copying. A cell is set at most once, and a view from before
     /// that finds no such row in its own `vectors`.
-    vector_row_numbers: Vec<Arc<[AtomicU64]>>,
+    vector_row_numbers: Vec<Arc<OnceLock<Box<[AtomicU64]>>>>,
     /// Shared by all views. It refers to rows of `vectors` by number.
     pub index: Arc<GenerationIndex>,
 }
@@ -111,8 +109,7 @@ impl Generation {
                         "a live vector has item_row_number={item_row_number}, which is not live"
                     )
                 })?;
-                self.get_cell(item)
-                    .store(segment.rows.row_numbers[offset], Relaxed);
+                self.map_vector(items, item, segment.rows.row_numbers.get(offset));
             }
             Ok(())
         })
@@ -120,33 +117,48 @@ impl Generation {
 
     /// Must follow every append to `items`.
     pub fn track_new_segments(&mut self, items: &ItemTable) {
-        for segment in &items.segments[self.vector_row_numbers.len()..] {
-            let cell_count = if segment.rows.is_sealed {
-                segment.rows.get_row_count()
-            } else {
-                MAX_SEGMENT_ROW_COUNT
-            };
-            let cells = (0..cell_count).map(|_| AtomicU64::new(NO_VECTOR_ROW));
-            self.vector_row_numbers.push(cells.collect());
-        }
+        self.vector_row_numbers
+            .resize_with(items.segments.len(), Arc::default);
     }
 
     /// Must follow every rewrite of item segments.
     pub fn track_rewrite(&mut self, rewrite: &Rewrite<ItemRecord>) {
         let old_cells = &self.vector_row_numbers[rewrite.segment_indexes.clone()];
-        let merged: Arc<[_]> = std::iter::zip(&rewrite.old_segments, old_cells)
-            .flat_map(|(segment, cells)| segment.iter_live_offsets().map(|offset| &cells[offset]))
-            .map(|cell| AtomicU64::new(cell.load(Relaxed)))
-            .collect();
-        let replacement = (!merged.is_empty()).then_some(merged);
-        self.vector_row_numbers
-            .splice(rewrite.segment_indexes.clone(), replacement);
+        let mut values = std::iter::zip(&rewrite.old_segments, old_cells)
+            .flat_map(|(segment, cells)| {
+                let get_value = |offset: usize| {
+                    cells
+                        .get()
+                        .map_or(UNSET_CELL, |cells| cells[offset].load(Relaxed))
+                };
+                segment.iter_live_offsets().map(get_value)
+            })
+            .peekable();
+        let has_live_rows = values.peek().is_some();
+        let has_cells = old_cells.iter().any(|cells| cells.get().is_some());
+        let merged: Option<Box<[_]>> = has_cells.then(|| values.map(AtomicU64::new).collect());
+        let replacement = Arc::new(merged.map(OnceLock::from).unwrap_or_default());
+        self.vector_row_numbers.splice(
+            rewrite.segment_indexes.clone(),
+            has_live_rows.then_some(replacement),
+        );
     }
 
-    /// Returns the location in `vectors` of the vector of the live item at `item`.
-    pub fn find_vector(&self, item: Location) -> Option<Location> {
+    /// Returns the location in `vectors` of the vector of the item at `item`.
+    pub fn find_vector(&self, items: &ItemTable, item: Location) -> Option<Location> {
+        let item_row_number = items.get_row_number(item);
+        self.find_candidate_vector(item, item_row_number)
+            .filter(|&vector| self.vectors.get_record(vector).item_row_number == item_row_number)
+    }
+
+    /// Returns the only live vector that can belong to an item, without reading either row.
+    pub fn find_candidate_vector(&self, item: Location, item_row_number: u64) -> Option<Location> {
+        let cells = self.vector_row_numbers[item.segment_index].get();
+        let row_number = cells
+            .map(|cells| cells[item.offset].load(Relaxed))
+            .filter(|&row_number| row_number != UNSET_CELL);
         self.vectors
-            .find_live_row(self.get_cell(item).load(Relaxed))
+            .find_live_row(row_number.unwrap_or(item_row_number))
     }
 
     /// Returns the location in `items` of the item that has the vector row `row_number`.
@@ -158,9 +170,7 @@ impl Generation {
     }
 
     pub fn get_values(&self, vector: Location) -> &[f32] {
-        let dimension = self.metadata.spec.dimension as usize;
-        let values: &[f32] = bytemuck::cast_slice(&self.vectors.get_segment(vector).data);
-        &values[vector.offset * dimension..][..dimension]
+        bytemuck::cast_slice(self.vectors.get_segment(vector).get_data(vector.offset))
     }
 
     /// Stores and indexes the vector of the item at `item`, which must not have had one.
@@ -171,7 +181,7 @@ impl Generation {
         };
         self.vectors
             .append_row(record, &[bytemuck::cast_slice(values)]);
-        self.get_cell(item).store(row_number, Relaxed);
+        self.map_vector(items, item, row_number);
         self.index
             .append(items.get_record(item).tenant_id, row_number, values);
     }
@@ -197,8 +207,22 @@ impl Generation {
         }
     }
 
-    fn get_cell(&self, item: Location) -> &AtomicU64 {
-        &self.vector_row_numbers[item.segment_index][item.offset]
+    fn map_vector(&self, items: &ItemTable, item: Location, row_number: u64) {
+        if row_number == items.get_row_number(item) {
+            return;
+        }
+        let cells = self.vector_row_numbers[item.segment_index].get_or_init(|| {
+            let segment = items.get_segment(item);
+            let cell_count = if segment.is_sealed {
+                segment.get_row_count()
+            } else {
+                ItemRecord::MAX_SEGMENT_ROW_COUNT
+            };
+            (0..cell_count)
+                .map(|_| AtomicU64::new(UNSET_CELL))
+                .collect()
+        });
+        cells[item.offset].store(row_number, Relaxed);
     }
 }
 

@@ -10,6 +10,8 @@ use crate::rows::{Location, TableSegment};
 
 /// Partitions are built in parallel, and each grows on its own, so a resize is a short pause.
 const PARTITION_COUNT: usize = 256;
+/// Segments whose slots a restore buffers at a time. New memory is the main cost of a restore.
+const BUFFERED_SEGMENT_COUNT: usize = 8;
 
 /// The key stays in the item table. Its hash is kept so that a resize reads no row.
 #[derive(Clone, Copy)]
@@ -40,6 +42,12 @@ fn widen_hash(key_hash: u32) -> u64 {
     u64::from(key_hash) << 32 | u64::from(key_hash)
 }
 
+/// Returns the mean size of a partition plus three standard deviations.
+fn estimate_partition_size(row_count: usize) -> usize {
+    let mean = row_count / PARTITION_COUNT;
+    mean + 3 * mean.isqrt()
+}
+
 /// Has one slot for each live row of the item table. It is never iterated, so its random seed does
 /// not affect the shard's state.
 pub(crate) struct IdMap {
@@ -57,18 +65,26 @@ impl IdMap {
 
     pub fn from_items(items: &ItemTable) -> Self {
         let mut map = Self::new();
-        let segments = items.segments.par_iter();
-        let slots_by_segment: Vec<_> = segments
-            .map(|segment| map.partition_slots(segment))
-            .collect();
-        let partitions = map.partitions.par_iter_mut().enumerate();
-        partitions.for_each(|(partition_index, partition)| {
-            let slot_lists = slots_by_segment.iter().map(|slots| &slots[partition_index]);
-            partition.reserve(slot_lists.clone().map(Vec::len).sum(), Slot::get_table_hash);
-            for slot in slot_lists.flatten() {
-                partition.insert_unique(slot.get_table_hash(), *slot, Slot::get_table_hash);
-            }
-        });
+        let capacity = estimate_partition_size(items.live.row_count);
+        for segments in items.segments.chunks(BUFFERED_SEGMENT_COUNT) {
+            let slots_by_segment: Vec<_> = segments
+                .par_iter()
+                .map(|segment| map.partition_slots(segment))
+                .collect();
+            let partitions = map.partitions.par_iter_mut().enumerate();
+            partitions.for_each(|(partition_index, partition)| {
+                partition.reserve(
+                    capacity.saturating_sub(partition.len()),
+                    Slot::get_table_hash,
+                );
+                for slot in slots_by_segment
+                    .iter()
+                    .flat_map(|slots| &slots[partition_index])
+                {
+                    partition.insert_unique(slot.get_table_hash(), *slot, Slot::get_table_hash);
+                }
+            });
+        }
         map
     }
 
@@ -121,11 +137,12 @@ impl IdMap {
     }
 
     fn partition_slots(&self, segment: &TableSegment<ItemRecord>) -> Vec<Vec<Slot>> {
-        let mut slots = vec![Vec::new(); PARTITION_COUNT];
+        let capacity = estimate_partition_size(segment.rows.get_row_count());
+        let mut slots = Vec::from_iter((0..PARTITION_COUNT).map(|_| Vec::with_capacity(capacity)));
         for offset in segment.iter_live_offsets() {
             let (partition_index, key_hash) = self.hash_key(segment.rows.get_key(offset));
             slots[partition_index].push(Slot {
-                row_number: segment.rows.row_numbers[offset],
+                row_number: segment.rows.row_numbers.get(offset),
                 key_hash,
             });
         }

@@ -55,6 +55,8 @@ pub(crate) struct ItemRecord {
 
 impl Record for ItemRecord {
     const MAGIC: [u8; 8] = *b"RVECITEM";
+    /// More than for vectors, because a scan of one tenant searches every segment.
+    const MAX_SEGMENT_ROW_COUNT: usize = 1 << 15;
 
     fn compute_key_order(segment: &Segment<Self>) -> Vec<u16> {
         let mut offsets: Vec<_> = (0..=u16::MAX).take(segment.get_row_count()).collect();
@@ -79,7 +81,8 @@ impl Segment<ItemRecord> {
     pub fn check_id_lengths(&self) -> ParseResult<()> {
         for (offset, record) in self.records.iter().enumerate() {
             ensure!(
-                record.id_text_bytes as usize <= self.get_data(offset).len(),
+                record.id_text_bytes == 0
+                    || record.id_text_bytes as usize <= self.get_data(offset).len(),
                 "id_text_bytes={} exceeds the data of the row at offset={offset}",
                 record.id_text_bytes
             );

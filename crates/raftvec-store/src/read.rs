@@ -191,7 +191,7 @@ impl View {
         if query.exact {
             let matches = self.items.scan_tenant(tenant_id).filter(is_match);
             let vectors = matches
-                .filter_map(|item| generation.find_vector(item))
+                .filter_map(|item| generation.find_vector(&self.items, item))
                 .map(|vector| {
                     (
                         generation.vectors.get_row_number(vector),
@@ -229,7 +229,8 @@ impl View {
         if projection.vectors {
             item.vectors
                 .extend(self.generations.iter().filter_map(|generation| {
-                    let values = generation.get_values(generation.find_vector(location)?);
+                    let values =
+                        generation.get_values(generation.find_vector(&self.items, location)?);
                     Some(Vector::new(generation.get_name(), values))
                 }));
         }

@@ -201,7 +201,10 @@ impl FilterSubject for StoredItem<'_> {
     fn has_vector(&self, name: &str) -> bool {
         let mut generations = self.view.generations.iter();
         generations.any(|generation| {
-            generation.get_name() == name && generation.find_vector(self.location).is_some()
+            generation.get_name() == name
+                && generation
+                    .find_vector(&self.view.items, self.location)
+                    .is_some()
         })
     }
 }

@@ -197,7 +197,7 @@ impl ItemWriter<'_> {
     /// vectors.
     fn detach_vector(&mut self, id: Id<'_>, item: Location, generation_index: usize) -> Location {
         if self.view.generations[generation_index]
-            .find_vector(item)
+            .find_vector(&self.view.items, item)
             .is_none()
         {
             return item;
@@ -209,7 +209,7 @@ impl ItemWriter<'_> {
                 Some((
                     index,
                     generation
-                        .get_values(generation.find_vector(item)?)
+                        .get_values(generation.find_vector(&self.view.items, item)?)
                         .to_vec(),
                 ))
             })
@@ -240,7 +240,7 @@ impl ItemWriter<'_> {
             .iter_mut()
             .zip(&mut self.tenant.coverages)
         {
-            if let Some(vector) = generation.find_vector(item) {
+            if let Some(vector) = generation.find_vector(&self.view.items, item) {
                 generation.vectors.delete_row(vector);
                 coverage.vector_count = coverage.vector_count.saturating_sub(1);
                 self.index_removals.push(IndexRemoval::Row {

@@ -1,29 +1,40 @@
 //! An append-only array whose clones share memory. It holds all unsafe code of the crate.
 
 use std::cell::UnsafeCell;
-use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytemuck::Pod;
 use bytes::Bytes;
 
+/// The value of [`Buffer::released_length`] while a column has the claim.
+const CLAIMED: usize = usize::MAX;
+
 /// Behaves like a `Vec<T>` that only grows, but clones in constant time. A clone keeps its length,
-/// so readers use it while the original appends to the same allocation.
-#[derive(Clone)]
+/// so readers use it while another column appends to the same allocation.
 pub(crate) struct Column<T> {
-    storage: Storage,
-    element: PhantomData<T>,
+    /// Invariant: points into `owner`, at `length` initialized elements that never change.
+    elements: *const T,
+    length: usize,
+    /// Zero for a loaded column.
+    capacity: usize,
+    /// Whether this column is the only one that may write beyond `length`.
+    has_claim: AtomicBool,
+    owner: Owner,
 }
 
+// SAFETY: a column shares only elements that never change, as `Arc<[T]>` does.
+unsafe impl<T: Send + Sync> Send for Column<T> {}
+// SAFETY: as for `Send`.
+unsafe impl<T: Send + Sync> Sync for Column<T> {}
+
 #[derive(Clone)]
-enum Storage {
-    /// Part of a loaded file.
-    Loaded(Bytes),
-    /// Invariant: the first `length` bytes of `buffer` are initialized and never written again.
-    Shared { buffer: Arc<Buffer>, length: usize },
+enum Owner {
+    File { _bytes: Bytes },
+    Buffer(Arc<Buffer>),
 }
 
 #[repr(C, align(64))]
@@ -31,39 +42,27 @@ struct CacheLine(UnsafeCell<[u8; 64]>);
 
 struct Buffer {
     lines: Box<[MaybeUninit<CacheLine>]>,
-    /// The greatest length of any column that has used this buffer.
-    claimed_length: AtomicUsize,
+    /// The greatest length of any column that has used this buffer, or [`CLAIMED`].
+    released_length: AtomicUsize,
 }
 
-// SAFETY: a byte is written once, by the column that claimed it through `claimed_length`. It is
-// read only through that column and through clones made after the write.
+// SAFETY: a byte is written once, by the column that has the claim. It is read only through that
+// column and through clones made after the write.
 unsafe impl Sync for Buffer {}
 
-impl Buffer {
-    fn as_pointer(&self) -> *mut u8 {
-        self.lines.as_ptr().cast::<u8>().cast_mut()
-    }
-
-    /// Reserves the bytes from `start` to `end`, if they exist and directly follow the claimed ones.
-    fn claim_range(&self, start: usize, end: usize) -> bool {
-        end <= size_of_val(&*self.lines)
-            && self
-                .claimed_length
-                .compare_exchange(start, end, Ordering::Relaxed, Ordering::Relaxed)
-                .is_ok()
-    }
-}
-
 impl<T: Pod> Column<T> {
-    pub fn with_capacity(element_count: usize) -> Self {
-        let line_count = (element_count * size_of::<T>()).div_ceil(size_of::<CacheLine>());
+    pub fn with_capacity(capacity: usize) -> Self {
+        let line_count = (capacity * size_of::<T>()).div_ceil(size_of::<CacheLine>());
         let buffer = Arc::new(Buffer {
             lines: Box::new_uninit_slice(line_count),
-            claimed_length: AtomicUsize::new(0),
+            released_length: AtomicUsize::new(0),
         });
         Self {
-            storage: Storage::Shared { buffer, length: 0 },
-            element: PhantomData,
+            elements: buffer.lines.as_ptr().cast(),
+            length: 0,
+            capacity,
+            has_claim: AtomicBool::new(false),
+            owner: Owner::Buffer(buffer),
         }
     }
 
@@ -72,42 +71,49 @@ impl<T: Pod> Column<T> {
         if bytes.is_empty() {
             return Some(Self::with_capacity(0));
         }
-        bytemuck::try_cast_slice::<u8, T>(&bytes).ok()?;
+        let elements: &[T] = bytemuck::try_cast_slice(&bytes).ok()?;
         Some(Self {
-            storage: Storage::Loaded(bytes),
-            element: PhantomData,
+            elements: elements.as_ptr(),
+            length: elements.len(),
+            capacity: 0,
+            has_claim: AtomicBool::new(false),
+            owner: Owner::File { _bytes: bytes },
         })
     }
 
     pub fn as_bytes(&self) -> &[u8] {
-        match &self.storage {
-            Storage::Loaded(bytes) => bytes,
-            // SAFETY: by the invariant of `Shared`, these bytes are initialized and immutable.
-            Storage::Shared { buffer, length } => unsafe {
-                std::slice::from_raw_parts(buffer.as_pointer(), *length)
-            },
-        }
+        bytemuck::cast_slice(self)
     }
 
+    #[inline]
     pub fn push(&mut self, element: T) {
         self.extend_from_slice(&[element]);
     }
 
+    #[inline]
     pub fn extend_from_slice(&mut self, elements: &[T]) {
-        let bytes: &[u8] = bytemuck::cast_slice(elements);
-        if let Storage::Shared { buffer, length } = &mut self.storage
-            && buffer.claim_range(*length, *length + bytes.len())
-        {
-            // SAFETY: the claimed range lies inside the buffer's `UnsafeCell`s. It is beyond the
-            // length of every other column, so nothing else reads or writes it.
-            unsafe {
-                let destination = buffer.as_pointer().add(*length);
-                destination.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
-            }
-            *length += bytes.len();
-        } else {
-            self.reallocate_and_extend(elements);
+        if elements.len() + self.length > self.capacity || !self.acquire_claim() {
+            return self.reallocate_and_extend(elements);
         }
+        // SAFETY: the range lies inside the buffer's `UnsafeCell`s. With the claim, it is beyond
+        // the length of every other column, so nothing else reads or writes it.
+        unsafe {
+            let destination = self.elements.add(self.length).cast_mut();
+            destination.copy_from_nonoverlapping(elements.as_ptr(), elements.len());
+        }
+        self.length += elements.len();
+    }
+
+    #[inline]
+    fn acquire_claim(&mut self) -> bool {
+        let has_claim = self.has_claim.get_mut();
+        if !*has_claim && let Owner::Buffer(buffer) = &self.owner {
+            let length = &buffer.released_length;
+            *has_claim = length
+                .compare_exchange(self.length, CLAIMED, Relaxed, Relaxed)
+                .is_ok();
+        }
+        *has_claim
     }
 
     #[cold]
@@ -119,11 +125,29 @@ impl<T: Pod> Column<T> {
     }
 }
 
-impl<T: Pod> Deref for Column<T> {
+impl<T> Clone for Column<T> {
+    /// Releases the claim, so that whichever of the two appends first does so in place.
+    fn clone(&self) -> Self {
+        if self.has_claim.swap(false, Relaxed)
+            && let Owner::Buffer(buffer) = &self.owner
+        {
+            buffer.released_length.store(self.length, Relaxed);
+        }
+        Self {
+            has_claim: AtomicBool::new(false),
+            owner: self.owner.clone(),
+            ..*self
+        }
+    }
+}
+
+impl<T> Deref for Column<T> {
     type Target = [T];
 
+    #[inline]
     fn deref(&self) -> &[T] {
-        bytemuck::cast_slice(self.as_bytes())
+        // SAFETY: by the invariant of `elements`.
+        unsafe { std::slice::from_raw_parts(self.elements, self.length) }
     }
 }
 

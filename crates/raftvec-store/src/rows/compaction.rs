@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use super::table::RowTotals;
-use super::{Liveness, MAX_SEGMENT_ROW_COUNT, Record, Segment, Table, TableSegment};
+use super::{Liveness, Record, Segment, Table, TableSegment};
 
 /// A table is compacted while more than one in this many bytes is dead.
 const BYTES_PER_DEAD_BYTE: usize = 5;
@@ -76,7 +76,7 @@ impl<R: Record> Table<R> {
                 && fits(
                     neighbor.live.row_count,
                     live.row_count,
-                    MAX_SEGMENT_ROW_COUNT,
+                    R::MAX_SEGMENT_ROW_COUNT,
                 );
             if is_added {
                 live += neighbor.live;

@@ -3,13 +3,15 @@
 mod column;
 mod compaction;
 mod liveness;
+mod row_data;
+mod row_numbers;
 mod segment;
 mod segment_file;
 mod table;
 
 pub(crate) use compaction::Rewrite;
 pub(crate) use liveness::Liveness;
-pub(crate) use segment::{MAX_SEGMENT_ROW_COUNT, Record, Segment};
+pub(crate) use segment::{Record, Segment};
 pub(crate) use table::{Location, Table, TableSegment};
 
 /// The outcome of parsing stored bytes. The error describes the check that failed.

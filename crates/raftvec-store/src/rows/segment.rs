@@ -7,14 +7,16 @@ use raftvec_snapshot::FileRef;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::column::Column;
-
-/// Offsets within a segment fit a `u16`.
-pub(crate) const MAX_SEGMENT_ROW_COUNT: usize = 1 << 16;
+use super::row_data::RowData;
+use super::row_numbers::RowNumbers;
 
 /// The fixed-size part of a row.
 pub(crate) trait Record: Pod + Send + Sync {
     /// The first bytes of a segment file with this kind of record.
     const MAGIC: [u8; 8];
+    /// Rows at which a segment is sealed. It bounds what a snapshot writes again and what one step
+    /// of compaction copies. Offsets must fit a `u16`.
+    const MAX_SEGMENT_ROW_COUNT: usize;
 
     /// Returns the value of [`Segment::key_order`] for a segment that is being sealed.
     fn compute_key_order(_segment: &Segment<Self>) -> Vec<u16> {
@@ -25,13 +27,11 @@ pub(crate) trait Record: Pod + Send + Sync {
 /// Rows in ascending order of their numbers. A row is a record and variable-length data.
 #[derive(Clone)]
 pub(crate) struct Segment<R> {
-    pub row_numbers: Column<u64>,
+    pub row_numbers: RowNumbers,
     pub records: Column<R>,
     /// Computed when a row is first appended. Compaction copies it.
     pub(super) checksums: Column<u32>,
-    /// Where each row's part of `data` ends.
-    pub(super) data_ends: Column<u32>,
-    pub data: Column<u8>,
+    pub data: RowData,
     /// Row offsets in key order. Empty until the segment is sealed, and if records have no key.
     pub key_order: Column<u16>,
     /// A sealed segment never changes.
@@ -42,16 +42,16 @@ pub(crate) struct Segment<R> {
 }
 
 impl<R: Record> Segment<R> {
+    /// Counts the row number and the data end, whether or not they are implicit.
     pub(super) const FIXED_ROW_BYTES: usize =
         size_of::<u64>() + size_of::<R>() + 2 * size_of::<u32>();
 
     pub(super) fn with_capacity(row_count: usize, data_bytes: usize) -> Self {
         Self {
-            row_numbers: Column::with_capacity(row_count),
+            row_numbers: RowNumbers::new(),
             records: Column::with_capacity(row_count),
             checksums: Column::with_capacity(row_count),
-            data_ends: Column::with_capacity(row_count),
-            data: Column::with_capacity(data_bytes),
+            data: RowData::new(Column::with_capacity(data_bytes)),
             key_order: Column::with_capacity(0),
             is_sealed: false,
             file: OnceLock::new(),
@@ -63,32 +63,15 @@ impl<R: Record> Segment<R> {
     }
 
     pub fn get_data(&self, offset: usize) -> &[u8] {
-        let start = offset
-            .checked_sub(1)
-            .map_or(0, |previous| self.data_ends[previous]);
-        &self.data[start as usize..self.data_ends[offset] as usize]
+        self.data.get(offset)
     }
 
     pub(super) fn get_total_bytes(&self) -> usize {
-        self.get_row_count() * Self::FIXED_ROW_BYTES + self.data.len()
+        self.get_row_count() * Self::FIXED_ROW_BYTES + self.data.bytes.len()
     }
 
     pub(super) fn get_row_bytes(&self, offset: usize) -> usize {
         Self::FIXED_ROW_BYTES + self.get_data(offset).len()
-    }
-
-    pub(super) fn find_offset(&self, row_number: u64) -> Option<usize> {
-        let numbers = &*self.row_numbers;
-        // Numbers rise by at least one per row, which bounds the offset from both ends. Without
-        // gaps the bounds meet, and the column is not searched.
-        let last_offset = numbers.len().checked_sub(1)?;
-        let highest = last_offset.min(row_number.checked_sub(numbers[0])? as usize);
-        let distance_to_last = numbers[last_offset].checked_sub(row_number)? as usize;
-        let lowest = last_offset.saturating_sub(distance_to_last);
-        if lowest == highest {
-            return Some(lowest);
-        }
-        Some(lowest + numbers[lowest..=highest].binary_search(&row_number).ok()?)
     }
 
     /// Appends a row whose data is the concatenation of `data_parts`, and returns its offset.
@@ -101,31 +84,33 @@ impl<R: Record> Segment<R> {
 
     pub(super) fn copy_row(&mut self, source: &Self, offset: usize) {
         let data = source.get_data(offset);
-        self.push_columns(source.row_numbers[offset], source.records[offset], &[data]);
+        self.push_columns(
+            source.row_numbers.get(offset),
+            source.records[offset],
+            &[data],
+        );
         self.checksums.push(source.checksums[offset]);
     }
 
     pub(super) fn seal(&mut self) {
         let key_order = R::compute_key_order(self);
         self.key_order.extend_from_slice(&key_order);
+        self.row_numbers.build_rank_words();
         self.is_sealed = true;
         self.file.take();
     }
 
     pub(super) fn compute_checksum(&self, offset: usize) -> u32 {
         let record = bytemuck::bytes_of(&self.records[offset]);
-        let seed = xxh3_64_with_seed(record, self.row_numbers[offset]);
+        let seed = xxh3_64_with_seed(record, self.row_numbers.get(offset));
         (seed ^ xxh3_64(self.get_data(offset))) as u32
     }
 
     fn push_columns(&mut self, row_number: u64, record: R, data_parts: &[&[u8]]) {
         debug_assert!(!self.is_sealed);
         self.file.take();
+        self.data.push(self.get_row_count(), data_parts);
         self.row_numbers.push(row_number);
         self.records.push(record);
-        for part in data_parts.iter().filter(|part| !part.is_empty()) {
-            self.data.extend_from_slice(part);
-        }
-        self.data_ends.push(self.data.len() as u32);
     }
 }

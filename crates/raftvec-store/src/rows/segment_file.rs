@@ -5,10 +5,12 @@ use bytes::Bytes;
 use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 
 use super::column::Column;
-use super::{MAX_SEGMENT_ROW_COUNT, ParseResult, Record, Segment, ensure};
+use super::row_data::RowData;
+use super::row_numbers::RowNumbers;
+use super::{ParseResult, Record, Segment, ensure};
 use crate::snapshot::create_damage_error;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Every column starts at a multiple of this many bytes.
 const COLUMN_ALIGNMENT: usize = 64;
 
@@ -18,9 +20,13 @@ struct Header {
     magic: [u8; 8],
     format_version: u32,
     is_sealed: u32,
+    first_row_number: u64,
     row_count: u32,
+    listed_row_number_count: u32,
+    data_end_count: u32,
     key_order_count: u32,
     data_bytes: u32,
+    padding: u32,
 }
 
 impl<R: Record> Segment<R> {
@@ -39,7 +45,11 @@ impl<R: Record> Segment<R> {
             is_sealed: self.is_sealed.into(),
             row_count: self.get_row_count() as u32,
             key_order_count: self.key_order.len() as u32,
-            data_bytes: self.data.len() as u32,
+            first_row_number: self.row_numbers.get(0),
+            listed_row_number_count: self.row_numbers.as_listed().len() as u32,
+            data_end_count: self.data.ends.len() as u32,
+            data_bytes: self.data.bytes.len() as u32,
+            padding: 0,
         };
         let parts = self.list_file_parts(&header);
         self.verify_row_checksums()
@@ -59,12 +69,12 @@ impl<R: Record> Segment<R> {
     fn list_file_parts<'a>(&'a self, header: &'a Header) -> Vec<&'a [u8]> {
         let sections = [
             bytemuck::bytes_of(header),
-            self.row_numbers.as_bytes(),
+            self.row_numbers.as_listed().as_bytes(),
             self.records.as_bytes(),
             self.checksums.as_bytes(),
-            self.data_ends.as_bytes(),
+            self.data.ends.as_bytes(),
             self.key_order.as_bytes(),
-            self.data.as_bytes(),
+            self.data.bytes.as_bytes(),
         ];
         let add_padding = |section: &'a [u8]| {
             let padding_bytes = section.len().next_multiple_of(COLUMN_ALIGNMENT) - section.len();
@@ -80,7 +90,7 @@ impl<R: Record> Segment<R> {
             ensure!(
                 checksum == self.compute_checksum(offset),
                 "row_number={} in memory does not match its checksum",
-                self.row_numbers[offset]
+                self.row_numbers.get(offset)
             );
         }
         Ok(())
@@ -96,49 +106,43 @@ impl<R: Record> Segment<R> {
             header.format_version,
             R::MAGIC.escape_ascii()
         );
-        let segment = Self {
-            row_numbers: take_column(&mut remaining, "row_numbers", header.row_count)?,
-            records: take_column(&mut remaining, "records", header.row_count)?,
-            checksums: take_column(&mut remaining, "checksums", header.row_count)?,
-            data_ends: take_column(&mut remaining, "data_ends", header.row_count)?,
-            key_order: take_column(&mut remaining, "key_order", header.key_order_count)?,
-            data: take_column(&mut remaining, "data", header.data_bytes)?,
-            is_sealed: header.is_sealed != 0,
-            file: file.into(),
-        };
+        let row_count = header.row_count as usize;
+        let is_sealed = header.is_sealed != 0;
+        let max_row_count = R::MAX_SEGMENT_ROW_COUNT - usize::from(!is_sealed);
+        ensure!(
+            (1..=max_row_count).contains(&row_count),
+            "row_count={row_count} is not from 1 to {max_row_count}"
+        );
+        let numbers = take_column(
+            &mut remaining,
+            "row_numbers",
+            header.listed_row_number_count,
+        )?;
+        let records = take_column(&mut remaining, "records", header.row_count)?;
+        let checksums = take_column(&mut remaining, "checksums", header.row_count)?;
+        let data_ends = take_column(&mut remaining, "data_ends", header.data_end_count)?;
+        let key_order = take_column::<u16>(&mut remaining, "key_order", header.key_order_count)?;
+        let data = take_column(&mut remaining, "data", header.data_bytes)?;
         ensure!(
             remaining.is_empty(),
             "{} bytes follow the last column",
             remaining.len()
         );
-        segment.check_columns()?;
-        Ok(segment)
-    }
-
-    /// Checks what accessors rely on to stay in bounds.
-    fn check_columns(&self) -> ParseResult<()> {
-        let row_count = self.get_row_count();
-        let max_row_count = MAX_SEGMENT_ROW_COUNT - usize::from(!self.is_sealed);
         ensure!(
-            (1..=max_row_count).contains(&row_count),
-            "row_count={row_count} is not from 1 to {max_row_count}"
-        );
-        ensure!(
-            self.row_numbers.is_sorted_by(|left, right| left < right),
-            "row_numbers are not ascending"
-        );
-        ensure!(
-            self.data_ends.is_sorted() && self.data_ends[row_count - 1] as usize == self.data.len(),
-            "data_ends do not ascend to data_bytes={}",
-            self.data.len()
-        );
-        ensure!(
-            self.key_order
+            key_order
                 .iter()
                 .all(|&offset| usize::from(offset) < row_count),
             "key_order has an offset beyond row_count={row_count}"
         );
-        Ok(())
+        Ok(Self {
+            row_numbers: RowNumbers::from_stored(header.first_row_number, row_count, numbers)?,
+            records,
+            checksums,
+            data: RowData::from_stored(data, data_ends, row_count)?,
+            key_order,
+            is_sealed,
+            file: file.into(),
+        })
     }
 }
 

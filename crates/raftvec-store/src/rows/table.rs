@@ -4,7 +4,7 @@ use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
-use super::{Liveness, MAX_SEGMENT_ROW_COUNT, ParseResult, Record, Segment, ensure};
+use super::{Liveness, ParseResult, Record, Segment, ensure};
 
 /// Where a row is stored. Compaction changes a row's location, but never its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +70,7 @@ impl<R: Record> TableSegment<R> {
     pub fn new(rows: Segment<R>, liveness: Liveness) -> Self {
         let live_offsets = (0..rows.get_row_count()).filter(|&offset| liveness.is_live(offset));
         Self {
-            first_row_number: rows.row_numbers[0],
+            first_row_number: rows.row_numbers.get(0),
             live: live_offsets
                 .map(|offset| RowTotals::from_row(&rows, offset))
                 .sum(),
@@ -119,7 +119,10 @@ impl<R: Record> Table<R> {
         );
         let mut upper_bound = next_row_number;
         for segment in segments.iter().rev() {
-            let last_row_number = segment.rows.row_numbers[segment.rows.get_row_count() - 1];
+            let last_row_number = segment
+                .rows
+                .row_numbers
+                .get(segment.rows.get_row_count() - 1);
             ensure!(
                 last_row_number < upper_bound,
                 "a segment ends with row_number={last_row_number}; expected less than {upper_bound}"
@@ -147,7 +150,7 @@ impl<R: Record> Table<R> {
     }
 
     pub fn get_row_number(&self, location: Location) -> u64 {
-        self.get_segment(location).row_numbers[location.offset]
+        self.get_segment(location).row_numbers.get(location.offset)
     }
 
     /// Returns `None` if the row is dead, compacted away or not yet appended.
@@ -157,7 +160,7 @@ impl<R: Record> Table<R> {
             .partition_point(|segment| segment.first_row_number <= row_number)
             .checked_sub(1)?;
         let segment = &self.segments[segment_index];
-        let offset = segment.rows.find_offset(row_number)?;
+        let offset = segment.rows.row_numbers.find_offset(row_number)?;
         segment.liveness.is_live(offset).then_some(Location {
             segment_index,
             offset,
@@ -178,7 +181,7 @@ impl<R: Record> Table<R> {
         let rows = Arc::make_mut(&mut segment.rows);
         let offset = rows.append_row(self.next_row_number, record, data_parts);
         if rows.get_total_bytes() >= self.segment_bytes
-            || rows.get_row_count() == MAX_SEGMENT_ROW_COUNT
+            || rows.get_row_count() == R::MAX_SEGMENT_ROW_COUNT
         {
             rows.seal();
         }
@@ -207,7 +210,10 @@ impl<R: Record> Table<R> {
     /// resemble their predecessor, which avoids the copying.
     fn open_segment(&mut self) {
         let (row_count, data_bytes) = self.segments.last().map_or((0, 0), |previous| {
-            (previous.rows.get_row_count(), previous.rows.data.len())
+            (
+                previous.rows.get_row_count(),
+                previous.rows.data.bytes.len(),
+            )
         });
         let rows = Segment::with_capacity(
             row_count.next_power_of_two(),

@@ -159,10 +159,13 @@ fn rebuild_index(view: &View, generation: &Generation) -> GenerationIndex {
     let index = GenerationIndex::new(generation.metadata.get_index_config());
     for (segment_index, segment) in view.items.segments.iter().enumerate() {
         for offset in segment.iter_live_offsets() {
-            if let Some(vector) = generation.find_vector(Location {
-                segment_index,
-                offset,
-            }) {
+            if let Some(vector) = generation.find_vector(
+                &view.items,
+                Location {
+                    segment_index,
+                    offset,
+                },
+            ) {
                 let row_number = generation.vectors.get_row_number(vector);
                 index.append(
                     segment.rows.records[offset].tenant_id,

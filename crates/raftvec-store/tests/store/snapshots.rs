@@ -170,7 +170,7 @@ fn fixed_log_produces_fixed_files() {
     let state_file = replica.compute_state_files().pop().unwrap();
     assert_eq!(
         format!("{:032x}", state_file.hash),
-        "d625ddc46c1e6c6b384eaa2a43d7ff5f"
+        "7a1af60d45c41df6fefc2fb332443c67"
     );
 }
 
