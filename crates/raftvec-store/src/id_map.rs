@@ -95,6 +95,13 @@ impl IdMap {
             .find_map(|slot| slot.match_key(items, key, key_hash))
     }
 
+    /// Returns the number of a row that probably has `key`, without reading the row.
+    pub fn find_candidate_row(&self, key: Key<'_>) -> Option<u64> {
+        let (partition_index, key_hash) = self.hash_key(key);
+        let slot = self.partitions[partition_index].find(widen_hash(key_hash), |_| true)?;
+        Some(slot.row_number)
+    }
+
     /// Maps the key of the row at `location` to that row. Returns the row that had the key before.
     pub fn insert_item(&mut self, items: &ItemTable, location: Location) -> Option<Location> {
         let key = items.get_key(location);

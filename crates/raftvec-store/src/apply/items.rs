@@ -60,6 +60,7 @@ impl ItemWriter<'_> {
         if !items.is_empty() {
             self.view.tenants.assign_id(&mut self.tenant)?;
         }
+        self.prefetch_items(&ids);
         for ((item, id), vectors) in items.iter().zip(ids).zip(vectors.chunks(generation_count)) {
             let location = self.replace_item(id, self.view.applied_index, &item.payload);
             for (generation_index, vector) in vectors.iter().enumerate() {
@@ -72,10 +73,10 @@ impl ItemWriter<'_> {
     }
 
     pub fn delete_ids(&mut self, ids: &[ItemId]) -> Result<usize> {
-        let mut locations = Vec::new();
-        for id in ids {
-            locations.extend(self.find_item(Id::from_message(Some(id))?));
-        }
+        let ids = ids.iter().map(|id| Id::from_message(Some(id)));
+        let ids = ids.collect::<Result<Vec<_>>>()?;
+        self.prefetch_items(&ids);
+        let mut locations = Vec::from_iter(ids.into_iter().filter_map(|id| self.find_item(id)));
         locations.sort_unstable();
         locations.dedup();
         Ok(self.delete_items(&locations))
@@ -151,6 +152,25 @@ impl ItemWriter<'_> {
                 "a vector of the active generation {name:?} is missing"
             )))
         })
+    }
+
+    /// Deleting an item's rows takes a chain of cache misses. This overlaps the chains of `ids`.
+    fn prefetch_items(&self, ids: &[Id<'_>]) {
+        let tenant_id = self.tenant.id;
+        let find_row = |&id| self.id_map.find_candidate_row(Key { tenant_id, id });
+        // A loop of its own is short enough for the processor to overlap its iterations.
+        let row_numbers = Vec::from_iter(ids.iter().filter_map(find_row));
+        for row_number in row_numbers {
+            let Some(item) = self.view.items.find_live_row(row_number) else {
+                continue;
+            };
+            self.view.items.prefetch_row(item);
+            for generation in &self.view.generations {
+                if let Some(vector) = generation.find_candidate_vector(item, row_number) {
+                    generation.vectors.prefetch_row(vector);
+                }
+            }
+        }
     }
 
     fn find_item(&self, id: Id<'_>) -> Option<Location> {

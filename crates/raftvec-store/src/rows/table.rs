@@ -167,6 +167,18 @@ impl<R: Record> Table<R> {
         })
     }
 
+    /// Starts loading everything but the data of the row at `location` into the cache.
+    pub fn prefetch_row(&self, location: Location) {
+        let segment = self.get_segment(location);
+        segment
+            .row_numbers
+            .as_listed()
+            .prefetch_element(location.offset);
+        segment.records.prefetch_element(location.offset);
+        segment.checksums.prefetch_element(location.offset);
+        segment.data.ends.prefetch_element(location.offset);
+    }
+
     /// Appends a row whose data is the concatenation of `data_parts`.
     pub fn append_row(&mut self, record: R, data_parts: &[&[u8]]) -> Location {
         if self
