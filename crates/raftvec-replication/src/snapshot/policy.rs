@@ -19,6 +19,8 @@ const MAX_PINNED_BUDGET_COUNT: u32 = 4;
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// An idle group saves a small amount of work after this many durations of the last save.
 const IDLE_SAVE_FACTOR: u32 = 10;
+/// Entries that were applied in less time cannot have deleted many rows.
+const MIN_BULK_APPLY_DURATION: Duration = Duration::from_millis(5);
 
 /// The log and the derived work after the newest snapshot.
 #[derive(Clone, Copy, Default)]
@@ -62,6 +64,14 @@ impl SaveConditions {
             || (self.is_disk_full && backlog.entry_count > 0)
             || self.lacks_derived_files
             || self.has_finished_derived_work()
+            || self.is_idle_after_bulk_change()
+    }
+
+    /// Deletes leave little log and no derived work, so no other condition returns their space.
+    fn is_idle_after_bulk_change(&self) -> bool {
+        self.backlog.apply_duration >= MIN_BULK_APPLY_DURATION
+            && self.idle_duration
+                >= MIN_IDLE_DURATION.max(self.last_save_duration) * IDLE_SAVE_FACTOR
     }
 
     fn has_finished_derived_work(&self) -> bool {
@@ -110,5 +120,30 @@ impl PinConditions {
         let transfer_seconds = self.snapshot_bytes as f64 / BYTES_PER_SECOND;
         let limit = recovery_budget.saturating_mul(MAX_PINNED_BUDGET_COUNT);
         replay_seconds < transfer_seconds.min(limit.as_secs_f64())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_group_saves_after_many_deletes_but_not_after_an_election() {
+        let should_save = |apply_ms, idle_s| {
+            SaveConditions {
+                backlog: Backlog {
+                    entry_count: 1,
+                    apply_duration: Duration::from_millis(apply_ms),
+                    ..Backlog::default()
+                },
+                budget: Duration::from_secs(10),
+                idle_duration: Duration::from_secs(idle_s),
+                ..SaveConditions::default()
+            }
+            .should_save()
+        };
+        assert!(should_save(50, 10));
+        assert!(!should_save(50, 1));
+        assert!(!should_save(0, 1_000));
     }
 }
