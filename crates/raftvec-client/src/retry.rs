@@ -245,7 +245,7 @@ impl<'a> ShardCall<'a> {
         Ok(())
     }
 
-    /// Returns whether this call may start another round although the shard is overloaded.
+    /// Returns whether this call may make another attempt although the shard is overloaded.
     fn acquire_overload_retry(&mut self, elapsed: Duration) -> bool {
         if self.route.topology.is_forwarding && elapsed >= FORWARDED_OVERLOAD_TIMEOUT {
             return false;
@@ -302,6 +302,14 @@ impl<'a> ShardCall<'a> {
             Overloaded if self.destination.is_write => {
                 *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
                 return self.end_round();
+            }
+            Overloaded => {
+                replica.record_failure();
+                if self.pending_replicas.is_empty()
+                    && !self.acquire_overload_retry(self.start_time.elapsed())
+                {
+                    return Err(self.build_timeout_error());
+                }
             }
             StaleTopology => {
                 replica.record_failure();
