@@ -190,6 +190,10 @@ impl Instance {
     }
 
     fn find_first_pinned_index(&self, history: &SaveHistory) -> u64 {
+        // A former leader's pins no longer advance.
+        if !self.raft.is_leader() {
+            return u64::MAX;
+        }
         let snapshot_bytes = self.get_snapshot_bytes();
         let replay_seconds_per_byte =
             history.total_recovery_duration.as_secs_f64() / history.total_log_bytes.max(1) as f64;
