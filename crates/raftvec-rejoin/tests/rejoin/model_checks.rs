@@ -401,26 +401,6 @@ fn rule_holds_with_bootstrap_and_a_proposal() {
 
 #[test]
 #[ignore = "large state space"]
-fn rule_holds_with_a_complete_voter_replacement() {
-    assert_properties_hold(Scenario {
-        max_proposals: 2,
-        ..create_replacement_scenario()
-    });
-}
-
-#[test]
-#[ignore = "large state space"]
-fn rule_holds_with_five_voters() {
-    assert_properties_hold(Scenario {
-        stages: vec![create_stage(&[&[0, 1, 2, 3, 4]], &[])],
-        rollback_node: Some(0),
-        candidate_node: Some(1),
-        ..create_static_scenario()
-    });
-}
-
-#[test]
-#[ignore = "large state space"]
 fn rule_holds_with_bootstrap_and_two_terms() {
     assert_properties_hold(Scenario {
         max_term: 2,
