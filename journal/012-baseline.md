@@ -57,3 +57,22 @@ Run A of `search` has the warm-up error described in 011.
 - **`search --tenants 188` did not saturate the servers.** It answered 21,000 queries/s, about as
   many as with one tenant. Whether the load generator, the request path or other work on the
   machine set that limit is not known.
+
+## The tag itself
+
+One run of each scenario at 3,000,000 x 128-d, each on an otherwise idle 8-core virtual machine whose
+disk writes about 200 MB/s. The three nodes and the load generator shared those cores, unpinned, so
+the times are longer than above. Every run was valid, and no latency condition failed.
+
+| Scenario | Result | Full speed, s | Query p99, ms | Lowest recall |
+|---|---|---|---|---|
+| `restart`, warm | 6.6 s | 15.8 | 21 | 0.974 |
+| `restart`, cold | 8.2 s | 45.4 | 16 | 0.974 |
+| `empty-disk` | 12.3 s for 2.55 GB | 22.4 | 32 | 0.977 |
+| `backlog`, 1 M | 18.3 s | 28.9 | 25 | 0.976 |
+| `search` | 1,512 queries per CPU-second | | | 0.976 |
+| `ingest` | 226 s until indexed; 7,815 single upserts/s | | | 0.980 |
+| Rebuild from raw vectors, one node on 4 cores | 126 s, 497 CPU-seconds | | | 0.974 |
+
+`raftvec demo` there served 0.40 s after the kill and 1.11 s after the wipe, with a p99 of 12 ms and
+recall of 0.998. The tag passes its 505 tests.

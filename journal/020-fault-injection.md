@@ -59,6 +59,21 @@ migrations. The lowest mean recall of any tenant, node or process was 0.9885.
 The process tests take 144 to 148 s on 2 cores (four runs, debug build, all passed). They include
 one fault of each of the 22 kinds, and four deliberate bugs, each found under the expected rule.
 
+## Real power loss
+
+`kill -9` keeps the page cache, so the runs above cannot find a missing fsync. We ran the same
+workload and checker (`faults --addresses`) for 300 s against five separate 2-core machines in three
+racks, with TLS and an API key, and a recovery budget of 500 ms so that snapshots were frequent. A
+power loss there discards every write that was not synced.
+
+There were 30 power losses: 22 of one node, and 8 of all five at once. The tmpfs markers were removed,
+as in a reboot, except in half of the single losses. There a lost acknowledged batch would have
+shown as a marker ahead of the disk, and none did. The log discarded a torn last batch at almost every
+start, so the losses did hit writes in progress.
+
+The history had no violation: 34,068 acknowledged writes, 8,230 refused, 1,396 unknown, 86,166
+answered reads and 14 finished migrations. The cluster returned unaided each time.
+
 ## Bugs found
 
 **A node exited when it started on a full disk.** Seeds 22, 23 and 26 each started a node during a
@@ -86,4 +101,3 @@ reads after the first unresolved write. Complete histories are checked as strict
 - More than half of all reads fail. Many are sent to a node that has no replica of the tenant's
   shards (60% of the failures in one five-node run), which tests little.
 - Sixteen dimensions make recall easy. The check finds a wrong index, not a poorly tuned one.
-- `kill -9` keeps the page cache, so these runs cannot find a missing fsync.
