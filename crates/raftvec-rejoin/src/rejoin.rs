@@ -251,6 +251,11 @@ impl<L: Clone + Ord> Rejoin<L> {
         self.is_forced = true;
     }
 
+    /// Returns whether [`Self::force`] has been called.
+    pub fn is_forced(&self) -> bool {
+        self.is_forced
+    }
+
     /// Returns what the replica waits for, or `None` before the first round and once confirmed.
     pub fn get_wait_reason(&self) -> Option<WaitReason<L>> {
         match &self.phase {

@@ -65,7 +65,7 @@ impl Instance {
             .get_joint_config()
             != [voters.clone()]
         {
-            self.commit_change(ChangeMembers::ReplaceAllVoters(voters))
+            self.commit_change(ChangeMembers::ReplaceAllVoters(voters.clone()))
                 .await?;
         }
         let learners: BTreeSet<_> = self
@@ -77,15 +77,30 @@ impl Instance {
             self.commit_change(ChangeMembers::RemoveNodes(learners))
                 .await?;
         }
-        // If no entry was needed, this may be a deposed leader whose group has changed since.
-        let confirmation = self.confirm_read_index().await;
-        confirmation.map_err(|error| ReplicationError::Unavailable(error.to_string()))?;
+        self.confirm_voters(voters).await?;
         // The removed nodes may now delete their replicas. Polls after a power loss would wait for
         // them unless the disk shows that the change is committed.
         self.log
             .sync()
             .await
             .map_err(ReplicationError::from_storage)
+    }
+
+    /// Reads the membership linearizably. If no entry was needed, this may be a deposed leader
+    /// whose group has changed since, and a concurrent call may have committed other voters.
+    async fn confirm_voters(&self, voters: BTreeSet<NodeId>) -> Result<()> {
+        let confirmation = self.confirm_read_index().await;
+        let log_id =
+            confirmation.map_err(|error| ReplicationError::Unavailable(error.to_string()))?;
+        self.group.gate.wait_for_applied_index(log_id.index).await;
+        let membership = self.wait_for_committed_membership().await?;
+        let voter_sets = membership.get_joint_config();
+        if *voter_sets != [voters] {
+            return Err(ReplicationError::Unavailable(format!(
+                "a concurrent change set the voters to {voter_sets:?}"
+            )));
+        }
+        Ok(())
     }
 
     /// On the leader, returns the membership once no change is in progress.

@@ -52,7 +52,7 @@ pub(crate) enum RaftRequest {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     /// A long poll. The response is an `Option<SnapshotResponse>`, absent during the transfer.
     OfferSnapshot(SnapshotOffer),
-    /// The response is a `u64`: a commit index, confirmed by a majority after the request arrived.
+    /// The response is the [`LogId`] to read at, confirmed by a majority after the request arrived.
     ReadIndex { is_catching_up: bool },
     /// A long poll. The response is a `bool`: whether the receiver still leads with this vote.
     WatchLeader(Vote),

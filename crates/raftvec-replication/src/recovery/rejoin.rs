@@ -31,6 +31,9 @@ pub(crate) async fn wait_for_rejoin_start(
     }
     group.enter_recovery_phase(ReplicaPhase::PollingPeers);
     loop {
+        if group.is_rejoin_forced.load(Ordering::Relaxed) {
+            rejoin.lock().force();
+        }
         let config = create_config(group);
         match run_poll_round(group, log, &rejoin, config.clone()).await {
             Step::PollAgain => {}
@@ -39,7 +42,7 @@ pub(crate) async fn wait_for_rejoin_start(
                 mut term,
                 should_initialize,
             } => {
-                if group.is_rejoin_forced.load(Ordering::Relaxed) {
+                if rejoin.lock().is_forced() {
                     term = get_override_term(term);
                 }
                 log.adopt_term(term, config.node_id).await?;
@@ -84,9 +87,6 @@ async fn run_poll_round(
         }
     }
     let mut rejoin = rejoin.lock();
-    if group.is_rejoin_forced.load(Ordering::Relaxed) {
-        rejoin.force();
-    }
     let step = rejoin.finish_round(&group.create_report(log), reports);
     group.set_overridable_wait(rejoin.get_wait_reason().map(|reason| reason.to_string()));
     step
@@ -110,7 +110,7 @@ impl Instance {
             tokio::select! {
                 biased;
                 () = self.wait_for_floor() => {}
-                () = self.lower_floor() => {}
+                result = self.lower_floor() => result?,
             }
             self.log.confirm_disk().await?;
             self.rejoin.lock().mark_confirmed();
@@ -137,7 +137,8 @@ impl Instance {
     }
 
     /// Repeats the poll, because the floor's entry may be uncommitted and disappear.
-    async fn lower_floor(&self) {
+    async fn lower_floor(&self) -> Result<(), Failure> {
+        let has_override_term = self.rejoin.lock().is_forced();
         while !self.is_floor_reached() {
             tokio::time::sleep(POLL_INTERVAL).await;
             run_poll_round(
@@ -147,6 +148,13 @@ impl Instance {
                 create_config(&self.group),
             )
             .await;
+            // The term can be raised only while Raft is stopped.
+            if !has_override_term && self.group.is_rejoin_forced.load(Ordering::Relaxed) {
+                return Err(Failure::Recoverable(
+                    "the operator override requires a new term".to_owned(),
+                ));
+            }
         }
+        Ok(())
     }
 }

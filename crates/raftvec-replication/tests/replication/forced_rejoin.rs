@@ -52,6 +52,35 @@ async fn write_after_the_override_survives_the_return_of_a_replica_with_a_later_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn override_after_a_complete_poll_lets_the_missing_replica_rebuild() {
+    let mut cluster = Cluster::start().await;
+    let [leader, wiped, lagging] = cluster.get_roles().await;
+    cluster.write_commands(3).await;
+    sleep(SETTLE_DURATION).await;
+    cluster.kill_node(lagging).await;
+    cluster.write_commands(10).await;
+    sleep(SETTLE_DURATION).await;
+    cluster.wipe_node(wiped).await;
+    // The restarted leader answers the poll, but cannot be elected without `lagging`.
+    cluster.block_link(leader, lagging);
+    cluster.block_link(lagging, leader);
+    cluster.restart_node(leader).await;
+    cluster.start_node(wiped);
+    cluster.start_node(lagging);
+    sleep(SETTLE_DURATION).await;
+    let waiting_for = cluster.get_status(wiped).waiting_for.unwrap();
+    assert!(waiting_for.contains("durable log"), "{waiting_for}");
+
+    cluster.kill_node(leader).await;
+    cluster.network.unblock_links();
+    assert!(cluster.get_replica(wiped).force_rejoin());
+    cluster.acknowledged.truncate(3);
+    cluster.write_command("after the override".into()).await;
+    cluster.start_node(leader);
+    cluster.assert_converged().await;
+}
+
 /// Rolls back two replicas together with their markers, as restoring virtual machines does, and
 /// lets them commit another history. Returns the third node, which is down.
 async fn fork_history_without_override(cluster: &mut Cluster) -> NodeId {
