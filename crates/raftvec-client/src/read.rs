@@ -61,9 +61,16 @@ impl Reader<'_> {
 
     async fn read_shard(&self, shard_index: u32, operation: &Operation) -> Result<ReadResponse> {
         let shard = self.route.get_shard(shard_index)?;
+        let lookup_hedge_delay = match self
+            .request
+            .get_token_position(&self.route.collection.uuid, shard_index)
+        {
+            Some(_) => &shard.session_hedge_delay,
+            None => &shard.linearizable_hedge_delay,
+        };
         let hedge_delay = match operation {
-            Operation::Query(query) if !query.exact => &shard.lookup_hedge_delay,
-            Operation::Get(_) => &shard.lookup_hedge_delay,
+            Operation::Query(query) if !query.exact => lookup_hedge_delay,
+            Operation::Get(_) => lookup_hedge_delay,
             _ => &shard.scan_hedge_delay,
         };
         let response = call_shard(

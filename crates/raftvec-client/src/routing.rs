@@ -57,8 +57,10 @@ pub(crate) struct ShardState {
     /// The highest log index in any response.
     pub observed_index: AtomicU64,
     pub write_ids: WriteIdAllocator,
-    /// For reads that use an index.
-    pub lookup_hedge_delay: HedgeDelay,
+    /// For reads with a token that use an index.
+    pub session_hedge_delay: HedgeDelay,
+    /// For those without one. They wait during an election, which must not delay the others' hedges.
+    pub linearizable_hedge_delay: HedgeDelay,
     /// For reads that may visit every item.
     pub scan_hedge_delay: HedgeDelay,
     pub write_hedge_delay: HedgeDelay,
@@ -73,7 +75,8 @@ impl ShardState {
             leader_node_id: Mutex::new(None),
             observed_index: AtomicU64::new(0),
             write_ids: WriteIdAllocator::new(),
-            lookup_hedge_delay: HedgeDelay::new(Duration::from_millis(15)),
+            session_hedge_delay: HedgeDelay::new(Duration::from_millis(15)),
+            linearizable_hedge_delay: HedgeDelay::new(Duration::from_millis(15)),
             scan_hedge_delay: HedgeDelay::new(Duration::from_millis(250)),
             write_hedge_delay: HedgeDelay::new(Duration::from_millis(250)),
         }
