@@ -3,6 +3,7 @@
 mod closed_loop;
 mod compare;
 mod deployment;
+mod failover;
 mod faults;
 mod ingest;
 mod options;

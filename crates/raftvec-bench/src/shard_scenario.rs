@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::deployment::Deployment;
 use crate::options::ClusterSelection;
 use crate::testbed::{Scenario, run_scenario};
-use crate::{ingest, recovery, search, snapshot};
+use crate::{failover, ingest, recovery, search, snapshot};
 
 #[derive(clap::Subcommand)]
 pub enum ShardScenario {
@@ -18,6 +18,8 @@ pub enum ShardScenario {
     Backlog(recovery::Backlog),
     /// Measure latency and disk writes while snapshots are saved under load
     Snapshot(snapshot::Snapshot),
+    /// Kill or pause the leader, and slow a follower, near the capacity of two replicas
+    Failover(failover::Failover),
     /// Measure queries per CPU-second at saturation
     Search(search::Search),
     /// Measure a bulk load until it is fully indexed, then single upserts
@@ -32,6 +34,7 @@ macro_rules! with_scenario {
             Self::EmptyDisk($scenario) => $body,
             Self::Backlog($scenario) => $body,
             Self::Snapshot($scenario) => $body,
+            Self::Failover($scenario) => $body,
             Self::Search($scenario) => $body,
             Self::Ingest($scenario) => $body,
         }

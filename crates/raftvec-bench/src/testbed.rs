@@ -35,6 +35,11 @@ pub trait Scenario {
 
     /// Returns with every node running and no request in flight.
     async fn measure_figures(&self, testbed: &mut Testbed) -> Result<Self::Figures>;
+
+    /// Describes each of the scenario's own conditions for a valid run that does not hold.
+    fn list_failed_conditions(_figures: &Self::Figures) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// A collection, and the processes that hold it if they are ours.
@@ -125,6 +130,7 @@ impl Testbed<'_> {
         let check = check_run(&self.workload, &self.recoveries).await?;
         self.log_step("done");
         let mut failed_conditions = check.list_failed_conditions();
+        failed_conditions.extend(S::list_failed_conditions(&figures));
         failed_conditions.extend(
             self.recoveries
                 .iter()

@@ -102,6 +102,15 @@ fn compare_alternates_systems_and_loads_each_once() {
 }
 
 #[test]
+fn failover_resumes_writes_after_each_fault() {
+    let report = run_scenario("failover --concurrency 1 --write-rate 400");
+    assert_positive(
+        &report,
+        &["killed_write_resume_ms", "silent_write_resume_ms"],
+    );
+}
+
+#[test]
 fn search_is_correct_beside_writes() {
     let report =
         run_scenario("search --tenants 188 --dimension 33 --concurrency 4 --write-rate 400");

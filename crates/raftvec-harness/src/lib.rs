@@ -27,7 +27,7 @@ pub use local::{
 pub use open_loop::{LoadRates, OpenLoop};
 pub use raftvec_database::RaftvecDatabase;
 pub use record::LatencySummary;
-pub use recovery::{Recovery, RecoveryPlan, measure_recovery};
+pub use recovery::{MAX_QUERY_P99_MS, Recovery, RecoveryPlan, measure_recovery};
 pub use wait::wait_until;
 pub use workload::{QueryPlan, Workload};
 pub use write_stream::{WRITE_BATCH_SIZE, WriteBatch};

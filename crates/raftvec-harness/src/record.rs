@@ -36,16 +36,7 @@ pub struct Record {
 
 impl Record {
     pub fn summarize_queries(&self, windows: &[Range<Duration>]) -> LatencySummary {
-        LatencySummary::new(self.queries.iter().filter_map(|query| {
-            let scheduled_at = query
-                .plan
-                .scheduled_at
-                .filter(|time| windows.iter().any(|window| window.contains(time)))?;
-            Some((
-                query.interval.end - scheduled_at,
-                query.result.as_ref().err(),
-            ))
-        }))
+        summarize_queries(self.queries.iter(), windows)
     }
 
     pub fn summarize_writes(&self, windows: &[Range<Duration>]) -> LatencySummary {
@@ -76,6 +67,22 @@ impl Record {
         let acknowledged = self.writes.iter().filter(|write| write.result.is_ok());
         acknowledged.map(|write| write.batch.ids.len()).sum()
     }
+}
+
+pub fn summarize_queries<'a>(
+    queries: impl Iterator<Item = &'a QueryRecord>,
+    windows: &[Range<Duration>],
+) -> LatencySummary {
+    LatencySummary::new(queries.filter_map(|query| {
+        let scheduled_at = query
+            .plan
+            .scheduled_at
+            .filter(|time| windows.iter().any(|window| window.contains(time)))?;
+        Some((
+            query.interval.end - scheduled_at,
+            query.result.as_ref().err(),
+        ))
+    }))
 }
 
 /// Latencies from the scheduled send time. A failed request counts as 10 s or more.

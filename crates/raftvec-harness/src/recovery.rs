@@ -14,7 +14,8 @@ use crate::{
     LatencySummary, LocalNode, MemoryUsage, OpenLoop, QueryPlan, ReplicaState, Workload, wait_until,
 };
 
-const MAX_QUERY_P99_MS: f64 = 50.0;
+/// The query latency that a valid run stays below during a fault or a recovery.
+pub const MAX_QUERY_P99_MS: f64 = 50.0;
 
 /// Which node returns, and how long it is observed.
 #[derive(Clone, Copy, Debug)]

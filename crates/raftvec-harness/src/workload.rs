@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use raftvec_synthetic::Passage;
 
 use crate::dataset::QuerySource;
-use crate::record::{QueryRecord, Record, WriteRecord};
+use crate::record::{QueryRecord, Record, WriteRecord, summarize_queries};
 use crate::write_stream::{INITIAL_REVISION, WriteStream};
 use crate::{
     Database, Dataset, LatencySummary, QueryRequest, ReplicaState, WriteBatch, wait_until,
@@ -160,6 +160,15 @@ impl Workload {
             .context("the shard has no follower")
     }
 
+    /// Returns the index of the leader.
+    pub async fn find_leader(&self) -> Result<usize> {
+        let states = self.list_replica_states(None).await?;
+        states
+            .iter()
+            .position(|state| state.is_leader)
+            .context("the shard has no leader")
+    }
+
     async fn list_replica_states(&self, stopped_index: Option<usize>) -> Result<Vec<ReplicaState>> {
         let indexes =
             (0..self.database.get_replica_count()).filter(|&index| Some(index) != stopped_index);
@@ -281,6 +290,25 @@ impl Workload {
         self.record
             .lock()
             .summarize_queries(slice::from_ref(window))
+    }
+
+    /// Like [`Self::summarize_queries`], for the queries with a token.
+    pub fn summarize_token_queries(&self, window: &Range<Duration>) -> LatencySummary {
+        let record = self.record.lock();
+        summarize_queries(
+            record.queries.iter().filter(|query| query.plan.uses_token),
+            slice::from_ref(window),
+        )
+    }
+
+    /// Returns when the first write that was sent after `time` was acknowledged.
+    pub fn find_first_acknowledgement(&self, time: Duration) -> Option<Duration> {
+        let record = self.record.lock();
+        let writes = record
+            .writes
+            .iter()
+            .filter(|write| write.interval.start > time && write.result.is_ok());
+        writes.map(|write| write.interval.end).min()
     }
 
     /// Summarizes the finished writes that were scheduled in `window`.
