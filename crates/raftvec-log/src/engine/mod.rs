@@ -11,7 +11,7 @@ mod writer;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem};
 
@@ -41,7 +41,8 @@ pub struct LogConfig {
     pub runtime_directory: PathBuf,
     /// How much of each group's newest durable entries stays in memory.
     pub tail_bytes_per_group: u64,
-    /// The size at which a log file is sealed. Disk space is freed in whole files.
+    /// The size at which a log file is sealed. Disk space is freed in whole files, and opening the
+    /// log reads every file that has not been freed.
     pub file_bytes: u64,
     /// How often to look for files that can be freed.
     pub purge_interval: Duration,
@@ -54,7 +55,7 @@ impl LogConfig {
             directory: directory.into(),
             runtime_directory: runtime_directory.into(),
             tail_bytes_per_group: 32 << 20,
-            file_bytes: 64 << 20,
+            file_bytes: 16 << 20,
             purge_interval: Duration::from_secs(1),
         }
     }
@@ -78,11 +79,13 @@ impl LogStore {
         file_system: F,
         exit_process: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self> {
+        let started_at = Instant::now();
         let directory_lock = recovery::lock_directory(&config.directory)?;
         let markers = Arc::new(MarkerDirectory::open(&config.runtime_directory)?);
         let failure = Arc::new(FailureHandler::new(markers.clone(), Box::new(exit_process)));
         let file_system = Arc::new(GuardedFileSystem::new(file_system, failure.clone()));
         let (engine, records) = recovery::open_or_replace_engine(config, file_system)?;
+        tracing::info!(bytes = engine.get_used_size(), duration = ?started_at.elapsed(), "opened the log");
         let engine = Arc::new(engine);
 
         let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
