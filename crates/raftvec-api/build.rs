@@ -1,7 +1,7 @@
 //! Generates the protobuf messages and gRPC services.
 
 /// Messages that the HTTP API and `raftvec cluster status --json` expose as they are.
-const JSON_MESSAGES: [&str; 9] = [
+const JSON_MESSAGES: [&str; 10] = [
     "ClusterStatus",
     "Collection",
     "CollectionSpec",
@@ -10,6 +10,7 @@ const JSON_MESSAGES: [&str; 9] = [
     "NodeStatus",
     "ReplicaMove",
     "ReplicaStatus",
+    "RecoveryProgress",
     "ShardPlacement",
 ];
 

@@ -60,16 +60,8 @@ fn create_replica_report(replica: &Replica, machine: &dyn StateMachine) -> Repli
 
 pub(crate) fn describe_replica(replica: &Replica) -> api::ReplicaStatus {
     let status = replica.get_status();
-    let phase = match status.phase {
-        ReplicaPhase::LoadingSnapshot => "loading",
-        ReplicaPhase::PollingPeers => "rejoining",
-        ReplicaPhase::FetchingSnapshot => "transferring",
-        ReplicaPhase::CatchingUp => "catching_up",
-        ReplicaPhase::Serving => "serving",
-        ReplicaPhase::Stopped => "failed",
-    };
     api::ReplicaStatus {
-        phase: phase.to_owned(),
+        phase: status.phase.to_string(),
         waiting_for: status.waiting_for.unwrap_or_default(),
         is_leader: status.is_leader,
         may_vote: status.is_confirmed,
@@ -77,6 +69,15 @@ pub(crate) fn describe_replica(replica: &Replica) -> api::ReplicaStatus {
         snapshot_index: status.snapshot_index,
         trimmed_index: status.first_log_index.saturating_sub(1),
         transferred_bytes: status.transferred_bytes,
+        recovery: status.recovery.map(|progress| api::RecoveryProgress {
+            source: progress.source,
+            completed_bytes: progress.completed_bytes,
+            total_bytes: progress.total_bytes,
+            elapsed_ms: progress.elapsed.as_millis() as u64,
+            estimated_remaining_ms: progress
+                .estimated_remaining
+                .map(|duration| duration.as_millis() as u64),
+        }),
         ..Default::default()
     }
 }

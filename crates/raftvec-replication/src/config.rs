@@ -16,11 +16,11 @@ use crate::{ClusterId, NodeId};
 pub struct ReplicationConfig {
     /// Interval between a leader's heartbeats. It must be less than `election_timeout`.
     pub heartbeat_interval: Duration,
-    /// A leader's lease is twice this value. A follower campaigns after the lease plus a random
-    /// delay of one to two times this value.
+    /// A leader's lease is twice this value. A follower campaigns when the leader has been silent
+    /// for 1.5 times this value, or for up to 12 times this value after repeated timeouts.
     pub election_timeout: Duration,
     /// Limit of the estimated replay and relinking time of a restart. A replica saves a snapshot
-    /// before it reaches the limit.
+    /// before it reaches the limit, unless that would exceed its budget of disk writes.
     pub recovery_budget: Duration,
     /// Limit of the bytes that are proposed or logged but not yet applied, per group.
     pub max_unapplied_bytes: u64,
@@ -39,7 +39,7 @@ impl Default for ReplicationConfig {
         Self {
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_millis(400),
-            recovery_budget: Duration::from_secs(10),
+            recovery_budget: Duration::from_millis(500),
             max_unapplied_bytes: 128 << 20,
             disk_reserve_bytes: 64 << 20,
             log_pin_timeout: Duration::from_secs(600),

@@ -1,8 +1,9 @@
 //! Elections that start before the election timeout.
 //!
 //! Each follower keeps a request open on the leader. When the leader's process exits, the
-//! connection is reset, and the followers release their leases and campaign one after the other. A
-//! false alarm is harmless, because a pre-vote needs a majority that has released its leases.
+//! connection is reset, and the followers release their leases and campaign one after the other.
+//! They do the same when [`crate::failure_detector`] finds the leader silent. A false alarm is
+//! harmless, because a pre-vote needs a majority that has released its leases.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -40,10 +41,13 @@ impl Instance {
     }
 
     async fn replace_stopped_leader(&self, vote: Vote) {
-        // The second request distinguishes a stopped process from one broken connection.
-        while !(self.has_leader_stopped(vote).await && self.has_leader_stopped(vote).await) {}
+        tokio::select! {
+            biased;
+            () = self.wait_for_leader_stop(vote) => self.failure_detector.suspect_leader(),
+            () = self.failure_detector.wait_for_silence() => {}
+        }
         let leader = vote.leader_id.voted_for;
-        tracing::debug!(leader, "the leader has stopped");
+        tracing::debug!(leader, "the leader has stopped or is silent");
         // A transfer to another node has one local effect: it releases the lease.
         _ = self
             .raft
@@ -51,6 +55,11 @@ impl Instance {
             .await;
         self.campaign_in_turn(Some(vote), Some(leader)).await;
         sleep(self.group.host.config.get_request_timeout()).await;
+    }
+
+    async fn wait_for_leader_stop(&self, vote: Vote) {
+        // The second request distinguishes a stopped process from one broken connection.
+        while !(self.has_leader_stopped(vote).await && self.has_leader_stopped(vote).await) {}
     }
 
     async fn has_leader_stopped(&self, vote: Vote) -> bool {
@@ -85,7 +94,10 @@ impl Instance {
         sleep(FIRST_CAMPAIGN_DELAY + CAMPAIGN_INTERVAL * rank).await;
         for _ in 0..CAMPAIGN_COUNT {
             // The trigger starts an election even while elections are disabled.
-            if self.log.get_vote() != initial_vote || !self.is_confirmed() {
+            if self.log.get_vote() != initial_vote
+                || !self.is_confirmed()
+                || self.applier.is_loading()
+            {
                 return;
             }
             _ = self.raft.trigger().elect(true).await;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::NodeId;
@@ -21,6 +22,8 @@ pub(crate) struct Followers {
     pins: Mutex<BTreeMap<NodeId, LogPin>>,
     full_disks: Mutex<BTreeSet<NodeId>>,
     first_retained_index: AtomicU64,
+    /// Notified when any peer announces that its Raft has started.
+    pub start_announcements: Notify,
 }
 
 impl Followers {
@@ -32,6 +35,15 @@ impl Followers {
                 renewed_at: Instant::now(),
             },
         );
+    }
+
+    /// Pins the log from `first_index` for each of `node_ids`. A new leader does not know what an
+    /// absent follower lacks, and that follower is usually the previous leader.
+    pub fn pin_retained_log(&self, node_ids: BTreeSet<NodeId>, first_index: u64) {
+        let next_index = first_index.max(self.first_retained_index.load(Ordering::Relaxed));
+        for node_id in node_ids {
+            self.set_pin(node_id, next_index);
+        }
     }
 
     /// The pin never moves back: heartbeats report the old position during a snapshot transfer.

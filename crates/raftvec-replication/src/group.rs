@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use crate::host::HostServices;
 use crate::instance::Instance;
 use crate::raft::{RaftLog, Vote};
 use crate::read_gate::ReadGate;
+use crate::recovery::RecoveryTimeline;
 use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, StateMachine};
 
 /// What the catalog says about a group.
@@ -53,6 +54,9 @@ pub(crate) struct Group {
     pub gate: ReadGate,
     pub diagnostics: Mutex<Diagnostics>,
     pub transfer_progress: Progress,
+    pub timeline: Mutex<RecoveryTimeline>,
+    /// The commit index in the last append request. It serves only to estimate progress.
+    pub leader_commit_index: AtomicU64,
     /// Set by the operator override, and cleared when the disk is confirmed.
     pub is_rejoin_forced: AtomicBool,
     /// Set while the local state is known to be wrong and has not been discarded.
@@ -84,6 +88,8 @@ impl Group {
             gate: ReadGate::new(),
             diagnostics: Mutex::default(),
             transfer_progress: Progress::default(),
+            timeline: Mutex::new(RecoveryTimeline::new()),
+            leader_commit_index: AtomicU64::new(0),
             is_rejoin_forced: AtomicBool::new(false),
             needs_rebuild: watch::Sender::new(false),
             may_hold_only_copy: AtomicBool::new(false),
@@ -120,11 +126,9 @@ impl Group {
 
     /// Stops serving reads until the replica has caught up again.
     pub fn enter_recovery_phase(&self, phase: ReplicaPhase) {
-        let previous_phase = std::mem::replace(&mut self.diagnostics.lock().recovery_phase, phase);
+        self.diagnostics.lock().recovery_phase = phase;
         self.gate.close();
-        if phase != previous_phase {
-            tracing::info!(%phase, "replica changed its phase");
-        }
+        self.record_phase(phase);
     }
 
     pub fn set_overridable_wait(&self, description: Option<String>) {

@@ -1,5 +1,7 @@
 //! The receiving side of [`crate::protocol`].
 
+use std::sync::atomic::Ordering;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
@@ -11,8 +13,8 @@ use crate::instance::Instance;
 use crate::protocol::{
     AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
 };
-use crate::raft::{TypeConfig, Vote, get_command, get_log_position};
-use crate::{ClusterId, NodeId};
+use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
+use crate::{ClusterId, NodeId, ReplicaPhase};
 
 /// An error whose message is returned to the peer.
 pub(crate) type Rejection = Box<dyn std::error::Error + Send + Sync>;
@@ -63,9 +65,16 @@ impl Group {
             .log
             .load_full()
             .ok_or("the replica's log is not open")?;
+        // Any later phase tells a damaged peer that this replica's files are intact.
+        let (phase, instance) = (self.get_phase(), self.instance.load_full());
+        let is_loading = instance.is_some_and(|instance| instance.applier.is_loading());
         Ok(PollResponse {
             report: self.create_report(&log),
-            phase: self.get_phase(),
+            phase: if is_loading {
+                ReplicaPhase::LoadingSnapshot
+            } else {
+                phase
+            },
             disk_health: self.services.get_disk_health(),
         })
     }
@@ -78,7 +87,10 @@ impl Instance {
         request: RaftRequest,
     ) -> Result<Bytes, Rejection> {
         Ok(match request {
-            RaftRequest::Append(request) => encode_message(&self.handle_append(request).await?),
+            RaftRequest::Append {
+                request,
+                is_pipelined,
+            } => encode_message(&self.handle_append(request, is_pipelined).await?),
             RaftRequest::Vote(request) => {
                 self.check_may_vote(&request)?;
                 encode_message(&self.raft.vote(request).await?)
@@ -104,6 +116,11 @@ impl Instance {
                 encode_message(&self.confirm_read_index().await?)
             }
             RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
+            RaftRequest::AnnounceStart => {
+                self.followers.start_announcements.notify_waiters();
+                self.raft.trigger().reset_backoff([source]).await?;
+                encode_message(&self.raft.trigger().heartbeat().await?)
+            }
         })
     }
 
@@ -126,7 +143,18 @@ impl Instance {
     async fn handle_append(
         &self,
         request: AppendEntriesRequest<TypeConfig>,
+        is_pipelined: bool,
     ) -> Result<AppendResponse, Rejection> {
+        let is_from_leader = Some(request.vote) >= self.log.get_vote();
+        let _contact = is_from_leader.then(|| self.failure_detector.track_contact());
+        if let Some(committed) = request.leader_commit {
+            self.group
+                .leader_commit_index
+                .store(committed.index, Ordering::Relaxed);
+        }
+        if is_pipelined {
+            self.wait_for_entry(request.prev_log_id).await?;
+        }
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
         self.check_history(request.vote.leader_id.term, log_ids)?;
@@ -146,6 +174,13 @@ impl Instance {
                 .map_err(AppendRefusal::from),
             is_disk_full: disk_space.is_full(),
         })
+    }
+
+    /// Restores the order of pipelined requests. Raft would report a gap as a conflict.
+    async fn wait_for_entry(&self, log_id: Option<LogId>) -> Result<(), Rejection> {
+        let timeout = self.group.host.config.get_request_timeout();
+        let result = tokio::time::timeout(timeout, self.log.wait_for_entry(log_id)).await;
+        Ok(result.map_err(|_| "the preceding append request did not arrive")?)
     }
 
     /// Delays the leader while too much is unapplied, because Raft reads committed entries into

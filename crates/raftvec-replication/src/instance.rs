@@ -1,20 +1,25 @@
 //! One run of Raft for a replica. A repair replaces the instance as a process restart would.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::future::{join, join_all};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use raftvec_rejoin::Rejoin;
 use tokio::sync::{Semaphore, watch};
 
-use crate::NodeId;
 use crate::error::Failure;
+use crate::failure_detector::FailureDetector;
 use crate::followers::Followers;
 use crate::group::Group;
+use crate::protocol::RaftRequest;
 use crate::raft::{Applier, LogPosition, Raft, RaftLog, Vote, start_raft};
 use crate::read_index::ReadRounds;
+use crate::recovery::BackgroundLoad;
 use crate::snapshot::{SaveHistory, SnapshotOffer};
+use crate::{NodeId, ReplicaPhase};
 
 pub(crate) struct Instance {
     pub group: Arc<Group>,
@@ -25,6 +30,7 @@ pub(crate) struct Instance {
     /// The stored vote when Raft started. A replica never resumes the leadership of this vote.
     pub initial_vote: Option<Vote>,
     pub followers: Arc<Followers>,
+    pub failure_detector: Arc<FailureDetector>,
     pub read_rounds: ReadRounds,
     /// One permit for each byte that may wait in a proposal.
     pub proposal_capacity: Semaphore,
@@ -56,15 +62,17 @@ impl Instance {
         rejoin: Mutex<Rejoin<LogPosition>>,
     ) -> Result<Self, Failure> {
         let followers = Arc::new(Followers::default());
+        let failure_detector = Arc::new(FailureDetector::new(&group.host.config));
         Ok(Self {
             initial_vote: log.get_vote(),
-            raft: start_raft(&group, &log, &applier, &followers).await?,
+            raft: start_raft(&group, &log, &applier, &followers, &failure_detector).await?,
             proposal_capacity: Semaphore::new(group.host.config.max_unapplied_bytes as usize),
             group,
             log,
             applier,
             rejoin,
             followers,
+            failure_detector,
             read_rounds: ReadRounds::default(),
             snapshot_offer: watch::Sender::new(None),
             save_history: tokio::sync::Mutex::default(),
@@ -72,27 +80,51 @@ impl Instance {
     }
 
     /// Runs the background work until Raft or the log store stops.
-    pub async fn run_until_failure(&self) -> Failure {
-        let serve = async {
-            match self.confirm_disk().await {
-                Ok(()) => {
-                    match tokio::join!(self.campaign_after_start(), self.refresh_read_gate()).1 {}
-                }
-                Err(failure) => failure,
-            }
-        };
+    pub async fn run_until_failure(&self, background_load: Option<BackgroundLoad>) -> Failure {
         tokio::select! {
             biased;
             failure = self.track_leader() => failure,
-            failure = serve => failure,
+            Err(failure) = self.load_and_serve(background_load) => failure,
             never = self.run_read_rounds() => match never {},
+            ((), never) = join(self.announce_start(), self.monitor_leader()) => match never {},
             never = self.monitor_disk_health() => match never {},
-            never = self.monitor_leader() => match never {},
             never = self.install_offered_snapshots() => match never {},
+        }
+    }
+
+    /// Runs the work that requires a loaded state machine.
+    async fn load_and_serve(
+        &self,
+        background_load: Option<BackgroundLoad>,
+    ) -> Result<Infallible, Failure> {
+        match background_load {
+            Some(load) => load.run().await?,
+            None => self.group.enter_recovery_phase(ReplicaPhase::CatchingUp),
+        }
+        let serve = async {
+            self.confirm_disk().await?;
+            Ok(join(self.campaign_after_start(), self.refresh_read_gate())
+                .await
+                .1)
+        };
+        tokio::select! {
+            biased;
+            result = serve => result,
             never = self.maintain_snapshots() => match never {},
             never = self.scrub_snapshots() => match never {},
             never = self.repair_quarantined_files() => match never {},
         }
+    }
+
+    /// Ends the leader's backoff. If the message is lost, the leader's next retry finds the replica.
+    async fn announce_start(&self) {
+        let group = &self.group;
+        let timeout = group.host.config.get_request_timeout();
+        let peers = group.list_peers().into_iter();
+        join_all(
+            peers.map(|peer| group.call_peer::<()>(peer, RaftRequest::AnnounceStart, timeout)),
+        )
+        .await;
     }
 
     /// Publishes each change of leader until Raft stops.
@@ -108,6 +140,10 @@ impl Instance {
                 self.group.leader_vote.send_replace(leader_vote);
                 let term = leader_vote.map(|vote| vote.leader_id.term);
                 tracing::info!(leader = self.group.get_leader(), term, "leader changed");
+                if self.group.get_leader() == Some(self.group.host.node_id) {
+                    self.followers
+                        .pin_retained_log(self.group.list_peers(), self.log.get_first_index());
+                }
             }
             if receiver.changed().await.is_err() {
                 let state = self.raft.metrics().borrow_watched().running_state.clone();

@@ -22,6 +22,7 @@ pub(crate) fn spawn_supervisor(group: Arc<Group>) {
         group: group.clone(),
         repository: None,
         corrupt_index: None,
+        is_first_instance: true,
     };
     group.supervisor.spawn(supervisor.run().instrument(span));
 }
@@ -32,6 +33,8 @@ struct Supervisor {
     repository: Option<Repository>,
     /// The log entry that the previous instance could not read.
     corrupt_index: Option<u64>,
+    /// A later instance follows a failure, so it repairs the local state before Raft starts.
+    is_first_instance: bool,
 }
 
 impl Drop for Supervisor {
@@ -78,19 +81,25 @@ impl Supervisor {
         let repository = self.open_repository().await?;
         let group = &self.group;
         let local_state = LocalState::open(group, repository, instance_token).await?;
-        local_state.load(self.corrupt_index).await?;
+        let background_load = if std::mem::take(&mut self.is_first_instance) {
+            local_state.prepare_background_load()?
+        } else {
+            None
+        };
+        if background_load.is_none() {
+            local_state.load(self.corrupt_index).await?;
+        }
         let LocalState { log, applier, .. } = local_state;
         let rejoin = wait_for_rejoin_start(group, &log).await?;
 
         let instance = Arc::new(Instance::start(group.clone(), log, applier, rejoin).await?);
         group.instance.store(Some(instance.clone()));
-        group.enter_recovery_phase(ReplicaPhase::CatchingUp);
         tokio::select! {
             biased;
             _ = wait_for_value(&group.needs_rebuild, |&needs_rebuild| needs_rebuild) => {
                 Err(Failure::Recoverable("a rebuild from peers was requested".to_owned()))
             }
-            failure = instance.run_until_failure() => Err(failure),
+            failure = instance.run_until_failure(background_load) => Err(failure),
         }
     }
 

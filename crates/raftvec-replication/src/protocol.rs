@@ -43,7 +43,11 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RaftRequest {
     /// The response is an [`AppendResponse`].
-    Append(AppendEntriesRequest<TypeConfig>),
+    Append {
+        request: AppendEntriesRequest<TypeConfig>,
+        /// The preceding entries are in another request, which this one may overtake.
+        is_pipelined: bool,
+    },
     /// The response is a `VoteResponse`.
     Vote(VoteRequest<TypeConfig>),
     /// The response is a `VoteResponse`.
@@ -56,6 +60,8 @@ pub(crate) enum RaftRequest {
     ReadIndex { is_catching_up: bool },
     /// A long poll. The response is a `bool`: whether the receiver still leads with this vote.
     WatchLeader(Vote),
+    /// Tells a leader that the sender's Raft has started. The response is `()`.
+    AnnounceStart,
 }
 
 impl From<RaftRequest> for Request {

@@ -71,8 +71,8 @@ impl ReadGate {
     /// Records that a read index, requested at `requested_at` during `epoch`, has been applied.
     pub fn open(&self, epoch: Epoch, requested_at: Instant) {
         self.state.send_if_modified(|state| {
-            if state.epoch == epoch && state.refreshed_at.replace(requested_at).is_none() {
-                tracing::info!(applied_index = state.applied_index, "replica is serving");
+            if state.epoch == epoch {
+                state.refreshed_at = Some(requested_at);
             }
             // No task waits for `refreshed_at`.
             false

@@ -122,6 +122,7 @@ impl Instance {
             let refresh = async {
                 self.catch_up_with_leader().await;
                 gate.open(epoch, requested_at);
+                self.group.record_phase(self.group.get_phase());
                 sleep(REFRESH_INTERVAL).await;
             };
             gate.run_during_epoch(epoch, refresh).await;

@@ -6,11 +6,11 @@ use std::fmt;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::group::Group;
+use crate::{NodeId, RecoveryProgress};
 
 /// The stage of a replica's life cycle.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReplicaPhase {
     /// Loading or repairing a local snapshot, and replaying the log after it.
     #[default]
@@ -30,12 +30,12 @@ pub enum ReplicaPhase {
 impl fmt::Display for ReplicaPhase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::LoadingSnapshot => "loading_snapshot",
-            Self::PollingPeers => "polling_peers",
-            Self::FetchingSnapshot => "fetching_snapshot",
+            Self::LoadingSnapshot => "loading",
+            Self::PollingPeers => "rejoining",
+            Self::FetchingSnapshot => "transferring",
             Self::CatchingUp => "catching_up",
             Self::Serving => "serving",
-            Self::Stopped => "stopped",
+            Self::Stopped => "failed",
         })
     }
 }
@@ -81,6 +81,8 @@ pub struct ReplicaStatus {
     pub last_damage: Option<String>,
     /// What prevents progress.
     pub waiting_for: Option<String>,
+    /// Present during a recovery.
+    pub recovery: Option<RecoveryProgress>,
 }
 
 impl Group {
@@ -125,6 +127,7 @@ impl Group {
         let is_fetching = status.phase == ReplicaPhase::FetchingSnapshot;
         let recovery_wait = diagnostics.overridable_wait.filter(|_| !is_fetching);
         status.waiting_for = recovery_wait.or_else(|| self.describe_wait(&status));
+        status.recovery = self.get_recovery_progress(&status);
         status
     }
 

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use raftvec_api::Result;
+use raftvec_replication::{RecoveryProgress, ReplicaStatus};
 
 use crate::ShardReplica;
 
@@ -61,15 +62,11 @@ impl RequestMetrics {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct ReplicaLabels {
-    collection: String,
-    shard: u32,
-}
+type Labels = Vec<(&'static str, String)>;
+type GaugeValue = (&'static str, &'static str, f64);
 
 /// Returns the name, description and value of each gauge of a replica.
-fn list_replica_gauges(shard: &ShardReplica) -> Vec<(&'static str, &'static str, f64)> {
-    let status = shard.replica.get_status();
+fn list_replica_gauges(shard: &ShardReplica, status: &ReplicaStatus) -> Vec<GaugeValue> {
     let statistics = shard.machine.shard.get_statistics();
     let counts = [
         (
@@ -120,6 +117,37 @@ fn list_replica_gauges(shard: &ShardReplica) -> Vec<(&'static str, &'static str,
         .collect()
 }
 
+/// Returns the name, description and value of each gauge of a recovery in progress.
+fn list_recovery_gauges(progress: &RecoveryProgress) -> Vec<GaugeValue> {
+    let remaining_time = progress.estimated_remaining.map(|duration| {
+        (
+            "recovery_remaining_seconds",
+            "Estimated time until the phase ends",
+            duration.as_secs_f64(),
+        )
+    });
+    [
+        (
+            "recovery_elapsed_seconds",
+            "Time since the recovery began",
+            progress.elapsed.as_secs_f64(),
+        ),
+        (
+            "recovery_completed_bytes",
+            "Bytes that the phase has finished",
+            progress.completed_bytes as f64,
+        ),
+        (
+            "recovery_total_bytes",
+            "Bytes of the whole phase",
+            progress.total_bytes as f64,
+        ),
+    ]
+    .into_iter()
+    .chain(remaining_time)
+    .collect()
+}
+
 /// Returns all metrics in the OpenMetrics text format.
 pub fn encode_metrics(requests: &RequestMetrics, shards: &[Arc<ShardReplica>]) -> String {
     let mut registry = Registry::with_prefix("raftvec");
@@ -134,20 +162,30 @@ pub fn encode_metrics(requests: &RequestMetrics, shards: &[Arc<ShardReplica>]) -
         requests.errors.clone(),
     );
     let mut families = std::collections::HashMap::new();
-    for shard in shards {
-        let name = shard.collection.spec.as_ref().map(|spec| spec.name.clone());
-        let labels = ReplicaLabels {
-            collection: name.unwrap_or_default(),
-            shard: shard.shard_index,
-        };
-        for (name, help, value) in list_replica_gauges(shard) {
+    let mut set_gauges = |labels: &Labels, gauges: Vec<GaugeValue>| {
+        for (name, help, value) in gauges {
             let family = families.entry(name).or_insert_with(|| {
-                let family =
-                    Family::<ReplicaLabels, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
+                let family = Family::<Labels, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
                 registry.register(format!("replica_{name}"), help, family.clone());
                 family
             });
-            family.get_or_create(&labels).set(value);
+            family.get_or_create(labels).set(value);
+        }
+    };
+    for shard in shards {
+        let name = shard.collection.spec.as_ref().map(|spec| spec.name.clone());
+        let mut labels = vec![
+            ("collection", name.unwrap_or_default()),
+            ("shard", shard.shard_index.to_string()),
+        ];
+        let status = shard.replica.get_status();
+        set_gauges(&labels, list_replica_gauges(shard, &status));
+        if let Some(progress) = &status.recovery {
+            labels.extend([
+                ("phase", status.phase.to_string()),
+                ("source", progress.source.clone()),
+            ]);
+            set_gauges(&labels, list_recovery_gauges(progress));
         }
     }
     let mut output = String::new();

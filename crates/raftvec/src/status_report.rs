@@ -1,7 +1,7 @@
 //! The text form of `raftvec cluster status`.
 
 use comfy_table::{Table, presets};
-use raftvec_api::{ClusterStatus, Node, NodeStatus, ReplicaStatus};
+use raftvec_api::{ClusterStatus, Node, NodeStatus, RecoveryProgress, ReplicaStatus};
 
 /// Returns a table of the nodes, a table of the replicas, and the moves in progress.
 pub fn format_cluster_status(status: &ClusterStatus) -> String {
@@ -86,6 +86,11 @@ fn format_replica_table(nodes: &[(&Node, &NodeStatus)]) -> String {
             replica.snapshot_index.to_string(),
             replica.item_count.to_string(),
             replica.unlinked_count.to_string(),
+            replica
+                .recovery
+                .as_ref()
+                .map(format_recovery)
+                .unwrap_or_default(),
             replica.waiting_for.clone(),
         ]
     });
@@ -99,9 +104,23 @@ fn format_replica_table(nodes: &[(&Node, &NodeStatus)]) -> String {
             "SNAPSHOT",
             "ITEMS",
             "UNLINKED",
+            "RECOVERY",
             "WAITING FOR",
         ],
         rows,
+    )
+}
+
+fn format_recovery(progress: &RecoveryProgress) -> String {
+    let remaining_time = progress
+        .estimated_remaining_ms
+        .map(|milliseconds| format!(", {} s left", milliseconds.div_ceil(1_000)));
+    format!(
+        "{}/{} MiB from {}{}",
+        progress.completed_bytes >> 20,
+        progress.total_bytes >> 20,
+        progress.source,
+        remaining_time.unwrap_or_default()
     )
 }
 

@@ -12,6 +12,7 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_snapshot::{Manifest, Repository, Snapshot};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +22,7 @@ use super::{
     StoredMembership, TypeConfig, get_command, get_command_size,
 };
 use crate::error::Failure;
-use crate::group::Group;
+use crate::group::{Group, wait_for_value};
 use crate::{SnapshotWriter, StateMachine};
 
 type Result<T> = std::result::Result<T, Failure>;
@@ -37,6 +38,9 @@ pub(crate) struct Applier {
     /// The position of the newest durable snapshot.
     newest_snapshot: Mutex<SnapshotMeta>,
     total_apply_duration: Mutex<Duration>,
+    /// While the state loads beside a running Raft, the position at which the load ends. Raft sees
+    /// it as applied, and its later changes wait until it is cleared.
+    load_target: watch::Sender<Option<SnapshotMeta>>,
 }
 
 impl Applier {
@@ -54,7 +58,28 @@ impl Applier {
             position: Mutex::default(),
             newest_snapshot: Mutex::default(),
             total_apply_duration: Mutex::default(),
+            load_target: watch::Sender::new(None),
         }
+    }
+
+    /// Lets Raft start before the state has been loaded from `snapshot` and replayed to `target`.
+    pub fn begin_background_load(&self, snapshot: SnapshotMeta, target: SnapshotMeta) {
+        *self.newest_snapshot.lock() = snapshot;
+        self.load_target.send_replace(Some(target));
+    }
+
+    pub fn finish_background_load(&self) {
+        self.load_target.send_replace(None);
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.load_target.borrow().is_some()
+    }
+
+    pub async fn wait_until_loaded(&self) -> Result<()> {
+        let load = wait_for_value(&self.load_target, Option::is_none);
+        let result = self.instance_token.run_until_cancelled(load).await;
+        result.map(drop).ok_or_else(Failure::from_stopped_instance)
     }
 
     pub fn decode_position(snapshot: &Snapshot) -> Result<SnapshotMeta> {
@@ -132,7 +157,7 @@ impl Applier {
             *position = new_position;
             raftvec_snapshot::Result::Ok(())
         });
-        replace.await??;
+        self.group.time_recovery_step("restore", replace).await??;
         *self.newest_snapshot.lock() = meta.clone();
         Ok(meta)
     }
@@ -235,7 +260,11 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        let position = self.access_state(|_, position| position.clone()).await?;
+        let load_target = self.load_target.borrow().clone();
+        let position = match load_target {
+            Some(position) => position,
+            None => self.access_state(|_, position| position.clone()).await?,
+        };
         Ok((position.last_log_id, position.last_membership))
     }
 
@@ -243,6 +272,7 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
+        self.wait_until_loaded().await?;
         loop {
             let (mut entries, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
             while byte_count < MAX_BATCH_BYTES

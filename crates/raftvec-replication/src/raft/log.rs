@@ -14,6 +14,7 @@ use raftvec_log::{GroupLog, LogError};
 use raftvec_rejoin::ReplicaReport;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -42,6 +43,7 @@ pub(crate) struct RaftLog {
     /// When the election of the last saved vote should have finished, at this disk's speed.
     election_deadline: Mutex<Instant>,
     corrupt_index: OnceLock<u64>,
+    appends: Notify,
     instance_token: CancellationToken,
 }
 
@@ -67,6 +69,7 @@ impl RaftLog {
             summary: Mutex::new(summary),
             election_deadline: Mutex::new(Instant::now()),
             corrupt_index: OnceLock::new(),
+            appends: Notify::new(),
             instance_token,
         };
         log.find_last_entry(report_damage).await?;
@@ -191,7 +194,19 @@ impl RaftLog {
                 self.put_value(MEMBERSHIPS_KEY, &summary.memberships)?;
             }
         }
+        self.appends.notify_waiters();
         Ok(self.store.append(first_index, records, on_durable)?)
+    }
+
+    /// Waits until `log_id` or a later entry has been appended, durably or not.
+    pub async fn wait_for_entry(&self, log_id: Option<LogId>) {
+        loop {
+            let append = self.appends.notified();
+            if self.summary.lock().last >= log_id {
+                return;
+            }
+            append.await;
+        }
     }
 
     /// Writes the first entry of a new group, which is identical on all `voters`.

@@ -42,6 +42,10 @@ impl LogSummary {
             .unwrap_or_default()
     }
 
+    pub fn get_membership_before(&self, end_index: u64) -> Option<&StoredMembership> {
+        Some(self.memberships.range(..end_index).next_back()?.1)
+    }
+
     pub fn create_report(
         &self,
         disk_state: DiskState,
@@ -61,7 +65,7 @@ impl LogSummary {
         &self,
         end_index: u64,
     ) -> Option<raftvec_rejoin::Membership<LogPosition>> {
-        let (_, stored) = self.memberships.range(..end_index).next_back()?;
+        let stored = self.get_membership_before(end_index)?;
         Some(raftvec_rejoin::Membership {
             log_id: get_log_position((*stored.log_id())?),
             voter_sets: stored.get_joint_config().clone(),

@@ -6,6 +6,7 @@ mod log_codec;
 mod log_storage;
 mod log_summary;
 mod network;
+mod pipeline;
 
 use std::fmt;
 use std::sync::Arc;
@@ -21,12 +22,13 @@ pub(crate) use self::applier::Applier;
 pub(crate) use self::log::RaftLog;
 use self::network::Network;
 use crate::error::Failure;
+use crate::failure_detector::FailureDetector;
 use crate::followers::Followers;
 use crate::group::Group;
 use crate::{NodeId, ReplicationConfig};
 
 /// Size limit of the entries in one append request or one `apply` call. A larger entry is alone.
-pub(crate) const MAX_BATCH_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_BATCH_BYTES: u64 = 2 << 20;
 const MAX_BATCH_ENTRY_COUNT: u64 = 8192;
 
 type Runtime = DeterministicRng<TokioRuntime>;
@@ -82,6 +84,10 @@ fn get_command_size(entry: &Entry) -> u64 {
     get_command(entry).map_or(0, |command| command.len() as u64)
 }
 
+fn count_command_bytes(entries: &[Entry]) -> u64 {
+    entries.iter().map(get_command_size).sum()
+}
+
 pub(crate) fn get_log_position(log_id: LogId) -> LogPosition {
     (log_id.leader_id.term, log_id.index)
 }
@@ -91,6 +97,7 @@ pub(crate) async fn start_raft(
     log: &Arc<RaftLog>,
     applier: &Arc<Applier>,
     followers: &Arc<Followers>,
+    failure_detector: &Arc<FailureDetector>,
 ) -> Result<Raft, Failure> {
     let host = &group.host;
     let config = create_raft_config(&host.config).validate();
@@ -100,6 +107,7 @@ pub(crate) async fn start_raft(
         group: group.clone(),
         log: log.clone(),
         followers: followers.clone(),
+        failure_detector: failure_detector.clone(),
     };
     let seed =
         host.config.random_seed ^ host.node_id.rotate_left(48) ^ group.group_id.rotate_left(24);

@@ -4,11 +4,15 @@
 //! then never succeed, so the timeouts are chosen here.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use futures::Stream;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Timeout, Unreachable};
 use openraft::impls::EmptyNode;
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, RPCTypes};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -16,9 +20,14 @@ use openraft::raft::{
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use raftvec_transport::TransportError;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
-use super::{RaftLog, RaftSnapshot, SnapshotData, TypeConfig, Vote, get_command_size};
+use super::pipeline::pipeline_appends;
+use super::{
+    MAX_BATCH_BYTES, RaftLog, RaftSnapshot, SnapshotData, TypeConfig, Vote, count_command_bytes,
+};
 use crate::NodeId;
+use crate::failure_detector::FailureDetector;
 use crate::followers::Followers;
 use crate::group::Group;
 use crate::protocol::{AppendResponse, LONG_POLL_DURATION, RaftRequest};
@@ -30,14 +39,17 @@ const APPEND_BYTES_PER_SECOND: f64 = 8e6;
 const MAX_APPEND_FAILURE_COUNT: u32 = 5;
 /// The additional time for the fsync of a vote. A late response does no harm.
 const VOTE_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+const OFFER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+pub(super) type AppendOutcome = RpcResult<AppendResult<TypeConfig>>;
 
 #[derive(Clone)]
 pub(super) struct Network {
     pub group: Arc<Group>,
     pub log: Arc<RaftLog>,
     pub followers: Arc<Followers>,
+    pub failure_detector: Arc<FailureDetector>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for Network {
@@ -47,7 +59,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
         PeerClient {
             network: self.clone(),
             target,
-            append_failure_count: 0,
+            append_failure_count: AtomicU32::new(0),
         }
     }
 }
@@ -55,10 +67,77 @@ impl RaftNetworkFactory<TypeConfig> for Network {
 pub(super) struct PeerClient {
     network: Network,
     target: NodeId,
-    append_failure_count: u32,
+    append_failure_count: AtomicU32,
 }
 
 impl PeerClient {
+    /// `preceding_count` is the number of requests that are in flight before this one.
+    pub async fn send_append(
+        &self,
+        request: AppendEntriesRequest<TypeConfig>,
+        preceding_count: usize,
+    ) -> AppendOutcome {
+        let followers = &self.network.followers;
+        // openraft postpones a purge while a replication stream needs the entries, so a slow
+        // follower would keep them forever. After an error the follower gets a snapshot instead.
+        if request
+            .entries
+            .first()
+            .is_some_and(|entry| !followers.is_retained(entry.log_id.index))
+        {
+            return reject_locally("the follower's log pin has expired");
+        }
+        let byte_count =
+            count_command_bytes(&request.entries) + preceding_count as u64 * MAX_BATCH_BYTES;
+        let failure_count = self.append_failure_count.load(Ordering::Relaxed);
+        let transfer_seconds = (byte_count << failure_count) as f64 / APPEND_BYTES_PER_SECOND;
+        let request = RaftRequest::Append {
+            request,
+            is_pipelined: preceding_count > 0,
+        };
+        let response = self
+            .send_request(request, Duration::from_secs_f64(transfer_seconds))
+            .await;
+        let failure_count = match response {
+            Ok(_) => 0,
+            Err(_) => (failure_count + 1).min(MAX_APPEND_FAILURE_COUNT),
+        };
+        self.append_failure_count
+            .store(failure_count, Ordering::Relaxed);
+        let AppendResponse {
+            result,
+            is_disk_full,
+        } = response?;
+        followers.set_disk_full(self.target, is_disk_full);
+        if let Ok(matching) = &result {
+            followers.advance_pin(self.target, matching.next_index());
+        }
+        Ok(result.map_err(Into::into))
+    }
+
+    /// Returns `None` while the follower downloads. openraft's backoff between offers cannot be
+    /// reset, so a failed offer waits here and is reported as a timeout, which has no backoff.
+    async fn send_offer(
+        &self,
+        offer: &SnapshotOffer,
+    ) -> RpcResult<Option<SnapshotResponse<TypeConfig>>> {
+        let followers = &self.network.followers;
+        followers.set_pin(self.target, offer.meta.last_log_id.next_index());
+        let announcement = followers.start_announcements.notified();
+        let retry_time = Instant::now() + OFFER_RETRY_INTERVAL;
+        let request = RaftRequest::OfferSnapshot(offer.clone());
+        if let Ok(response) = self.send_request(request, LONG_POLL_DURATION).await {
+            return Ok(response);
+        }
+        _ = timeout_at(retry_time, announcement).await;
+        Err(RPCError::Timeout(Timeout {
+            action: RPCTypes::InstallSnapshot,
+            id: self.network.group.host.node_id,
+            target: self.target,
+            timeout: OFFER_RETRY_INTERVAL,
+        }))
+    }
+
     async fn send_request<T: DeserializeOwned>(
         &self,
         request: RaftRequest,
@@ -89,39 +168,22 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         &mut self,
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
-    ) -> RpcResult<AppendResult<TypeConfig>> {
-        let followers = &self.network.followers;
-        // openraft postpones a purge while a replication stream needs the entries, so a slow
-        // follower would keep them forever. After an error the follower gets a snapshot instead.
-        if request
-            .entries
-            .first()
-            .is_some_and(|entry| !followers.is_retained(entry.log_id.index))
-        {
-            return reject_locally("the follower's log pin has expired");
-        }
-        let byte_count: u64 = request.entries.iter().map(get_command_size).sum();
-        let transfer_seconds =
-            (byte_count << self.append_failure_count) as f64 / APPEND_BYTES_PER_SECOND;
-        let response = self
-            .send_request(
-                RaftRequest::Append(request),
-                Duration::from_secs_f64(transfer_seconds),
-            )
-            .await;
-        self.append_failure_count = match response {
-            Ok(_) => 0,
-            Err(_) => (self.append_failure_count + 1).min(MAX_APPEND_FAILURE_COUNT),
-        };
-        let AppendResponse {
-            result,
-            is_disk_full,
-        } = response?;
-        followers.set_disk_full(self.target, is_disk_full);
-        if let Ok(matching) = &result {
-            followers.advance_pin(self.target, matching.next_index());
-        }
-        Ok(result.map_err(Into::into))
+    ) -> AppendOutcome {
+        self.send_append(request, 0).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _option: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, AppendOutcome>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+    {
+        Box::pin(std::future::ready(Ok(pipeline_appends(
+            self,
+            Box::pin(input),
+        ))))
     }
 
     async fn vote(
@@ -141,6 +203,10 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         // If fsync is slower than the election timeout, each election would interrupt the last.
         if self.network.log.is_election_in_progress() {
             return reject_locally("the previous election may still succeed");
+        }
+        // openraft's own election timeout does not back off.
+        if self.network.failure_detector.is_leader_trusted() {
+            return reject_locally("the leader's silence timeout has not expired");
         }
         self.send_request(RaftRequest::PreVote(request), Duration::ZERO)
             .await
@@ -169,11 +235,7 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         };
         let installation = async {
             loop {
-                self.network
-                    .followers
-                    .set_pin(self.target, offer.meta.last_log_id.next_index());
-                let request = RaftRequest::OfferSnapshot(offer.clone());
-                if let Some(response) = self.send_request(request, LONG_POLL_DURATION).await? {
+                if let Some(response) = self.send_offer(&offer).await? {
                     return Ok(response);
                 }
             }

@@ -1,18 +1,19 @@
 //! Recovery from the local disk: a snapshot, then the committed log after it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 use raftvec_log::GroupIdentity;
 use raftvec_snapshot::Repository;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::Failure;
 use crate::group::Group;
 use crate::raft::{Applier, LogId, RaftLog, SnapshotMeta};
 
-/// A replica's storage while Raft is stopped.
+/// A replica's storage before its state is loaded.
+#[derive(Clone)]
 pub(crate) struct LocalState {
     pub group: Arc<Group>,
     pub log: Arc<RaftLog>,
@@ -41,6 +42,9 @@ impl LocalState {
             group.record_damage("a snapshot exists, but the log is missing".to_owned());
             log.revoke_confirmation()?;
         }
+        let snapshot = repository.get_newest_snapshot();
+        group.timeline.lock().local_snapshot_bytes =
+            snapshot.map_or(0, |snapshot| snapshot.manifest().get_total_bytes());
         group.log.store(Some(log.clone()));
         let applier = Arc::new(Applier::new(
             group.clone(),
@@ -58,22 +62,14 @@ impl LocalState {
     /// Brings the state machine to the last position that is known to be committed.
     /// `corrupt_index` is a log entry that the previous instance could not read.
     pub async fn load(&self, corrupt_index: Option<u64>) -> Result<(), Failure> {
-        let started_at = Instant::now();
         let meta = self.load_or_repair_snapshot().await?;
-        let load_duration = started_at.elapsed();
         if let Some(index) = corrupt_index {
             self.remove_corrupt_entry(index, &meta).await?;
         }
         self.align_log(&meta).await?;
-        self.replay_log(meta.last_log_id.next_index()).await?;
-        tracing::info!(
-            snapshot_index = meta.last_log_id.index(),
-            applied_index = self.group.gate.get_applied_index(),
-            ?load_duration,
-            replay_duration = ?(started_at.elapsed() - load_duration),
-            "loaded the local state"
-        );
-        Ok(())
+        let end_index = self.log.get_committed().next_index();
+        self.replay_log(meta.last_log_id.next_index()..end_index)
+            .await
     }
 
     async fn remove_corrupt_entry(&self, index: u64, meta: &SnapshotMeta) -> Result<(), Failure> {
@@ -121,15 +117,18 @@ impl LocalState {
         Ok(entries.first().is_some_and(|entry| entry.log_id == log_id))
     }
 
-    /// Applies the committed entries from `first_index`, reading each batch while the previous one
-    /// is applied. openraft's own replay is sequential and has no byte limit.
-    async fn replay_log(&self, first_index: u64) -> Result<(), Failure> {
-        let end_index = self.log.get_committed().next_index();
-        let mut batch = self.log.read_batch(first_index..end_index).await?;
-        while let Some(last_entry) = batch.last() {
-            let read = self.log.read_batch(last_entry.log_id.index + 1..end_index);
-            (batch, _) = futures::future::try_join(read, self.applier.apply_entries(batch)).await?;
-        }
-        Ok(())
+    /// Applies the committed entries in `range`, reading each batch while the previous one is
+    /// applied. openraft's own replay is sequential and has no byte limit.
+    pub(super) async fn replay_log(&self, range: Range<u64>) -> Result<(), Failure> {
+        let replay = async {
+            let mut batch = self.log.read_batch(range.clone()).await?;
+            while let Some(last_entry) = batch.last() {
+                let read = self.log.read_batch(last_entry.log_id.index + 1..range.end);
+                (batch, _) =
+                    futures::future::try_join(read, self.applier.apply_entries(batch)).await?;
+            }
+            Ok(())
+        };
+        self.group.time_recovery_step("replay", replay).await
     }
 }

@@ -7,6 +7,7 @@
 //! 4. The empty state with an empty log, once the intact peers hold every committed entry.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -83,18 +84,22 @@ impl LocalState {
         snapshot: &Snapshot,
         meta: SnapshotMeta,
     ) -> Result<Option<SnapshotMeta>> {
-        let repository = &self.applier.repository;
-        let mut files = snapshot.manifest().contents.files.iter();
-        let Some(entry) = files.find(|entry| !repository.has_file(&entry.file)) else {
+        let Some(path) = self.find_missing_file(snapshot) else {
             return Ok(Some(meta));
         };
-        let path = repository.get_file_path(&entry.file);
         self.group
             .record_damage(format!("index file {path:?} is damaged or missing"));
         match self.fetch_peer_snapshot().await {
             Some(download) => self.load_download(download).await,
             None => Ok(Some(meta)),
         }
+    }
+
+    pub(super) fn find_missing_file(&self, snapshot: &Snapshot) -> Option<PathBuf> {
+        let repository = &self.applier.repository;
+        let mut files = snapshot.manifest().contents.files.iter();
+        let entry = files.find(|entry| !repository.has_file(&entry.file))?;
+        Some(repository.get_file_path(&entry.file))
     }
 
     /// Returns `None` if the snapshot is damaged and no peer can repair it.

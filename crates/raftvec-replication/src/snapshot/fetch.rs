@@ -23,7 +23,7 @@ impl Group {
             minimum_index,
             &self.transfer_progress,
         );
-        fetch
+        self.time_recovery_step("download", fetch)
             .await
             .inspect_err(|error| tracing::warn!(%error, "fetching a snapshot failed"))
             .ok()

@@ -106,6 +106,8 @@ impl Instance {
     }
 
     async fn install_download(&self, download: Snapshot) -> Result<(), Rejection> {
+        // The installation purges the log that the load replays.
+        self.applier.wait_until_loaded().await?;
         let meta = Applier::decode_position(&download)?;
         let offer_vote = self
             .snapshot_offer

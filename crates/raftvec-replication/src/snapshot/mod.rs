@@ -1,10 +1,11 @@
 //! Saving, installing and verifying snapshots, and trimming the log behind them.
 
 mod fetch;
+mod history;
 mod install;
 mod policy;
 mod save;
 mod scrub;
 
+pub(crate) use self::history::SaveHistory;
 pub(crate) use self::install::SnapshotOffer;
-pub(crate) use self::save::SaveHistory;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use crate::recovery::{RecoveryMethod, RecoveryRates};
 use crate::{RecoveryWork, ReplicationConfig};
 
-/// The assumed throughput of reading the log and of transferring a snapshot.
-const BYTES_PER_SECOND: f64 = 200e6;
+/// The assumed throughput of reading the log, and of the disk until it has been measured.
+pub(super) const BYTES_PER_SECOND: f64 = 200e6;
 /// The assumed time to find and decode an entry, apart from applying it.
 const SECONDS_PER_ENTRY: f64 = 10e-6;
 /// A log of this size may always stay, however small the snapshot is.
@@ -14,8 +15,6 @@ const MIN_LOG_LIMIT_BYTES: u64 = 32 << 20;
 const MIN_PIN_LIMIT_BYTES: u64 = 256 << 20;
 /// A follower that has not responded for this long is absent.
 const ABSENCE_THRESHOLD: Duration = Duration::from_secs(3);
-/// An absent follower replays at most this many recovery budgets.
-const MAX_PINNED_BUDGET_COUNT: u32 = 4;
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// An idle group saves a small amount of work after this many durations of the last save.
 const IDLE_SAVE_FACTOR: u32 = 10;
@@ -32,11 +31,13 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn estimate_recovery_duration(&self) -> Duration {
-        let read_seconds =
-            self.byte_count as f64 / BYTES_PER_SECOND + self.entry_count as f64 * SECONDS_PER_ENTRY;
-        Duration::from_secs_f64(read_seconds)
-            + self.apply_duration
+    pub fn estimate_apply_duration(&self) -> Duration {
+        self.apply_duration + Duration::from_secs_f64(self.entry_count as f64 * SECONDS_PER_ENTRY)
+    }
+
+    fn estimate_recovery_duration(&self) -> Duration {
+        Duration::from_secs_f64(self.byte_count as f64 / BYTES_PER_SECOND)
+            + self.estimate_apply_duration()
             + self.derived_work.unsaved_duration
     }
 }
@@ -52,18 +53,26 @@ pub(super) struct SaveConditions {
     /// The time since an entry was applied.
     pub idle_duration: Duration,
     pub is_disk_full: bool,
+    /// Whether earlier saves have written more than the log since then justifies.
+    pub is_write_budget_exceeded: bool,
     pub lacks_derived_files: bool,
 }
 
 impl SaveConditions {
     pub fn should_save(&self) -> bool {
         let backlog = &self.backlog;
-        backlog.estimate_recovery_duration() > self.budget
+        let is_over_budget = backlog.estimate_recovery_duration() > self.budget;
+        let is_due = if self.is_write_budget_exceeded {
+            // An idle group receives no further log that would restore the write budget.
+            is_over_budget && self.has_finished_derived_work()
+        } else {
+            is_over_budget || self.has_finished_derived_work()
+        };
+        is_due
             || backlog.byte_count > MIN_LOG_LIMIT_BYTES.max(self.snapshot_bytes / 2)
             // Deletes free space only once a snapshot replaces the files and the log before them.
             || (self.is_disk_full && backlog.entry_count > 0)
             || self.lacks_derived_files
-            || self.has_finished_derived_work()
             || self.is_idle_after_bulk_change()
     }
 
@@ -100,8 +109,9 @@ pub(super) struct PinConditions {
     /// The time since the follower's last response.
     pub silence_duration: Duration,
     pub snapshot_bytes: u64,
-    /// The measured replay and relinking time of this group's log.
-    pub replay_seconds_per_byte: f64,
+    /// The part of `snapshot_bytes` that the follower lacks.
+    pub missing_file_bytes: u64,
+    pub rates: RecoveryRates,
 }
 
 impl PinConditions {
@@ -112,14 +122,11 @@ impl PinConditions {
             return false;
         }
         // Trimming ahead of a follower that is catching up would restart its transfer forever.
-        self.silence_duration < ABSENCE_THRESHOLD || self.is_replay_cheaper(config.recovery_budget)
-    }
-
-    fn is_replay_cheaper(&self, recovery_budget: Duration) -> bool {
-        let replay_seconds = self.missing_bytes as f64 * self.replay_seconds_per_byte;
-        let transfer_seconds = self.snapshot_bytes as f64 / BYTES_PER_SECOND;
-        let limit = recovery_budget.saturating_mul(MAX_PINNED_BUDGET_COUNT);
-        replay_seconds < transfer_seconds.min(limit.as_secs_f64())
+        self.silence_duration < ABSENCE_THRESHOLD
+            || self
+                .rates
+                .choose_method(self.missing_bytes, self.missing_file_bytes)
+                == RecoveryMethod::Replay
     }
 }
 

@@ -12,6 +12,7 @@ use raftvec_mutation::Mutation;
 use raftvec_snapshot::Repository;
 use tokio::time::{Instant, sleep};
 
+use super::SaveHistory;
 use super::policy::{Backlog, PinConditions, SaveConditions, stagger_budget};
 use crate::ReplicationError;
 use crate::handler::Rejection;
@@ -20,19 +21,9 @@ use crate::instance::Instance;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// The least delay after a failed save, or after a save on a full disk.
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
-
-/// Measurements of the snapshots that this instance has saved.
-#[derive(Default)]
-pub(crate) struct SaveHistory {
-    last_save_duration: Duration,
-    /// The applier's total apply duration at the last capture.
-    saved_apply_duration: Duration,
-    /// The sums over the backlogs that snapshots have replaced.
-    total_recovery_duration: Duration,
-    total_log_bytes: u64,
-    /// A full disk made the last save omit the derived files that an earlier snapshot had.
-    lacks_derived_files: bool,
-}
+/// After a save, the replica waits for this many times its duration, even if that exceeds the
+/// recovery budget.
+const SAVE_PAUSE_FACTOR: u32 = 3;
 
 impl Instance {
     /// Saves snapshots according to the policy, and trims the log as pins expire.
@@ -56,8 +47,7 @@ impl Instance {
             if let Err(error) = &result {
                 tracing::warn!(%error, "saving a snapshot failed");
             }
-            // Saving takes at most half of the time, even if the budget cannot be met.
-            sleep(started_at.elapsed()).await;
+            sleep(started_at.elapsed() * SAVE_PAUSE_FACTOR).await;
             if result.is_err() || conditions.is_disk_full || conditions.lacks_derived_files {
                 sleep(SAVE_RETRY_DELAY).await;
             }
@@ -71,8 +61,10 @@ impl Instance {
     ) -> SaveConditions {
         let voters = self.list_voters();
         let rank = self.get_rank(&voters).unwrap_or(0);
+        let backlog = self.measure_backlog(history);
         SaveConditions {
-            backlog: self.measure_backlog(history),
+            backlog,
+            is_write_budget_exceeded: history.is_write_budget_exceeded(&backlog),
             budget: stagger_budget(self.group.host.config.recovery_budget, rank, voters.len()),
             snapshot_bytes: self.get_snapshot_bytes(),
             last_save_duration: history.last_save_duration,
@@ -89,7 +81,8 @@ impl Instance {
         Backlog {
             entry_count: applied_index.saturating_sub(snapshot_index),
             byte_count: unsaved_bytes.saturating_sub(self.log.get_byte_count(applied_index + 1)),
-            apply_duration: self.applier.get_total_apply_duration() - history.saved_apply_duration,
+            apply_duration: self.applier.get_total_apply_duration()
+                - history.saved_backlog.apply_duration,
             derived_work: self.group.state_machine.estimate_recovery_work(),
         }
     }
@@ -113,6 +106,8 @@ impl Instance {
 
     pub async fn save_snapshot(&self) -> Result<u64, ReplicationError> {
         let mut history = self.save_history.lock().await;
+        // The files of a loaded or installed snapshot must not count as written by this save.
+        self.record_newest_files(&mut history);
         let (started_at, backlog) = (Instant::now(), self.measure_backlog(&history));
         let (meta, writer) = self
             .applier
@@ -145,12 +140,10 @@ impl Instance {
             return Err(ReplicationError::from_storage(error));
         }
         history.lacks_derived_files = expects_derived_files && !self.has_derived_files();
-        history.last_save_duration = started_at.elapsed();
-        history.saved_apply_duration += backlog.apply_duration;
-        history.total_recovery_duration += backlog.estimate_recovery_duration();
-        history.total_log_bytes += backlog.byte_count;
+        let written_bytes = self.record_newest_files(&mut history);
+        history.record_save(&backlog, written_bytes, started_at.elapsed());
         self.group.diagnostics.lock().snapshots_saved += 1;
-        tracing::info!(snapshot_index, duration = ?history.last_save_duration, "saved a snapshot");
+        tracing::info!(snapshot_index, written_bytes, duration = ?history.last_save_duration, "saved a snapshot");
 
         if self.group.services.disk_space.is_full() || history.lacks_derived_files {
             self.release_fallback(snapshot_index)
@@ -159,6 +152,14 @@ impl Instance {
         }
         self.trim_log(&history).await;
         Ok(snapshot_index)
+    }
+
+    fn record_newest_files(&self, history: &mut SaveHistory) -> u64 {
+        let snapshot = self.applier.repository.get_newest_snapshot();
+        snapshot.map_or(0, |snapshot| {
+            let manifest = snapshot.manifest();
+            history.record_files(manifest.last_applied_index, &manifest.contents.files)
+        })
     }
 
     /// Frees the log and the snapshots before the published snapshot at `snapshot_index`.
@@ -194,15 +195,18 @@ impl Instance {
         if !self.raft.is_leader() {
             return u64::MAX;
         }
+        let snapshot = self.applier.repository.get_newest_snapshot();
+        let files = snapshot
+            .as_ref()
+            .map_or(&[][..], |snapshot| &snapshot.manifest().contents.files);
         let snapshot_bytes = self.get_snapshot_bytes();
-        let replay_seconds_per_byte =
-            history.total_recovery_duration.as_secs_f64() / history.total_log_bytes.max(1) as f64;
         let valid_pins = self.followers.list_pins().into_iter().filter(|pin| {
             let conditions = PinConditions {
                 missing_bytes: self.log.get_byte_count(pin.next_index),
                 silence_duration: pin.renewed_at.elapsed(),
                 snapshot_bytes,
-                replay_seconds_per_byte,
+                missing_file_bytes: history.estimate_missing_bytes(files, pin.next_index),
+                rates: history.get_recovery_rates(),
             };
             pin.next_index >= self.log.get_first_index()
                 && conditions.should_keep_log(&self.group.host.config)

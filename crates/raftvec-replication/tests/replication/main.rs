@@ -1,7 +1,9 @@
 //! Replicas in one process, on simulated disks and a paused clock.
 
+mod catch_up;
 mod cluster;
 mod command_list;
+mod failover;
 mod forced_rejoin;
 mod membership;
 mod mutations;

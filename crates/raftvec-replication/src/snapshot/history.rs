@@ -1,0 +1,128 @@
+//! Measurements of the snapshots that an instance has saved. No I/O and no clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raftvec_snapshot::{FileRef, SnapshotFile};
+
+use super::policy::{BYTES_PER_SECOND, Backlog};
+use crate::recovery::RecoveryRates;
+
+/// Snapshots may write this many bytes for each byte of the log.
+const WRITE_BUDGET_FACTOR: u64 = 8;
+/// The bytes by which they may exceed that, so that a small or idle group saves on time.
+const WRITE_BURST_BYTES: u64 = 128 << 20;
+/// The duration of a smaller save reflects the latency of fsync rather than the throughput.
+const MIN_MEASURED_SAVE_BYTES: u64 = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct SaveHistory {
+    pub(super) last_save_duration: Duration,
+    /// The sum of the backlogs that snapshots have replaced.
+    pub(super) saved_backlog: Backlog,
+    /// A full disk made the last save omit the derived files that an earlier snapshot had.
+    pub(super) lacks_derived_files: bool,
+    /// The log index of the first snapshot with each file of the newest one.
+    file_indexes: BTreeMap<FileRef, u64>,
+    /// The bytes written in excess of the write budget.
+    excess_bytes: u64,
+    /// The highest throughput of a large save. The others competed with a bulk load.
+    bytes_per_second: Option<f64>,
+}
+
+impl SaveHistory {
+    /// Records the files of the newest snapshot, and returns the size of those that are new.
+    pub(super) fn record_files(&mut self, snapshot_index: u64, files: &[SnapshotFile]) -> u64 {
+        let previous_indexes = std::mem::take(&mut self.file_indexes);
+        let mut new_bytes = 0;
+        for SnapshotFile { file, .. } in files {
+            let index = previous_indexes.get(file).copied().unwrap_or_else(|| {
+                new_bytes += file.length;
+                snapshot_index
+            });
+            self.file_indexes.insert(*file, index);
+        }
+        new_bytes
+    }
+
+    pub(super) fn record_save(
+        &mut self,
+        backlog: &Backlog,
+        written_bytes: u64,
+        duration: Duration,
+    ) {
+        self.last_save_duration = duration;
+        let total = &mut self.saved_backlog;
+        total.entry_count += backlog.entry_count;
+        total.byte_count += backlog.byte_count;
+        total.apply_duration += backlog.apply_duration;
+        total.derived_work.unsaved_duration += backlog.derived_work.unsaved_duration;
+        self.excess_bytes = (self.excess_bytes + written_bytes)
+            .saturating_sub(backlog.byte_count * WRITE_BUDGET_FACTOR);
+        if written_bytes >= MIN_MEASURED_SAVE_BYTES && !duration.is_zero() {
+            let throughput = written_bytes as f64 / duration.as_secs_f64();
+            self.bytes_per_second = Some(throughput.max(self.bytes_per_second.unwrap_or(0.0)));
+        }
+    }
+
+    pub(super) fn is_write_budget_exceeded(&self, backlog: &Backlog) -> bool {
+        self.excess_bytes > WRITE_BURST_BYTES + backlog.byte_count * WRITE_BUDGET_FACTOR
+    }
+
+    /// Estimates the size of the `files` that a replica lacks whose log ends before `next_index`.
+    /// Row files are identical on all replicas, and derived files are not.
+    pub(super) fn estimate_missing_bytes(&self, files: &[SnapshotFile], next_index: u64) -> u64 {
+        let missing_files = files.iter().filter(|entry| {
+            let file_index = self.file_indexes.get(&entry.file);
+            entry.is_derived || file_index.is_none_or(|&index| index >= next_index)
+        });
+        missing_files.map(|entry| entry.file.length).sum()
+    }
+
+    pub(super) fn get_recovery_rates(&self) -> RecoveryRates {
+        let total = &self.saved_backlog;
+        let log_bytes = total.byte_count.max(1) as f64;
+        RecoveryRates {
+            bytes_per_second: self.bytes_per_second.unwrap_or(BYTES_PER_SECOND),
+            apply_seconds_per_byte: total.estimate_apply_duration().as_secs_f64() / log_bytes,
+            link_seconds_per_byte: total.derived_work.unsaved_duration.as_secs_f64() / log_bytes,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_budget_bounds_the_bytes_of_expensive_saves() {
+        const SAVE_BYTES: u64 = 800 << 20;
+        const LOG_BYTES: u64 = 4 << 30;
+        let (mut history, mut backlog) = (SaveHistory::default(), Backlog::default());
+        let mut written_bytes = 0;
+        for _ in 0..LOG_BYTES >> 20 {
+            backlog.byte_count += 1 << 20;
+            if !history.is_write_budget_exceeded(&backlog) {
+                history.record_save(&std::mem::take(&mut backlog), SAVE_BYTES, Duration::ZERO);
+                written_bytes += SAVE_BYTES;
+            }
+        }
+        assert!((7 * LOG_BYTES..9 * LOG_BYTES).contains(&written_bytes));
+    }
+
+    #[test]
+    fn replica_lacks_the_derived_files_and_the_later_row_files() {
+        let [old_rows, new_rows, index] =
+            [(1, false), (10, false), (100, true)].map(|(length, is_derived)| SnapshotFile {
+                file: FileRef::compute(&[&vec![0; length]]),
+                is_derived,
+            });
+        let files = [old_rows, index, new_rows];
+        let mut history = SaveHistory::default();
+        assert_eq!(history.record_files(5, &files[..2]), 101);
+        assert_eq!(history.record_files(9, &files), 10);
+        let missing_bytes =
+            [5, 6, 10].map(|next_index| history.estimate_missing_bytes(&files, next_index));
+        assert_eq!(missing_bytes, [111, 110, 100]);
+    }
+}

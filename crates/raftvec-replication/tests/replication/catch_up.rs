@@ -1,0 +1,116 @@
+//! The return of a replica with an intact disk. All times are simulated.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use raftvec_transport::{Handler, Service, TransportError};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+
+const COMMAND_BYTES: usize = 600 << 10;
+
+#[tokio::test(start_paused = true)]
+async fn returning_replica_waits_for_no_heartbeat_or_backoff() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    for (absence_ms, is_trimmed) in [(5_010, false), (5_230, false), (5_010, true), (5_230, true)] {
+        cluster.kill_node(follower).await;
+        cluster.write_commands(5).await;
+        if is_trimmed {
+            cluster.write_until_trimmed().await;
+        }
+        sleep(Duration::from_millis(absence_ms)).await;
+        let started_at = Instant::now();
+        cluster.start_node(follower);
+        assert_eq!(
+            cluster.wait_for_first_read(follower).await,
+            cluster.acknowledged
+        );
+        let elapsed = started_at.elapsed();
+        assert!(
+            elapsed < Duration::from_millis(if is_trimmed { 150 } else { 40 }),
+            "{elapsed:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_keeps_the_log_for_its_absent_predecessor() {
+    let mut cluster = Cluster::start().await;
+    for (node_id, node) in &cluster.nodes {
+        *node.state.index.lock() = Some(vec![*node_id as u8; 1 << 20].into());
+    }
+    cluster.write_until_trimmed().await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.kill_node(leader).await;
+    for _ in 0..3 {
+        cluster.write_and_save(5).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    cluster.start_node(leader);
+    cluster.assert_converged().await;
+    assert_eq!(cluster.get_status(leader).transferred_bytes, 0);
+}
+
+/// Delays every second large request, so that its successor overtakes it.
+struct ReorderingHandler {
+    inner: Arc<dyn Handler>,
+    large_request_count: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Handler for ReorderingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        self.received_bytes
+            .fetch_add(request.len() as u64, Ordering::Relaxed);
+        if request.len() > COMMAND_BYTES {
+            let index = self.large_request_count.fetch_add(1, Ordering::Relaxed);
+            sleep(Duration::from_millis(50 + index % 2 * 50)).await;
+        }
+        self.inner.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reordered_appends_are_sent_once_and_report_progress() {
+    const COMMAND_COUNT: usize = 60;
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.write_and_save(3).await;
+    cluster.kill_node(follower).await;
+    for index in 0..COMMAND_COUNT {
+        cluster
+            .write_command(vec![index as u8; COMMAND_BYTES].into())
+            .await;
+    }
+    cluster.start_node(follower);
+    let handler = Arc::new(ReorderingHandler {
+        inner: cluster.get_host(follower).get_raft_handler(),
+        large_request_count: AtomicU64::new(0),
+        received_bytes: AtomicU64::new(0),
+    });
+    cluster
+        .network
+        .register_handler(&follower.to_string(), Service::Raft, handler.clone());
+
+    let get_progress = || cluster.get_status(follower).recovery.unwrap();
+    let has_estimate = || get_progress().estimated_remaining.is_some();
+    cluster
+        .wait_until("the remaining time is estimated", has_estimate)
+        .await;
+    let progress = get_progress();
+    assert_eq!(progress.source, "leader");
+    assert!(
+        (1..progress.total_bytes).contains(&progress.completed_bytes),
+        "{progress:?}"
+    );
+
+    cluster.assert_converged().await;
+    assert_eq!(cluster.get_status(follower).recovery, None);
+    let received_bytes = handler.received_bytes.load(Ordering::Relaxed) as usize;
+    assert_eq!(received_bytes / COMMAND_BYTES, COMMAND_COUNT);
+}
