@@ -95,7 +95,10 @@ async fn ignore_session_token_mutation_answers_the_read_that_must_be_refused() {
     }
     fixture.restart_cluster().await;
     let reader = open_session_ahead_of_log(&fixture, 20).await;
-    assert_eq!(reader.count(None).await, Ok(1));
+    // A replica that ignores the token may lag, unless a linearizable read has made it catch up.
+    let linearizable_reader = fixture.open_new_session().with_read_node(1);
+    assert_eq!(linearizable_reader.count(None).await, Ok(1));
+    assert_eq!(reader.with_read_node(1).count(None).await, Ok(1));
 }
 
 #[tokio::test]
