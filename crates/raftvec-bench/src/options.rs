@@ -104,7 +104,7 @@ pub struct QdrantOptions {
     /// Run a Qdrant cluster from this binary; needs a build with the `qdrant` feature
     #[arg(long, value_name = "PATH")]
     qdrant_binary: Option<PathBuf>,
-    /// Qdrant's hnsw_ef [default: 84 with one tenant, otherwise 20]
+    /// Qdrant's hnsw_ef [default: 84 with one tenant, otherwise 40]
     #[arg(long, value_name = "EF", requires = "qdrant_binary")]
     pub qdrant_ef: Option<u64>,
     /// Keep Qdrant's loaded shard in this directory, and start later runs from it

@@ -13,7 +13,7 @@ use qdrant_client::qdrant::point_id::PointIdOptions;
 use qdrant_client::qdrant::points_client::PointsClient;
 use qdrant_client::qdrant::{
     Condition, CountPoints, DeletePoints, Filter, GetPoints, PointId, PointStruct,
-    QuantizationSearchParams, QueryPoints, SearchParams, UpsertPoints, vector_output,
+    QuantizationSearchParams, SearchParams, SearchPoints, UpsertPoints, vector_output,
 };
 use raftvec_harness::{
     Database, Dataset, LocalNode, NEIGHBOR_COUNT, QueryRequest, ReplicaState, Row, WriteError,
@@ -32,7 +32,7 @@ const STATE_REQUEST_DELAY: Duration = Duration::from_millis(20);
 /// Qdrant's ids are unique in a collection, so the bits above these hold the tenant.
 const ROW_ID_BITS: u32 = 40;
 const SINGLE_TENANT_EF: u64 = 84;
-const MULTI_TENANT_EF: u64 = 20;
+const MULTI_TENANT_EF: u64 = 40;
 
 /// Qdrant has no sessions, so all clones are equivalent.
 #[derive(Clone)]
@@ -197,12 +197,13 @@ impl Database for QdrantDatabase {
         convert_write_result(response.await)
     }
 
+    #[expect(deprecated, reason = "Qdrant 1.18 serves Search faster than Query")]
     async fn find_neighbors(&self, query: QueryRequest) -> Result<Vec<Neighbor>> {
-        let request = &QueryPoints {
+        let request = &SearchPoints {
             collection_name: COLLECTION_NAME.to_owned(),
-            query: Some(query.vector.into()),
+            vector: query.vector,
             filter: self.build_filter(query.tenant),
-            limit: Some(NEIGHBOR_COUNT as u64),
+            limit: NEIGHBOR_COUNT as u64,
             params: Some(SearchParams {
                 hnsw_ef: Some(self.search_ef),
                 quantization: Some(QuantizationSearchParams {
@@ -212,10 +213,10 @@ impl Database for QdrantDatabase {
                 }),
                 ..SearchParams::default()
             }),
-            ..QueryPoints::default()
+            ..SearchPoints::default()
         };
         let response = self.send_request(query.replica_index, |mut client| async move {
-            client.query(request.clone()).await
+            client.search(request.clone()).await
         });
         let neighbors = response.await?.result.into_iter().map(|point| {
             Ok(Neighbor {

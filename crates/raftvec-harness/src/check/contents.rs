@@ -83,8 +83,11 @@ impl<'a> ContentCheck<'a> {
             .iter()
             .filter(|row| self.list_possible(row).any(is_live))
             .count();
-        for replica_index in 0..self.database.get_replica_count() {
-            let row_count = self.database.count_rows(replica_index, tenant).await?;
+        let replica_indexes = 0..self.database.get_replica_count();
+        let row_counts =
+            try_join_all(replica_indexes.map(|index| self.database.count_rows(index, tenant)))
+                .await?;
+        for (replica_index, row_count) in row_counts.into_iter().enumerate() {
             if !(minimum as u64..=maximum as u64).contains(&row_count) {
                 self.violations.push(format!(
                     "replica {replica_index} counts {row_count} rows of tenant={tenant}, expected {minimum} to {maximum}"
