@@ -12,8 +12,8 @@ use super::{COLLECTION_NAME, TENANT_FIELD};
 
 const JOIN_TIMEOUT: Duration = Duration::from_mins(2);
 const GRAPH_DEGREE: u32 = 16;
-/// The node that the others bootstrap from. Scenarios never stop it.
-pub const FIRST_NODE_INDEX: usize = 0;
+/// The index of the node that the others bootstrap from. Scenarios never stop it.
+pub const BOOTSTRAP_NODE: usize = 0;
 
 pub struct Admin {
     client: reqwest::Client,
@@ -78,26 +78,21 @@ impl Admin {
             },
             "quantization_config": {"scalar": {"type": "int8", "always_ram": true}},
         });
-        self.call_collection(FIRST_NODE_INDEX, Method::PUT, "", Some(collection))
+        self.call_collection(BOOTSTRAP_NODE, Method::PUT, "", Some(collection))
             .await?;
         if is_multi_tenant {
             let index = json!({
                 "field_name": TENANT_FIELD,
                 "field_schema": {"type": "keyword", "is_tenant": true},
             });
-            self.call_collection(
-                FIRST_NODE_INDEX,
-                Method::PUT,
-                "/index?wait=true",
-                Some(index),
-            )
-            .await?;
+            self.call_collection(BOOTSTRAP_NODE, Method::PUT, "/index?wait=true", Some(index))
+                .await?;
         }
         Ok(())
     }
 
     pub async fn delete_collection(&self) -> Result<()> {
-        self.call_collection(FIRST_NODE_INDEX, Method::DELETE, "", None)
+        self.call_collection(BOOTSTRAP_NODE, Method::DELETE, "", None)
             .await?;
         Ok(())
     }
@@ -109,9 +104,9 @@ impl Admin {
             .call_collection(node_index, Method::GET, "/cluster", None)
             .await?;
         let mut state = own_view["local_shards"][0]["state"].clone();
-        if state == "Active" && node_index != FIRST_NODE_INDEX {
+        if state == "Active" && node_index != BOOTSTRAP_NODE {
             let view = self
-                .call_collection(FIRST_NODE_INDEX, Method::GET, "/cluster", None)
+                .call_collection(BOOTSTRAP_NODE, Method::GET, "/cluster", None)
                 .await?;
             let mut replicas = view["remote_shards"].as_array().into_iter().flatten();
             let replica = replicas.find(|replica| replica["peer_id"] == own_view["peer_id"]);
@@ -144,7 +139,7 @@ impl Admin {
     /// Removes a stopped node, so that an empty one may join under the same address.
     pub async fn remove_peer(&self, node_index: usize) -> Result<()> {
         let cluster = self
-            .send_request(FIRST_NODE_INDEX, Method::GET, "/cluster", None)
+            .send_request(BOOTSTRAP_NODE, Method::GET, "/cluster", None)
             .await?;
         let prefix = format!("http://{}:", self.addresses[node_index].ip());
         let mut peers = cluster["peers"].as_object().into_iter().flatten();
@@ -156,7 +151,7 @@ impl Admin {
             })
             .with_context(|| format!("no peer's uri starts with {prefix}"))?;
         let path = format!("/cluster/peer/{peer_id}?force=true");
-        self.send_request(FIRST_NODE_INDEX, Method::DELETE, &path, None)
+        self.send_request(BOOTSTRAP_NODE, Method::DELETE, &path, None)
             .await?;
         Ok(())
     }
@@ -164,7 +159,7 @@ impl Admin {
     /// Starts a transfer to an empty node as soon as that has joined. The `snapshot` method is the
     /// one that copies the built index.
     pub async fn replicate_shard(&self, node_index: usize) -> Result<()> {
-        let source_peer_id = self.get_peer_id(FIRST_NODE_INDEX).await?;
+        let source_peer_id = self.get_peer_id(BOOTSTRAP_NODE).await?;
         wait_until(JOIN_TIMEOUT, || async {
             let view = self
                 .call_collection(node_index, Method::GET, "/cluster", None)
@@ -175,7 +170,7 @@ impl Admin {
                 "to_peer_id": view["peer_id"],
                 "method": "snapshot",
             }});
-            self.call_collection(FIRST_NODE_INDEX, Method::POST, "/cluster", Some(transfer))
+            self.call_collection(BOOTSTRAP_NODE, Method::POST, "/cluster", Some(transfer))
                 .await
         })
         .await?;

@@ -22,7 +22,7 @@ use raftvec_synthetic::Neighbor;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Response, Status};
 
-use super::admin::{Admin, FIRST_NODE_INDEX};
+use super::admin::{Admin, BOOTSTRAP_NODE};
 use super::{COLLECTION_NAME, TENANT_FIELD};
 
 const CONNECTIONS_PER_NODE: usize = 4;
@@ -276,7 +276,7 @@ impl Database for QdrantDatabase {
         // Qdrant only estimates its row counts, and does not count transferred bytes.
         Ok(ReplicaState {
             waiting_for,
-            is_leader: replica_index == FIRST_NODE_INDEX,
+            is_leader: replica_index == BOOTSTRAP_NODE,
             unindexed_count: is_optimizing.into(),
             ..ReplicaState::default()
         })
