@@ -117,6 +117,7 @@ fn run_rounds(
     rows: &mut Rows,
     store: &DirectoryStore,
     rounds: std::ops::Range<u64>,
+    is_backlog: bool,
 ) -> anyhow::Result<()> {
     let [mut apply, mut maintenance, mut save]: [Timer; 3] = Default::default();
     let get_megabytes =
@@ -130,6 +131,9 @@ fn run_rounds(
                 rows.append_to_index(index, appended);
             }
         });
+        if is_backlog && round + 1 < rounds.end {
+            continue;
+        }
         maintenance.measure_call(|| rows.finish_maintenance(index));
         let saved = save.measure_call(|| index.capture(round + 1).save(store))?;
         store.publish_root(&saved)?;
@@ -200,7 +204,7 @@ fn measure_load(
 fn main() -> anyhow::Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let [mode, directory, row_count, start_round, end_round] = &arguments[..] else {
-        anyhow::bail!("usage: whole|incremental DIRECTORY ROW_COUNT START_ROUND END_ROUND");
+        anyhow::bail!("usage: whole|incremental|backlog DIRECTORY ROW_COUNT START_ROUND END_ROUND");
     };
     let (row_count, rounds) = (
         row_count.parse()?,
@@ -208,7 +212,7 @@ fn main() -> anyhow::Result<()> {
     );
     let store = DirectoryStore {
         directory: Path::new(directory).join("index-files"),
-        is_incremental: mode == "incremental",
+        is_incremental: mode != "whole",
         written_bytes: 0.into(),
     };
     std::fs::create_dir_all(&store.directory)?;
@@ -229,5 +233,5 @@ fn main() -> anyhow::Result<()> {
     if rounds.is_empty() {
         return Ok(());
     }
-    run_rounds(&index, &mut rows, &store, rounds)
+    run_rounds(&index, &mut rows, &store, rounds, mode == "backlog")
 }
