@@ -211,7 +211,7 @@ impl Slots {
     }
 
     #[inline(always)]
-    fn estimate_record_distances<'a>(
+    pub fn estimate_record_distances<'a>(
         &self,
         query: &EncodedQuery,
         records: impl Iterator<Item = (u32, Record<'a>)>,

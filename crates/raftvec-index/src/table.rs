@@ -12,7 +12,7 @@ use crate::RowSource;
 use crate::calibration::{Calibrations, QuerySource};
 use crate::context::Context;
 use crate::file::InPlaceView;
-use crate::graph::{Adjacency, Graph, SlotSet};
+use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
 use crate::quantizer::{Quantizer, Record};
 use crate::slots::{SlotState, Slots};
 use crate::workload::{QueryReport, Workload};
@@ -68,7 +68,7 @@ pub(crate) struct TableState {
     pub link_queue: VecDeque<u32>,
     /// Taken from `link_queue` by a thread that has not finished linking them.
     pub linking_slots: Vec<u32>,
-    pub entry_points: Arc<Vec<u32>>,
+    pub entry_points: Arc<EntryPoints>,
     /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
     pub change_count: u64,
     /// `change_count` at the start of the last reachability check.

@@ -232,6 +232,7 @@ impl<'a> TableEncoder<'a> {
             has_graph: state.has_graph,
             entry_points: state
                 .entry_points
+                .get_slots()
                 .iter()
                 .copied()
                 .filter(is_graph_node)

@@ -17,6 +17,7 @@ use super::{BlockId, Content, FileStore, InPlaceView, Root, TableHeader};
 use crate::RowSource;
 use crate::column::MAX_SLOT_COUNT;
 use crate::context::Context;
+use crate::graph::EntryPoints;
 use crate::slots::SlotState;
 use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
@@ -208,7 +209,7 @@ impl<'a> LoadedTables<'a> {
         state.loaded_free_slots = dead_slots;
         state.slot_count = header.slot_count;
         state.append_count = header.slot_count.into();
-        state.entry_points = Arc::new(header.entry_points.clone());
+        state.entry_points = EntryPoints::new(header.entry_points.clone()).into();
         state.change_count = header.change_count;
         state.checked_change_count = header.checked_change_count;
         state.calibrations = header.calibrations.clone();

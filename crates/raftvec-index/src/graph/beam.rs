@@ -12,6 +12,9 @@ const MIN_MATCH_FRACTION: f64 = 0.875;
 const MAX_CAPACITY_GROWTH: usize = 6;
 /// The mean of fewer distances is too noisy to tell hard queries from easy ones.
 const MIN_CONTRAST_MATCH_COUNT: usize = 10;
+/// A search starts from one entry point per this many beam entries. Farther ones would leave the
+/// beam before they are expanded.
+const CAPACITY_PER_ENTRY_POINT: usize = 4;
 
 /// A slot and its estimated distance from a query or node.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +74,16 @@ fn flip_negative_bits(bits: i32) -> i32 {
     bits ^ (bits >> 31 & i32::MAX)
 }
 
+/// Removes the nearest `count` of `entries`, or all, and returns them nearest first.
+fn drain_nearest(entries: &mut Vec<Entry>, count: usize) -> impl Iterator<Item = Entry> {
+    let remaining_count = entries.len().saturating_sub(count);
+    if remaining_count < entries.len() {
+        entries.select_nth_unstable_by(remaining_count, |a, b| b.cmp(a));
+    }
+    entries[remaining_count..].sort_unstable();
+    entries.drain(remaining_count..)
+}
+
 /// Every visited slot but the excluded one is in `beam` or `overflow`.
 #[derive(Default)]
 struct Buffers {
@@ -79,6 +92,8 @@ struct Buffers {
     beam: Vec<Entry>,
     /// The other entries, unsorted.
     overflow: Vec<Entry>,
+    /// The entry points from which the search has not started, unsorted.
+    unused_entry_points: Vec<Entry>,
 }
 
 thread_local! {
@@ -105,6 +120,19 @@ impl<'a> BeamSearch<'a> {
         if let Some(slot) = excluded_slot {
             buffers.visited.insert(slot);
         }
+        buffers
+            .unused_entry_points
+            .resize(graph.entry_points.get_slots().len(), Entry::default());
+        let mut entries = buffers.unused_entry_points.iter_mut();
+        graph.scan_entry_points(
+            query,
+            #[inline(always)]
+            move |slot, distance| {
+                if let Some(entry) = entries.next() {
+                    *entry = Entry::new(slot, distance);
+                }
+            },
+        );
         Self {
             graph,
             query,
@@ -170,13 +198,8 @@ impl<'a> BeamSearch<'a> {
     pub fn expand_beam(&mut self, capacity: usize) {
         self.capacity = capacity;
         let graph = self.graph;
-        if self.buffers.beam.is_empty() {
-            for slots in graph.entry_points.chunks(MAX_DEGREE) {
-                self.visit_slots(slots.iter().copied(), capacity);
-            }
-        } else {
-            self.refill_beam(capacity);
-        }
+        self.refill_beam(capacity);
+        self.visit_entry_points(capacity);
         while let Some(slot) = self.take_nearest_unexpanded() {
             let targets = graph
                 .adjacency
@@ -188,12 +211,18 @@ impl<'a> BeamSearch<'a> {
 
     fn refill_beam(&mut self, capacity: usize) {
         let Buffers { beam, overflow, .. } = &mut self.buffers;
-        let remaining_count = overflow.len().saturating_sub(capacity - beam.len());
-        if remaining_count < overflow.len() {
-            overflow.select_nth_unstable_by(remaining_count, |a, b| b.cmp(a));
+        let count = capacity - beam.len();
+        beam.extend(drain_nearest(overflow, count));
+    }
+
+    fn visit_entry_points(&mut self, capacity: usize) {
+        let unused = &mut self.buffers.unused_entry_points;
+        let used_count = self.graph.entry_points.get_slots().len() - unused.len();
+        let count = capacity.div_ceil(CAPACITY_PER_ENTRY_POINT) - used_count;
+        let slots = Vec::from_iter(drain_nearest(unused, count).map(Entry::get_slot));
+        for slots in slots.chunks(MAX_DEGREE) {
+            self.visit_slots(slots.iter().copied(), capacity);
         }
-        overflow[remaining_count..].sort_unstable();
-        beam.extend(overflow.drain(remaining_count..));
     }
 
     fn take_nearest_unexpanded(&mut self) -> Option<u32> {

@@ -6,6 +6,7 @@
 
 mod adjacency;
 mod beam;
+mod entry_points;
 mod link;
 mod prune;
 mod repair;
@@ -15,9 +16,11 @@ use std::sync::Arc;
 
 pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE, iter_set_bits};
 pub(crate) use beam::{BeamSearch, Candidate};
+pub(crate) use entry_points::EntryPoints;
 pub(crate) use slot_set::SlotSet;
 
 use crate::file::InPlaceView;
+use crate::quantizer::EncodedQuery;
 use crate::slots::Slots;
 use crate::table::{Pin, Table, TableState};
 
@@ -25,7 +28,7 @@ use crate::table::{Pin, Table, TableState};
 pub(crate) struct Graph<'a> {
     pub slots: &'a Slots,
     pub adjacency: &'a Adjacency,
-    entry_points: Arc<Vec<u32>>,
+    entry_points: Arc<EntryPoints>,
     _pin: Pin,
 }
 
@@ -38,5 +41,16 @@ impl<'a> Graph<'a> {
             entry_points: state.entry_points.clone(),
             _pin: state.pin.clone(),
         }
+    }
+
+    /// Passes each entry point and its estimated distance from `query` to `consume`.
+    #[inline(always)]
+    fn scan_entry_points(&self, query: &EncodedQuery, mut consume: impl FnMut(u32, f32)) {
+        self.slots.estimate_record_distances(
+            query,
+            self.entry_points.iter_records(self.slots),
+            #[inline(always)]
+            move |slot, _, distance| consume(slot, distance),
+        );
     }
 }

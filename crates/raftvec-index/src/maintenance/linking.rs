@@ -1,9 +1,9 @@
 //! Moves rows from the link queue into the graph.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::Progress;
+use crate::graph::EntryPoints;
 use crate::slots::SlotState;
 use crate::table::{Table, TableState};
 
@@ -16,7 +16,7 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
         return Progress::Idle;
     }
     // Concurrent batches on an empty graph would each start a component of their own.
-    if state.entry_points.is_empty() && !state.linking_slots.is_empty() {
+    if state.entry_points.get_slots().is_empty() && !state.linking_slots.is_empty() {
         return Progress::Blocked;
     }
     let _pin = state.pin.clone();
@@ -39,9 +39,8 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
     let mut state = table.state.lock();
     state.linking_slots.retain(|slot| !batch.contains(slot));
     state.change_count += batch.len() as u64;
-    // A search starts by scanning the entry points, which replaces the upper layers of HNSW.
     if let Some(&slot) = batch.last()
-        && state.entry_points.len() < state.get_node_count().isqrt() / 4
+        && state.entry_points.get_slots().len() < state.get_node_count().isqrt() / 4
     {
         add_entry_point(table, &mut state, slot);
     }
@@ -64,7 +63,8 @@ fn take_batch(table: &Table, state: &mut TableState) -> Vec<u32> {
 }
 
 pub(super) fn add_entry_point(table: &Table, state: &mut TableState, slot: u32) {
-    if table.slots.is_linked(slot) && !state.entry_points.contains(&slot) {
-        Arc::make_mut(&mut state.entry_points).push(slot);
+    if table.slots.is_linked(slot) && !state.entry_points.get_slots().contains(&slot) {
+        state.entry_points =
+            EntryPoints::new([state.entry_points.get_slots(), &[slot]].concat()).into();
     }
 }

@@ -68,7 +68,7 @@ impl ReachabilityCheck {
             }
             if !table.pin_graph().ensure_findable(slot) {
                 let mut state = table.state.lock();
-                if state.entry_points.len() < max_entry_point_count {
+                if state.entry_points.get_slots().len() < max_entry_point_count {
                     add_entry_point(table, &mut state, slot);
                 }
             }

@@ -4,13 +4,12 @@
 //! lists. Removed rows are therefore collected until they are a fixed fraction of the table.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use hashbrown::HashSet;
 
 use super::linking::add_entry_point;
 use super::{LIST_COST, Progress, SEARCH_COST, process_within_budget};
-use crate::graph::{Edge, SlotSet};
+use crate::graph::{Edge, EntryPoints, SlotSet};
 use crate::slots::SlotState;
 use crate::table::{GracePeriod, Table};
 
@@ -138,10 +137,9 @@ impl Sweep {
                 self.phase = Phase::Repair { slots: None };
             }
             Phase::Repair { .. } => {
-                let entry_points = Arc::make_mut(&mut state.entry_points);
-                let lost: Vec<u32> = entry_points
-                    .extract_if(.., |slot| self.deleted_set.contains(*slot))
-                    .collect();
+                let slots = state.entry_points.get_slots().iter();
+                let (lost, kept) = slots.partition(|&&slot| self.deleted_set.contains(slot));
+                state.entry_points = EntryPoints::new(kept).into();
                 for slot in lost {
                     let mut neighbors = table.adjacency.iter_edges(slot).map(Edge::get_target);
                     if let Some(neighbor) =

@@ -250,7 +250,7 @@ impl Fixture {
         let table = self.index.get_tenant(TENANT).unwrap().get_tables().current;
         let state = table.state.lock();
         let mut reached = SlotSet::default();
-        let mut pending = state.entry_points.to_vec();
+        let mut pending = state.entry_points.get_slots().to_vec();
         while let Some(slot) = pending.pop() {
             if reached.insert(slot) {
                 pending.extend(table.adjacency.iter_edges(slot).map(Edge::get_target));
