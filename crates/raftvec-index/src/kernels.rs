@@ -104,10 +104,17 @@ fn sum_terms_in_lanes(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f
 /// Returns a mask with a bit for each of `words` that equals `expected`.
 #[inline(always)]
 pub(crate) fn find_equal_words(words: &[u32; 32], expected: u32) -> u32 {
-    let bits = words.iter().enumerate();
-    bits.fold(0, |mask, (index, &word)| {
-        mask | u32::from(word == expected) << index
-    })
+    #[cfg(target_arch = "x86_64")]
+    let masks = words.as_chunks::<4>().0.iter().map(|&lanes| {
+        use std::arch::x86_64::{_mm_castsi128_ps, _mm_cmpeq_epi32, _mm_movemask_ps};
+        let [lanes, expected] = [lanes, [expected; 4]].map(bytemuck::must_cast);
+        // SAFETY: SSE2 is part of x86-64.
+        unsafe { _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(lanes, expected))) as u32 }
+    });
+    #[cfg(not(target_arch = "x86_64"))]
+    let masks = words.iter().map(|&word| u32::from(word == expected));
+    let bits_per_mask = words.len() / masks.len();
+    masks.rfold(0, |result, mask| result << bits_per_mask | mask)
 }
 
 /// Starts loading the first cache lines of `values`. The hardware prefetcher continues from there.

@@ -76,16 +76,30 @@ impl Adjacency {
     /// During a concurrent write, the result may mix edges of the old and the new list.
     #[inline(always)]
     pub fn iter_edges(&self, slot: u32) -> impl Iterator<Item = Edge> {
+        let (edges, count) = self.load_edges(slot);
+        edges.into_iter().take(count)
+    }
+
+    /// Returns an array that starts with the edges of `iter_edges`, and their number.
+    #[inline(always)]
+    pub fn load_edges(&self, slot: u32) -> ([Edge; MAX_DEGREE], usize) {
         let saved = self
             .saved_lists
             .as_ref()
             .and_then(|saved| saved.find_list(slot));
-        iter_list(saved.unwrap_or_else(|| load_words(self.lists.get(slot))))
+        pack_edges(saved.unwrap_or_else(|| load_words(self.lists.get(slot))))
     }
 
     #[inline(always)]
     pub fn prefetch_list(&self, slot: u32) {
         prefetch_slice(self.lists.get(slot));
+    }
+
+    /// Prefetches what `lock_list` and a write need.
+    pub fn prefetch_for_write(&self, slot: u32) {
+        self.prefetch_list(slot);
+        prefetch_slice(self.change_masks.get(slot));
+        prefetch_slice(std::slice::from_ref(get_lock(self.lists.get(slot))));
     }
 
     pub fn count_changed_words(&self, slot: u32) -> usize {
@@ -110,19 +124,23 @@ fn get_lock(words: &[AtomicU32]) -> &'static Mutex<()> {
 
 #[inline(always)]
 fn load_words(words: &[AtomicU32]) -> [u32; MAX_DEGREE] {
-    let words = &words[..MAX_DEGREE];
-    std::array::from_fn(|index| words[index].load(Ordering::Acquire))
+    let mut copy = [0; MAX_DEGREE];
+    for (target, word) in copy.iter_mut().zip(&words[..MAX_DEGREE]) {
+        *target = word.load(Ordering::Acquire);
+    }
+    copy
 }
 
 /// Skips the vacant words without a branch, because their positions are unpredictable.
 #[inline(always)]
-fn iter_list(words: [u32; MAX_DEGREE]) -> impl Iterator<Item = Edge> {
-    let (mut edges, mut count) = ([Edge(0); MAX_DEGREE], 0);
+fn pack_edges(words: [u32; MAX_DEGREE]) -> ([Edge; MAX_DEGREE], usize) {
+    let min_edge = Edge::new(0, false);
+    let (mut edges, mut count) = ([min_edge; MAX_DEGREE], 0);
     for word in words {
-        edges[count] = Edge(word);
-        count += usize::from(word >= Edge::new(0, false).0);
+        edges[count % MAX_DEGREE] = Edge(word.max(min_edge.0));
+        count += usize::from(word >= min_edge.0);
     }
-    edges.into_iter().take(count)
+    (edges, count)
 }
 
 /// Returns the indexes of the set bits of `mask` in ascending order.
@@ -143,13 +161,29 @@ pub(crate) struct LockedList<'a> {
 
 impl LockedList<'_> {
     pub fn iter(&self) -> impl Iterator<Item = Edge> {
-        iter_list(load_words(self.words))
+        let (edges, count) = pack_edges(load_words(self.words));
+        edges.into_iter().take(count)
     }
 
     pub fn to_vec(&self) -> Vec<Edge> {
         let mut edges = Vec::with_capacity(MAX_DEGREE + 1);
         edges.extend(self.iter());
         edges
+    }
+
+    /// Adds an edge that is not an anchor, unless one leads to `target`. Returns false if it does
+    /// not fit.
+    pub fn try_add_target(&self, target: u32) -> bool {
+        let (words, edge) = (load_words(self.words), Edge::new(target, false));
+        if find_equal_words(&words, edge.0) | find_equal_words(&words, Edge::new(target, true).0)
+            != 0
+        {
+            return true;
+        }
+        let vacant_index = iter_set_bits(find_equal_words(&words, 0)).next();
+        vacant_index
+            .inspect(|&index| self.set_word(index, edge.0))
+            .is_some()
     }
 
     /// Writes only the words of the edges that are added or removed.

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::{Graph, MAX_DEGREE, SlotSet};
+use super::{Edge, Graph, MAX_DEGREE, SlotSet, iter_set_bits};
 use crate::quantizer::EncodedQuery;
 
 /// Fraction of the beam width that must match. The remainder tolerates the dead nodes that
@@ -201,11 +201,8 @@ impl<'a> BeamSearch<'a> {
         self.refill_beam(capacity);
         self.visit_entry_points(capacity);
         while let Some(slot) = self.take_nearest_unexpanded() {
-            let targets = graph
-                .adjacency
-                .iter_edges(slot)
-                .map(|edge| edge.get_target());
-            self.visit_slots(targets, capacity);
+            let (edges, count) = graph.adjacency.load_edges(slot);
+            self.visit_slots(&edges.map(Edge::get_target)[..count], capacity);
         }
     }
 
@@ -221,7 +218,7 @@ impl<'a> BeamSearch<'a> {
         let count = capacity.div_ceil(CAPACITY_PER_ENTRY_POINT) - used_count;
         let slots = Vec::from_iter(drain_nearest(unused, count).map(Entry::get_slot));
         for slots in slots.chunks(MAX_DEGREE) {
-            self.visit_slots(slots.iter().copied(), capacity);
+            self.visit_slots(slots, capacity);
         }
     }
 
@@ -237,26 +234,37 @@ impl<'a> BeamSearch<'a> {
         Some(entry.get_slot())
     }
 
-    /// `slots` yields at most `MAX_DEGREE` items.
+    /// `slots` has at most `MAX_DEGREE` items.
     #[inline(always)]
-    fn visit_slots(&mut self, slots: impl Iterator<Item = u32>, capacity: usize) {
+    fn visit_slots(&mut self, slots: &[u32], capacity: usize) {
+        // No store depends on these loads, so their cache misses overlap.
+        let visited = &mut self.buffers.visited;
+        let unvisited_mask = slots.iter().rfold(0, |mask, &slot| {
+            mask << 1 | u32::from(!visited.contains(slot))
+        });
         let mut unvisited = [0; MAX_DEGREE];
         let mut count = 0;
-        for slot in slots {
-            unvisited[count] = slot;
-            count += usize::from(self.buffers.visited.insert(slot));
+        for slot in iter_set_bits(unvisited_mask).map(|index| slots[index]) {
+            if visited.insert(slot) {
+                self.graph.slots.prefetch_records(&[slot]);
+                unvisited[count] = slot;
+                count += 1;
+            }
         }
         let unvisited = &unvisited[..count];
-        self.graph.slots.prefetch_records(unvisited);
 
         let mut entries = [Entry::default(); MAX_DEGREE];
-        let mut index = 0;
-        self.graph
-            .slots
-            .estimate_distances(self.query, unvisited, |slot, _, distance| {
-                entries[index] = Entry::new(slot, distance);
-                index += 1;
-            });
+        let mut unset_entries = entries.iter_mut();
+        self.graph.slots.estimate_distances(
+            self.query,
+            unvisited,
+            #[inline(always)]
+            move |slot, _, distance| {
+                if let Some(entry) = unset_entries.next() {
+                    *entry = Entry::new(slot, distance);
+                }
+            },
+        );
         for &entry in &entries[..count] {
             if self
                 .buffers

@@ -24,10 +24,15 @@ impl Graph<'_> {
             .iter()
             .map(|node| EdgeCandidate::new(Edge::new(node.slot, false), node.distance));
         let edges = self.select_edges(candidates.collect());
+        for edge in &edges {
+            self.adjacency.prefetch_for_write(edge.get_target());
+        }
         self.adjacency.lock_list(slot).set_edges(&edges);
         let is_anchored = self.add_anchor(slot, &nearest);
-        for edge in edges {
-            self.add_edge(edge.get_target(), Edge::new(slot, false));
+        for owner in edges.into_iter().map(Edge::get_target) {
+            if !self.adjacency.lock_list(owner).try_add_target(slot) {
+                self.add_edge(owner, Edge::new(slot, false));
+            }
         }
         is_anchored
     }

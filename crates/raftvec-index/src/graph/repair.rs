@@ -2,6 +2,7 @@
 
 use super::prune::PRUNED_DEGREE;
 use super::{Candidate, Edge, Graph, MAX_DEGREE, SlotSet};
+use crate::kernels::find_equal_words;
 
 /// Candidates that are tested for occlusion, per lost edge.
 const CANDIDATES_PER_LOST_EDGE: usize = 8;
@@ -19,8 +20,11 @@ impl Graph<'_> {
         let lost: Vec<Edge> = edges
             .extract_if(.., |edge| deleted.contains(edge.get_target()))
             .collect();
+        lost.iter()
+            .for_each(|edge| self.adjacency.prefetch_list(edge.get_target()));
         let target_degree = (edges.len() + lost.len()).min(PRUNED_DEGREE);
         if edges.len() < target_degree {
+            self.prefetch_targets(&edges);
             let mut slots = Vec::with_capacity(lost.len() * MAX_DEGREE);
             for edge in &lost {
                 slots.extend(
@@ -29,11 +33,12 @@ impl Graph<'_> {
                         .map(Edge::get_target),
                 );
             }
-            slots.retain(|&slot| {
-                slot != owner
-                    && !deleted.contains(slot)
-                    && edges.iter().all(|edge| edge.get_target() != slot)
-            });
+            // The list lost an edge, so at least one word remains for the owner.
+            let mut excluded = [owner; MAX_DEGREE];
+            for (word, edge) in excluded.iter_mut().zip(&edges) {
+                *word = edge.get_target();
+            }
+            slots.retain(|&slot| !deleted.contains(slot) && find_equal_words(&excluded, slot) == 0);
             slots.sort_unstable();
             slots.dedup();
             let mut candidates = self.sort_by_distance(owner, &slots);
@@ -51,7 +56,6 @@ impl Graph<'_> {
         candidates: &[Candidate],
         target_degree: usize,
     ) {
-        self.prefetch_targets(edges);
         let mut occluded = Vec::new();
         for candidate in candidates {
             if edges.len() == target_degree {
