@@ -13,6 +13,7 @@ mod file;
 mod generation;
 mod graph;
 mod kernels;
+mod link_queue;
 mod maintenance;
 mod metric;
 mod planner;

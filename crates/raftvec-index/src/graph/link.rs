@@ -37,6 +37,25 @@ impl Graph<'_> {
         is_anchored
     }
 
+    /// Returns the entry point that is nearest to `slot`, or `slot` if there is none.
+    pub fn find_nearest_entry_point(&self, slot: u32) -> u32 {
+        let query = EncodedQuery::from_record(self.slots.get_record(slot));
+        let mut nearest = Candidate {
+            slot,
+            distance: f32::INFINITY,
+        };
+        self.scan_entry_points(
+            &query,
+            #[inline(always)]
+            |slot, distance| {
+                if distance < nearest.distance {
+                    nearest = Candidate { slot, distance };
+                }
+            },
+        );
+        nearest.slot
+    }
+
     /// Replaces the lost anchor of `slot`. The result is as for `link_node`.
     pub fn anchor_node(&self, slot: u32) -> bool {
         self.add_anchor(slot, &self.find_nearest_nodes(slot, ANCHOR_BEAM_WIDTH))
