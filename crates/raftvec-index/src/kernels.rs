@@ -76,11 +76,23 @@ impl Kernel {
     /// Sums `term` over the component pairs in f64, where no product of f32 values overflows.
     #[inline]
     pub fn sum_terms(self, a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f64 {
+        self.run_vectorized(
+            #[inline(always)]
+            || sum_terms_in_lanes(a, b, term),
+        )
+    }
+
+    /// Compiles the inlined code of `operation` for wide registers. Its result does not change.
+    #[inline(always)]
+    pub fn run_vectorized<T>(self, operation: impl FnOnce() -> T) -> T {
         match self.0 {
-            InstructionSet::Portable => sum_terms_in_lanes(a, b, term),
-            // SAFETY: `list_accelerated` creates the other variants only after detecting AVX2.
+            InstructionSet::Portable => operation(),
+            // SAFETY: `list_accelerated` creates this variant only after detecting AVX2.
             #[cfg(target_arch = "x86_64")]
-            _ => unsafe { x86::sum_terms_avx2(a, b, term) },
+            InstructionSet::Avx2 => unsafe { x86::run_with_avx2(operation) },
+            // SAFETY: `list_accelerated` creates this variant only after detecting AVX-512.
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Avx512Vnni => unsafe { x86::run_with_avx512(operation) },
         }
     }
 }
@@ -136,8 +148,13 @@ mod x86 {
     use bytemuck::must_cast;
 
     #[target_feature(enable = "avx2")]
-    pub fn sum_terms_avx2(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f64 {
-        super::sum_terms_in_lanes(a, b, term)
+    pub fn run_with_avx2<T>(operation: impl FnOnce() -> T) -> T {
+        operation()
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn run_with_avx512<T>(operation: impl FnOnce() -> T) -> T {
+        operation()
     }
 
     /// `maddubs` needs one unsigned operand, so the query's signs are moved to the code.

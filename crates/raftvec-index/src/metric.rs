@@ -58,9 +58,14 @@ pub fn normalize_vector(vector: &mut [f32]) {
     let norm = compute_inner_product(vector, vector).sqrt();
     if norm > 0.0 {
         let factor = norm.recip();
-        for component in vector {
-            *component = (f64::from(*component) * factor) as f32;
-        }
+        Kernel::get_fastest().run_vectorized(
+            #[inline(always)]
+            move || {
+                for component in vector {
+                    *component = (f64::from(*component) * factor) as f32;
+                }
+            },
+        );
     }
 }
 

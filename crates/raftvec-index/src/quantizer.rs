@@ -4,7 +4,7 @@
 //! of its own, so no value is ever clipped and nothing is trained. The center affects only the
 //! width of the error bounds, and therefore speed.
 
-use crate::kernels::CODE_BLOCK_LENGTH;
+use crate::kernels::{CODE_BLOCK_LENGTH, Kernel};
 use crate::metric::compute_inner_product;
 use crate::rotation::rotate_vector;
 use crate::{IndexConfig, Metric};
@@ -136,11 +136,16 @@ impl Quantizer {
         let squared_norm = compute_inner_product(&residual, &residual);
         let center_product = compute_inner_product(&residual, &self.center);
         residual.resize(self.get_code_length(), 0.0);
-        rotate_vector(&mut residual);
 
         let mut words = vec![0; self.get_record_word_count()];
         let (header, code) = words.split_at_mut(self.get_header_word_count());
-        let squared_code_norm = round_to_code(&residual, bytemuck::must_cast_slice_mut(code));
+        let squared_code_norm = Kernel::get_fastest().run_vectorized(
+            #[inline(always)]
+            || {
+                rotate_vector(&mut residual);
+                round_to_code(&residual, bytemuck::must_cast_slice_mut(code))
+            },
+        );
         // Where estimates could overflow, an infinite scale makes the error bound infinite.
         let scale = if squared_norm < f64::from(f32::MAX / 8.0) {
             (squared_norm / f64::from(squared_code_norm.max(1))).sqrt()
@@ -155,6 +160,7 @@ impl Quantizer {
 }
 
 /// Scales the largest magnitude to 127 and rounds. Returns the squared norm of `code`.
+#[inline(always)]
 fn round_to_code(values: &[f32], code: &mut [i8]) -> i32 {
     // Adding 1.5 * 2^23 leaves the nearest integer in the low mantissa bits. Unlike `round` and a
     // saturating cast, this vectorizes on every target, as does the maximum of bit patterns.

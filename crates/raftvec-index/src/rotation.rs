@@ -24,6 +24,7 @@ static SIGNS: LazyLock<Vec<f32>> = LazyLock::new(|| {
 
 /// Applies rounds of sign flips and Hadamard transforms. If the length is not a power of two, the
 /// rounds alternate between the longest prefix and suffix whose length is.
+#[inline(always)]
 pub(crate) fn rotate_vector(vector: &mut [f32]) {
     let window_length = 1 << vector.len().ilog2();
     let suffix_start = vector.len() - window_length;
@@ -44,13 +45,11 @@ pub(crate) fn rotate_vector(vector: &mut [f32]) {
     }
 }
 
+#[inline(always)]
 fn apply_hadamard_transform(values: &mut [f32]) {
-    // With constant strides the compiler unrolls the stages that are narrower than a register.
-    for block in values.as_chunks_mut::<16>().0 {
-        apply_butterflies(block, 1);
-        apply_butterflies(block, 2);
-        apply_butterflies(block, 4);
-        apply_butterflies(block, 8);
+    for block in values.as_chunks_mut().0 {
+        let lanes = apply_lane_butterflies::<2>(apply_lane_butterflies::<1>(*block));
+        *block = apply_lane_butterflies::<8>(apply_lane_butterflies::<4>(lanes));
     }
     for stage in 4..values.len().ilog2() {
         apply_butterflies(values, 1 << stage);
@@ -65,4 +64,15 @@ fn apply_butterflies(values: &mut [f32], stride: usize) {
             (*a, *b) = (*a + *b, *a - *b);
         }
     }
+}
+
+/// Equals `apply_butterflies`, in a form that compiles to a shuffle, a multiplication and an addition.
+#[inline(always)]
+fn apply_lane_butterflies<const STRIDE: usize>(lanes: [f32; 16]) -> [f32; 16] {
+    let mut result = [0.0; 16];
+    for (lane, value) in result.iter_mut().enumerate() {
+        let sign = if lane & STRIDE == 0 { 1.0 } else { -1.0 };
+        *value = lanes[lane ^ STRIDE] + sign * lanes[lane];
+    }
+    result
 }
