@@ -11,12 +11,18 @@ use super::linking::add_entry_point;
 use super::{LIST_COST, Progress, SEARCH_COST, process_within_budget};
 use crate::graph::{Edge, EntryPoints, SlotSet};
 use crate::slots::SlotState;
-use crate::table::{GracePeriod, Table};
+use crate::table::{GracePeriod, Table, TableState};
 
 /// A sweep starts when one slot in this many is dead.
 const SLOTS_PER_DEAD_SLOT: usize = 20;
 /// Cost of replacing one edge, in the unit of `STEP_BUDGET`.
 const REPAIR_COST: usize = 100;
+/// A paced sweep is this many writes ahead, so that a small one runs without a pause.
+const PACING_LEAD_WRITE_COUNT: usize = 2048;
+/// A sweep is not paced if one slot in this many is dead.
+const SLOTS_PER_URGENT_DEAD_SLOT: usize = 8;
+/// The repair phase's share of the time of a sweep. The anchor phase takes the rest.
+const REPAIR_SHARE: f64 = 0.75;
 
 enum Phase {
     /// Marks the slots of the removed rows. Its grace period waits for saves that need those rows.
@@ -33,7 +39,40 @@ enum Phase {
     Free { indexes: Range<usize> },
 }
 
+/// Spreads a sweep over the writes until the next one is due. At full speed it would occupy a core
+/// for seconds, also right after a restart, when linking the replayed rows is more urgent.
+struct Pacing {
+    start_append_count: u64,
+}
+
+impl Pacing {
+    /// Returns whether the writes so far justify more than `completed_fraction` of the sweep.
+    fn allows_step(&self, state: &TableState, completed_fraction: f64) -> bool {
+        let append_count = (state.append_count - self.start_append_count) as usize;
+        let write_count = append_count.max(state.removed_rows.len()) + PACING_LEAD_WRITE_COUNT;
+        (write_count * SLOTS_PER_DEAD_SLOT) as f64
+            >= completed_fraction * f64::from(state.slot_count)
+    }
+}
+
+impl Phase {
+    /// Returns 0 for the phases that are too cheap to pace.
+    fn get_completed_fraction(&self) -> f64 {
+        let divide = |start: usize, end: usize| start as f64 / end.max(1) as f64;
+        match self {
+            Self::Repair { slots: Some(slots) } => {
+                REPAIR_SHARE * divide(slots.start as usize, slots.end as usize)
+            }
+            Self::Anchor { indexes } => {
+                REPAIR_SHARE + (1.0 - REPAIR_SHARE) * divide(indexes.start, indexes.end)
+            }
+            _ => 0.0,
+        }
+    }
+}
+
 pub(super) struct Sweep {
+    pacing: Option<Pacing>,
     phase: Phase,
     grace_period: GracePeriod,
     deleted_slots: Vec<u32>,
@@ -49,6 +88,7 @@ impl Sweep {
             // Few edges lead to these, so sweeping them alone costs little more than one pass.
             let deleted_slots = std::mem::take(&mut state.loaded_free_slots);
             return Some(Self {
+                pacing: None,
                 phase: Phase::Repair { slots: None },
                 grace_period: state.start_grace_period(),
                 deleted_set: deleted_slots.iter().copied().collect(),
@@ -61,7 +101,11 @@ impl Sweep {
         }
         let rows = std::mem::take(&mut state.removed_rows);
         state.deleted_count += rows.len();
+        let is_paced = state.deleted_count < state.slot_count as usize / SLOTS_PER_URGENT_DEAD_SLOT;
         Some(Self {
+            pacing: is_paced.then_some(Pacing {
+                start_append_count: state.append_count,
+            }),
             phase: Phase::Mark {
                 rows,
                 slots: 0..state.slot_count,
@@ -76,6 +120,12 @@ impl Sweep {
     pub fn run_step(&mut self, table: &Table) -> Progress {
         if !self.grace_period.has_ended() {
             return Progress::Blocked;
+        }
+        if let Some(pacing) = &self.pacing
+            && !pacing.allows_step(&table.state.lock(), self.phase.get_completed_fraction())
+        {
+            // The next write schedules the tenant again.
+            return Progress::Idle;
         }
         if !self.continue_phase(table) {
             return Progress::Advanced;

@@ -111,3 +111,27 @@ fn migration_keeps_rows_that_its_row_source_does_not_see() {
     assert_eq!(fixture.list_unfindable_rows(1500..2000), [0; 0]);
     assert!(fixture.get_memory_bytes() < migrating_bytes / 2);
 }
+
+#[test]
+fn sweep_of_a_large_table_advances_with_the_writes_and_bounds_the_slots() {
+    const ROW_COUNT: usize = 80_000;
+    let mut generator = Generator::new(8, 1);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(ROW_COUNT));
+    let table = fixture
+        .index
+        .get_tenant(TENANT)
+        .unwrap()
+        .get_tables()
+        .current;
+    fixture.remove_rows(0..4100);
+    fixture.finish_maintenance();
+    assert_eq!(table.state.lock().deleted_count, 4100);
+    for _ in 0..100 {
+        fixture.remove_random_rows(200, &mut generator.rng);
+        fixture.append_vectors(generator.sample_clustered(200));
+        fixture.finish_maintenance();
+    }
+    assert!((table.state.lock().slot_count as usize) < ROW_COUNT * 108 / 100);
+    fixture.assert_graph_is_connected();
+    fixture.assert_recall(&generator.sample_clustered(100), 10, None);
+}
