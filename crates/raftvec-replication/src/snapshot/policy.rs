@@ -69,7 +69,7 @@ impl SaveConditions {
             is_over_budget || self.has_finished_derived_work()
         };
         is_due
-            || backlog.byte_count > MIN_LOG_LIMIT_BYTES.max(self.snapshot_bytes / 2)
+            || backlog.byte_count > self.get_log_limit()
             // Deletes free space only once a snapshot replaces the files and the log before them.
             || (self.is_disk_full && backlog.entry_count > 0)
             || self.lacks_derived_files
@@ -78,9 +78,21 @@ impl SaveConditions {
 
     /// Deletes leave little log and no derived work, so no other condition returns their space.
     fn is_idle_after_bulk_change(&self) -> bool {
-        self.backlog.apply_duration >= MIN_BULK_APPLY_DURATION
-            && self.idle_duration
-                >= MIN_IDLE_DURATION.max(self.last_save_duration) * IDLE_SAVE_FACTOR
+        self.backlog.apply_duration >= MIN_BULK_APPLY_DURATION && self.has_long_been_idle()
+    }
+
+    fn has_long_been_idle(&self) -> bool {
+        self.idle_duration >= MIN_IDLE_DURATION.max(self.last_save_duration) * IDLE_SAVE_FACTOR
+    }
+
+    /// `get_fallback_bytes` returns the size of the log and the files that only the fallback needs.
+    /// An idle group saves no further snapshot that would replace them.
+    pub fn should_release_fallback(&self, get_fallback_bytes: impl FnOnce() -> u64) -> bool {
+        self.has_long_been_idle() && get_fallback_bytes() > self.get_log_limit()
+    }
+
+    fn get_log_limit(&self) -> u64 {
+        MIN_LOG_LIMIT_BYTES.max(self.snapshot_bytes / 2)
     }
 
     fn has_finished_derived_work(&self) -> bool {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::SaveHistory;
 use super::policy::{Backlog, PinConditions, SaveConditions, stagger_budget};
+use super::scrub::list_files;
 use crate::ReplicationError;
 use crate::handler::Rejection;
 use crate::instance::Instance;
@@ -39,7 +40,11 @@ impl Instance {
             self.trim_log(&history).await;
             let conditions = self.get_save_conditions(&history, idle_since.elapsed());
             drop(history);
-            if !conditions.should_save() || self.snapshot_offer.borrow().is_some() {
+            if self.snapshot_offer.borrow().is_some() {
+                continue;
+            }
+            if !conditions.should_save() {
+                self.release_large_fallback(&conditions).await;
                 continue;
             }
             let started_at = Instant::now();
@@ -160,6 +165,26 @@ impl Instance {
             let manifest = snapshot.manifest();
             history.record_files(manifest.last_applied_index, &manifest.contents.files)
         })
+    }
+
+    async fn release_large_fallback(&self, conditions: &SaveConditions) {
+        let history = self.save_history.lock().await;
+        let snapshot_index = self.applier.get_snapshot_index();
+        if self.group.gate.is_open()
+            && conditions.should_release_fallback(|| self.get_fallback_bytes(snapshot_index))
+            && self.find_first_pinned_index(&history) > snapshot_index
+        {
+            // The next check retries after an error.
+            _ = self.release_fallback(snapshot_index).await;
+        }
+    }
+
+    fn get_fallback_bytes(&self, snapshot_index: u64) -> u64 {
+        let files = list_files(&self.applier.repository.list_snapshots());
+        let total_bytes =
+            files.iter().map(|file| file.length).sum::<u64>() + self.log.get_byte_count(0);
+        total_bytes
+            .saturating_sub(self.get_snapshot_bytes() + self.log.get_byte_count(snapshot_index + 1))
     }
 
     /// Frees the log and the snapshots before the published snapshot at `snapshot_index`.

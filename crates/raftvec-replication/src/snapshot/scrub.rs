@@ -105,7 +105,7 @@ impl Instance {
     }
 }
 
-fn list_files(snapshots: &[Snapshot]) -> BTreeSet<FileRef> {
+pub(super) fn list_files(snapshots: &[Snapshot]) -> BTreeSet<FileRef> {
     let entries = snapshots
         .iter()
         .flat_map(|snapshot| &snapshot.manifest().contents.files);

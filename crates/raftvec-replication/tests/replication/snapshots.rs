@@ -87,6 +87,20 @@ async fn idle_group_saves_once_when_its_derived_work_has_finished() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_group_releases_its_fallback_only_if_it_is_large() {
+    for (command_bytes, is_released) in [(1 << 20, false), (40 << 20, true)] {
+        let mut cluster = Cluster::start_with(1, ReplicationConfig::default()).await;
+        cluster.write_and_save(3).await;
+        cluster.write_command(vec![0; command_bytes].into()).await;
+        let index = cluster.get_replica(1).save_snapshot().await.unwrap();
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(cluster.get_status(1).first_log_index > index, is_released);
+        cluster.restart_node(1).await;
+        cluster.assert_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn log_is_kept_for_an_absent_follower_until_its_pin_expires() {
     for (absence_s, expected_install_count) in [(20, 0), (40, 1)] {
         let config = ReplicationConfig {
