@@ -85,7 +85,7 @@ fn create_growth_scenario() -> Scenario {
         initial_leader: Some(0),
         max_proposals: 4,
         max_rollbacks: 0,
-        max_reboots: 1,
+        max_reboots: 2,
         ..create_static_scenario()
     }
 }
@@ -210,7 +210,6 @@ fn rule_holds_with_growth_from_one_voter() {
 }
 
 #[test]
-#[ignore = "large state space"]
 fn rule_holds_with_a_voter_addition() {
     assert_properties_hold(create_addition_scenario());
 }
@@ -341,7 +340,6 @@ fn omitting_the_snapshot_position_loses_an_entry() {
 }
 
 #[test]
-#[ignore = "large state space"]
 fn leader_that_removes_itself_loses_an_entry() {
     let prefix = [1, 2]
         .map(|stage| list_stage_actions(2, stage, &[0, 1, 3]))
@@ -406,4 +404,58 @@ fn rule_holds_with_bootstrap_and_two_terms() {
         max_term: 2,
         ..create_bootstrap_scenario()
     });
+}
+
+/// Searches that have found no violation of the current rule, but have never been run to their end.
+mod unverified {
+    use super::*;
+
+    #[test]
+    #[ignore = "state space of unknown size"]
+    fn rule_holds_with_two_rollbacks_a_delayed_append_and_two_proposals() {
+        assert_properties_hold(Scenario {
+            max_rollbacks: 2,
+            max_proposals: 2,
+            has_delayed_append: true,
+            ..create_static_scenario()
+        });
+    }
+
+    #[test]
+    #[ignore = "state space of unknown size"]
+    fn rule_holds_with_snapshots_a_reboot_and_two_proposals() {
+        assert_properties_hold(Scenario {
+            max_proposals: 2,
+            max_reboots: 1,
+            ..create_snapshot_scenario()
+        });
+    }
+
+    #[test]
+    #[ignore = "state space of unknown size"]
+    fn rule_holds_with_bootstrap_two_terms_and_a_proposal() {
+        assert_properties_hold(Scenario {
+            max_term: 2,
+            max_proposals: 1,
+            ..create_bootstrap_scenario()
+        });
+    }
+
+    #[test]
+    #[ignore = "state space of unknown size"]
+    fn rule_holds_with_a_complete_voter_replacement() {
+        assert_properties_hold(Scenario {
+            max_proposals: 2,
+            ..create_replacement_scenario()
+        });
+    }
+
+    #[test]
+    #[ignore = "state space of unknown size"]
+    fn rule_holds_with_five_voters() {
+        assert_properties_hold(Scenario {
+            stages: vec![create_stage(&[&[0, 1, 2, 3, 4]], &[])],
+            ..create_static_scenario()
+        });
+    }
 }

@@ -21,7 +21,11 @@ async fn full_disk_refuses_writes_keeps_a_snapshot_and_recovers_without_a_restar
     let leader = cluster.wait_for_leader().await;
     cluster.write_until_trimmed().await;
     cluster.write_commands(3).await;
-    let snapshot_index = cluster.get_status(leader).snapshot_index;
+    let newest_manifest = cluster
+        .list_files(leader, ".manifest")
+        .into_iter()
+        .max()
+        .unwrap();
     for node_id in cluster.get_roles().await.into_iter().rev() {
         set_free_space(&cluster, node_id, 0).await;
     }
@@ -33,8 +37,9 @@ async fn full_disk_refuses_writes_keeps_a_snapshot_and_recovers_without_a_restar
         Err(Refusal::DiskFull.into())
     );
     assert!(cluster.get_replica(leader).save_snapshot().await.is_err());
-    assert_eq!(cluster.list_files(leader, ".manifest").len(), 1);
-    assert!(cluster.get_status(leader).snapshot_index >= snapshot_index);
+    assert_eq!(cluster.list_files(leader, ".manifest"), [newest_manifest]);
+    let status = cluster.get_status(leader);
+    assert!(status.first_log_index <= status.snapshot_index + 1);
     cluster.assert_converged().await;
 
     for node_id in cluster.get_roles().await {
