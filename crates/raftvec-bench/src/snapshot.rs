@@ -133,13 +133,12 @@ async fn wait_for_phases(testbed: &Testbed<'_>, phase_count: u32) -> Range<Durat
     started_at..testbed.workload.get_time()
 }
 
-/// Restarts the nodes that do not already run with `arguments`.
+/// Restarts the nodes, unless they already run with `arguments`.
 async fn restart_nodes(testbed: &mut Testbed<'_>, arguments: &[String]) -> Result<()> {
-    for node in testbed
-        .nodes
-        .iter_mut()
-        .filter(|node| node.arguments != arguments)
-    {
+    if testbed.nodes.iter().all(|node| node.arguments == arguments) {
+        return Ok(());
+    }
+    for node in testbed.nodes.iter_mut() {
         node.arguments = arguments.to_vec();
         node.restart()?;
     }
