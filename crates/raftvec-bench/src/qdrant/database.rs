@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use qdrant_client::qdrant::point_id::PointIdOptions;
 use qdrant_client::qdrant::points_client::PointsClient;
 use qdrant_client::qdrant::{
     Condition, CountPoints, DeletePoints, Filter, GetPoints, PointId, PointStruct,
-    QuantizationSearchParams, SearchParams, SearchPoints, UpsertPoints, vector_output,
+    PointsOperationResponse, QuantizationSearchParams, SearchParams, SearchPoints, UpdateStatus,
+    UpsertPoints, vector_output,
 };
 use raftvec_harness::{
     Database, Dataset, LocalNode, NEIGHBOR_COUNT, QueryRequest, ReplicaState, Row, WriteError,
@@ -144,8 +145,17 @@ fn decode_id(id: Option<PointId>) -> Result<u64> {
 }
 
 /// A failed write may have applied on some replicas, so no error is a refusal.
-fn convert_write_result<T>(result: Result<T>) -> Result<(), WriteError> {
-    result.map(drop).map_err(|error| WriteError {
+fn convert_write_result(result: Result<PointsOperationResponse>) -> Result<(), WriteError> {
+    let completion = result.and_then(|response| {
+        // Qdrant also answers OK when it gives up waiting for the write to apply.
+        let status = response.result.unwrap_or_default().status();
+        ensure!(
+            status == UpdateStatus::Completed,
+            "the write has status={status:?}"
+        );
+        Ok(())
+    });
+    completion.map_err(|error| WriteError {
         is_refusal: false,
         message: error.to_string(),
     })
