@@ -173,8 +173,8 @@ impl Generation {
         bytemuck::cast_slice(self.vectors.get_segment(vector).get_data(vector.offset))
     }
 
-    /// Stores and indexes the vector of the item at `item`, which must not have had one.
-    pub fn attach_vector(&mut self, items: &ItemTable, item: Location, values: &[f32]) {
+    /// Stores the vector of the item at `item`, which must not have had one. Returns its row number.
+    pub fn attach_vector(&mut self, items: &ItemTable, item: Location, values: &[f32]) -> u64 {
         let row_number = self.vectors.next_row_number;
         let record = VectorRecord {
             item_row_number: items.get_row_number(item),
@@ -182,8 +182,7 @@ impl Generation {
         self.vectors
             .append_row(record, &[bytemuck::cast_slice(values)]);
         self.map_vector(items, item, row_number);
-        self.index
-            .append(items.get_record(item).tenant_id, row_number, values);
+        row_number
     }
 
     pub fn check_dimension(&self, vector: &Vector) -> Result<()> {

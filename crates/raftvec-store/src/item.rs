@@ -60,8 +60,23 @@ impl Record for ItemRecord {
 
     fn compute_key_order(segment: &Segment<Self>) -> Vec<u16> {
         let mut offsets: Vec<_> = (0..=u16::MAX).take(segment.get_row_count()).collect();
-        offsets.sort_by_cached_key(|&offset| segment.get_key(offset.into()));
-        offsets
+        if segment
+            .records
+            .iter()
+            .any(|record| record.id_text_bytes > 0)
+        {
+            offsets.sort_by_cached_key(|&offset| segment.get_key(offset.into()));
+            return offsets;
+        }
+        // Integers give the same order several times faster.
+        let mut sort_keys =
+            Vec::from_iter(segment.records.iter().zip(offsets).map(|(record, offset)| {
+                u128::from(record.tenant_id) << 80
+                    | u128::from(record.id_number) << 16
+                    | u128::from(offset)
+            }));
+        sort_keys.sort_unstable();
+        sort_keys.into_iter().map(|key| key as u16).collect()
     }
 }
 

@@ -11,6 +11,7 @@ mod config;
 mod deduplication;
 mod generation;
 mod id_map;
+mod index_appends;
 mod index_removal;
 mod item;
 mod read;
@@ -19,6 +20,7 @@ mod shard;
 mod snapshot;
 mod tenant;
 mod view;
+mod worker;
 
 pub use config::ShardConfig;
 pub use shard::{Shard, ShardStatistics};

@@ -13,12 +13,13 @@ use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{Get, ReadRequest, ReadResponse, Result, Target};
 use raftvec_snapshot::{Manifest, Repository};
 
-use crate::apply::State;
+use crate::apply::{DecodedEntry, State, decode_entries};
 use crate::index_removal::RemovalQueue;
 use crate::item::{Id, Key};
 use crate::rows::Location;
 use crate::snapshot::restore_state;
 use crate::view::{Scope, View, require_field};
+use crate::worker::Worker;
 use crate::{CapturedSnapshot, ShardConfig};
 
 /// A digest is kept at each log index that is a multiple of this, so that replicas at different
@@ -27,7 +28,11 @@ const DIGEST_INTERVAL: u64 = 256;
 const DIGEST_HISTORY_LENGTH: usize = 32;
 /// A view is published at least this often, which bounds the wait of a get and the memory that
 /// the previous view keeps alive.
-const MAX_ENTRIES_PER_VIEW: usize = 256;
+const MAX_ENTRIES_PER_VIEW: usize = 512;
+/// Entries pass between the threads of the pipeline in groups, which amortizes waking them.
+const ENTRIES_PER_GROUP: usize = 16;
+/// A smaller batch applies in about the time that it takes to start the threads.
+const MIN_PIPELINED_BYTES: usize = 256 << 10;
 /// Approximate CPU time to link one row into a graph.
 const LINK_DURATION: Duration = Duration::from_micros(100);
 /// The dimension above which the time to link a row grows in proportion.
@@ -91,24 +96,40 @@ impl Shard {
     ///
     /// Returns an encoded `ShardCommandResult` for each command, and no bytes for the others.
     pub fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Vec<Bytes> {
-        let mut results = Vec::with_capacity(entries.len());
-        for chunk in entries.chunks(MAX_ENTRIES_PER_VIEW) {
-            let mut state = self.state.write();
-            for (log_index, command) in chunk {
-                results.push(state.apply_entry(*log_index, command.as_ref()));
-                if log_index.is_multiple_of(DIGEST_INTERVAL) {
-                    self.record_digest(&state.view);
+        let commands = entries.iter().flat_map(|(_, command)| command);
+        let is_pipelined = entries.len() > ENTRIES_PER_GROUP
+            && commands.map(Bytes::len).sum::<usize>() >= MIN_PIPELINED_BYTES;
+        // Only this thread changes the rows, so the pipeline does not affect the result.
+        std::thread::scope(|scope| {
+            let decoder = Worker::new(scope, "apply-decoder", is_pipelined);
+            let indexer = Worker::new(scope, "apply-indexer", is_pipelined);
+            let mut groups = decoder.map_ahead(entries.chunks(ENTRIES_PER_GROUP), decode_entries);
+            let mut results = Vec::with_capacity(entries.len());
+            while results.len() < entries.len() {
+                let mut state = self.state.write();
+                for group in groups
+                    .by_ref()
+                    .take(MAX_ENTRIES_PER_VIEW / ENTRIES_PER_GROUP)
+                {
+                    results.extend(
+                        group
+                            .iter()
+                            .map(|entry| self.apply_entry(&mut state, entry)),
+                    );
+                    let appends = std::mem::take(&mut state.index_appends);
+                    indexer.submit_task(|| appends.apply_to_indexes());
+                    decoder.submit_task(|| drop(group));
                 }
+                indexer.submit_task(|| ()).wait_for_value();
+                self.publish_and_retire_view(&mut state);
+                RwLockWriteGuard::unlock_fair(state);
+                indexer.submit_task(|| {
+                    let mut queue = self.removal_queue.lock();
+                    queue.remove_unreachable_rows(&self.published_view.load());
+                });
             }
-            let mut queue = self.removal_queue.lock();
-            queue.retire_view(
-                self.publish_view(&state),
-                std::mem::take(&mut state.index_removals),
-            );
-            RwLockWriteGuard::unlock_fair(state);
-            queue.remove_unreachable_rows(&self.published_view.load());
-        }
-        results
+            results
+        })
     }
 
     /// Evaluates a validated read at the last applied position, which the response's token names.
@@ -279,12 +300,28 @@ impl Shard {
         Ok((self.published_view.load(), locations))
     }
 
+    fn apply_entry(&self, state: &mut State, entry: &DecodedEntry) -> Bytes {
+        let result = state.apply_entry(entry);
+        if entry.log_index.is_multiple_of(DIGEST_INTERVAL) {
+            self.record_digest(&state.view);
+        }
+        result
+    }
+
     fn record_digest(&self, view: &View) {
         let mut digests = self.digests.lock();
         if digests.len() == DIGEST_HISTORY_LENGTH {
             digests.pop_front();
         }
         digests.push_back((view.applied_index, view.compute_digest()));
+    }
+
+    fn publish_and_retire_view(&self, state: &mut State) {
+        let mut queue = self.removal_queue.lock();
+        queue.retire_view(
+            self.publish_view(state),
+            std::mem::take(&mut state.index_removals),
+        );
     }
 
     /// Returns the view that was published before.

@@ -5,6 +5,7 @@ use raftvec_mutation::{Mutation, is_enabled};
 
 use super::State;
 use crate::id_map::IdMap;
+use crate::index_appends::IndexAppends;
 use crate::index_removal::IndexRemoval;
 use crate::item::{Id, Key};
 use crate::rows::Location;
@@ -23,6 +24,7 @@ impl State {
             tenant: self.view.get_tenant(tenant_name).into_owned(),
             view: &mut self.view,
             id_map: &mut self.id_map,
+            index_appends: &mut self.index_appends,
             index_removals: &mut self.index_removals,
             values: Vec::new(),
         };
@@ -40,6 +42,7 @@ pub(super) struct ItemWriter<'a> {
     tenant: Tenant,
     view: &'a mut View,
     id_map: &'a mut IdMap,
+    index_appends: &'a mut IndexAppends,
     index_removals: &'a mut Vec<IndexRemoval>,
     /// A reusable buffer for one decoded vector.
     values: Vec<f32>,
@@ -208,7 +211,10 @@ impl ItemWriter<'_> {
     }
 
     fn attach_values(&mut self, item: Location, generation_index: usize, values: &[f32]) {
-        self.view.generations[generation_index].attach_vector(&self.view.items, item, values);
+        let generation = &mut self.view.generations[generation_index];
+        let row_number = generation.attach_vector(&self.view.items, item, values);
+        self.index_appends
+            .push_row(&generation.index, self.tenant.id, row_number, values);
         self.tenant.coverages[generation_index].vector_count += 1;
     }
 

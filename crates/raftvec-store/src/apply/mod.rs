@@ -19,6 +19,7 @@ use raftvec_mutation::{Mutation, is_enabled};
 use crate::ShardConfig;
 use crate::deduplication::{Admission, DeduplicationTable};
 use crate::id_map::IdMap;
+use crate::index_appends::IndexAppends;
 use crate::index_removal::IndexRemoval;
 use crate::view::{Scope, View, require_field};
 
@@ -27,8 +28,23 @@ pub(crate) struct State {
     pub view: View,
     pub id_map: IdMap,
     pub deduplication: DeduplicationTable,
+    pub index_appends: IndexAppends,
     /// Rows that died since the view was last published.
     pub index_removals: Vec<IndexRemoval>,
+}
+
+/// A log entry whose command, if it has one, is decoded.
+pub(crate) struct DecodedEntry {
+    pub log_index: u64,
+    command: Option<Result<shard_command::Kind>>,
+}
+
+pub(crate) fn decode_entries(entries: &[(u64, Option<Bytes>)]) -> Vec<DecodedEntry> {
+    let decode_entry = |(log_index, command): &(u64, Option<Bytes>)| DecodedEntry {
+        log_index: *log_index,
+        command: command.as_ref().map(decode_command),
+    };
+    entries.iter().map(decode_entry).collect()
 }
 
 impl State {
@@ -37,29 +53,31 @@ impl State {
             view: View::new(config),
             id_map: IdMap::new(),
             deduplication: DeduplicationTable::default(),
+            index_appends: IndexAppends::default(),
             index_removals: Vec::new(),
         }
     }
 
     /// Returns the encoded [`ShardCommandResult`], or no bytes for an entry without a command.
-    pub fn apply_entry(&mut self, log_index: u64, command: Option<&Bytes>) -> Bytes {
-        self.view.applied_index = log_index;
+    pub fn apply_entry(&mut self, entry: &DecodedEntry) -> Bytes {
+        self.view.applied_index = entry.log_index;
+        let command = entry.command.as_ref();
         let result = command.map_or(Ok(Bytes::new()), |command| self.apply_command(command));
         self.compact_tables();
         result.unwrap_or_else(|error| encode_result(Err(error)))
     }
 
-    fn apply_command(&mut self, command: &Bytes) -> Result<Bytes> {
+    fn apply_command(&mut self, command: &Result<shard_command::Kind>) -> Result<Bytes> {
         let log_index = self.view.applied_index;
-        let command = decode_command(command).inspect_err(
+        let command = command.as_ref().map_err(Error::clone).inspect_err(
             |error| tracing::error!(log_index, %error, "log entry is not a valid command"),
         )?;
         match command {
-            shard_command::Kind::Write(request) => self.apply_write_once(&request),
+            shard_command::Kind::Write(request) => self.apply_write_once(request),
             shard_command::Kind::ExpireClientsThroughIndex(through_index) => {
                 // No client can observe a later index, so a later one would refuse every write.
                 self.deduplication
-                    .expire_clients(through_index.min(log_index));
+                    .expire_clients(log_index.min(*through_index));
                 Ok(encode_result(Ok(self.create_response())))
             }
         }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 /// The value of [`Buffer::released_length`] while a column has the claim.
 const CLAIMED: usize = usize::MAX;
+const PAGE_BYTES: usize = 4096;
 
 /// Behaves like a `Vec<T>` that only grows, but clones in constant time. A clone keeps its length,
 /// so readers use it while another column appends to the same allocation.
@@ -64,6 +65,17 @@ impl<T: Pod> Column<T> {
             has_claim: AtomicBool::new(false),
             owner: Owner::Buffer(buffer),
         }
+    }
+
+    /// Like [`Self::with_capacity`], but appends will cause no page faults.
+    pub fn with_resident_capacity(capacity: usize) -> Self {
+        let column = Self::with_capacity(capacity);
+        let bytes = column.elements.cast::<u8>().cast_mut();
+        for offset in (0..capacity * size_of::<T>()).step_by(PAGE_BYTES) {
+            // SAFETY: the byte is inside the `UnsafeCell`s of a buffer that is not yet shared.
+            unsafe { bytes.add(offset).write_volatile(0) };
+        }
+        column
     }
 
     /// Uses `bytes` in place. Returns `None` if their alignment or length does not fit `T`.

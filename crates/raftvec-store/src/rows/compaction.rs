@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use super::column::Column;
 use super::table::RowTotals;
 use super::{Liveness, Record, Segment, Table, TableSegment};
 
@@ -94,7 +95,7 @@ impl<R: Record> Table<R> {
 
     fn rewrite_segments(&mut self, segment_indexes: Range<usize>, live: RowTotals) -> Rewrite<R> {
         let data_bytes = live.bytes - live.row_count * Segment::<R>::FIXED_ROW_BYTES;
-        let mut merged = Segment::with_capacity(live.row_count, data_bytes);
+        let mut merged = Segment::with_capacity(live.row_count, Column::with_capacity(data_bytes));
         for segment in &self.segments[segment_indexes.clone()] {
             for offset in segment.iter_live_offsets() {
                 merged.copy_row(&segment.rows, offset);

@@ -7,6 +7,7 @@ mod row_data;
 mod row_numbers;
 mod segment;
 mod segment_file;
+mod spare_columns;
 mod table;
 
 pub(crate) use compaction::Rewrite;

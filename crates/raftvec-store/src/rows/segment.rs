@@ -46,12 +46,13 @@ impl<R: Record> Segment<R> {
     pub(super) const FIXED_ROW_BYTES: usize =
         size_of::<u64>() + size_of::<R>() + 2 * size_of::<u32>();
 
-    pub(super) fn with_capacity(row_count: usize, data_bytes: usize) -> Self {
+    /// `data` must be empty.
+    pub(super) fn with_capacity(row_count: usize, data: Column<u8>) -> Self {
         Self {
             row_numbers: RowNumbers::new(),
             records: Column::with_capacity(row_count),
             checksums: Column::with_capacity(row_count),
-            data: RowData::new(Column::with_capacity(data_bytes)),
+            data: RowData::new(data),
             key_order: Column::with_capacity(0),
             is_sealed: false,
             file: OnceLock::new(),

@@ -4,6 +4,8 @@ use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
+use super::column::Column;
+use super::spare_columns::take_column;
 use super::{Liveness, ParseResult, Record, Segment, ensure};
 
 /// Where a row is stored. Compaction changes a row's location, but never its number.
@@ -221,15 +223,9 @@ impl<R: Record> Table<R> {
     /// The first segment grows by doubling, so a small table stays small. Later ones expect to
     /// resemble their predecessor, which avoids the copying.
     fn open_segment(&mut self) {
-        let (row_count, data_bytes) = self.segments.last().map_or((0, 0), |previous| {
-            (
-                previous.rows.get_row_count(),
-                previous.rows.data.bytes.len(),
-            )
-        });
-        let rows = Segment::with_capacity(
-            row_count.next_power_of_two(),
-            data_bytes.next_power_of_two(),
+        let rows = self.segments.last().map_or_else(
+            || Segment::with_capacity(0, Column::with_capacity(0)),
+            |previous| self.allocate_successor(&previous.rows),
         );
         self.segments.push(TableSegment {
             first_row_number: self.next_row_number,
@@ -237,5 +233,17 @@ impl<R: Record> Table<R> {
             liveness: Liveness::default(),
             live: RowTotals::default(),
         });
+    }
+
+    fn allocate_successor(&self, previous: &Segment<R>) -> Segment<R> {
+        let Some(length) = previous.data.get_uniform_length() else {
+            let data = Column::with_capacity(previous.data.bytes.len().next_power_of_two());
+            return Segment::with_capacity(previous.get_row_count().next_power_of_two(), data);
+        };
+        let row_count = self
+            .segment_bytes
+            .div_ceil(Segment::<R>::FIXED_ROW_BYTES + length)
+            .min(R::MAX_SEGMENT_ROW_COUNT);
+        Segment::with_capacity(row_count, take_column(row_count * length))
     }
 }

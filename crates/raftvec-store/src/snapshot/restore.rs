@@ -13,6 +13,7 @@ use crate::apply::State;
 use crate::deduplication::DeduplicationTable;
 use crate::generation::{Generation, GenerationMetadata, check_generation_spec};
 use crate::id_map::IdMap;
+use crate::index_appends::IndexAppends;
 use crate::item::ItemTable;
 use crate::rows::{ParseResult, Record, Segment, Table, TableSegment, ensure};
 use crate::tenant::Tenant;
@@ -55,6 +56,7 @@ pub(crate) fn restore_state(
         view,
         id_map,
         deduplication: DeduplicationTable::from_records(stored.clients),
+        index_appends: IndexAppends::default(),
         index_removals: Vec::new(),
     })
 }

@@ -230,6 +230,27 @@ fn replicas_match_the_model_and_write_identical_files() {
 }
 
 #[test]
+fn pipelined_batch_gives_the_results_and_state_of_single_entries() {
+    for seed in 0..3 {
+        let mut leader = CheckedReplica::new(seed, 2_048);
+        (0..3_000).for_each(|_| leader.apply_random_write());
+        let log = &leader.replica.log;
+        let commands = log.iter().flat_map(|(_, command)| command);
+        assert!(commands.map(|command| command.len()).sum::<usize>() > 256 << 10);
+        let [serial, pipelined] =
+            [(); 2].map(|()| Replica::from_config(leader.replica.config.clone()));
+        let expected_results = log.chunks(1).flat_map(|entry| serial.shard.apply(entry));
+        assert!(expected_results.eq(pipelined.shard.apply(log)));
+        leader.check_reads(&pipelined.shard);
+        assert_eq!(pipelined.shard.get_digests(), serial.shard.get_digests());
+        assert_eq!(
+            pipelined.compute_state_files(),
+            serial.compute_state_files()
+        );
+    }
+}
+
+#[test]
 fn model_catches_skipped_deduplication() {
     assert_mutation_is_caught(Mutation::SkipDeduplication, || run_seed(0));
 }

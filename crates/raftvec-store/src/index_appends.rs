@@ -1,0 +1,54 @@
+//! Collects new vectors, so that another thread can quantize them while later entries apply.
+
+use std::sync::Arc;
+
+use raftvec_index::GenerationIndex;
+
+/// Rows that must reach their indexes before a view in which they are live is published.
+#[derive(Default)]
+pub(crate) struct IndexAppends(Vec<GenerationAppends>);
+
+struct GenerationAppends {
+    index: Arc<GenerationIndex>,
+    /// Tenant ids and row numbers. Not empty.
+    rows: Vec<(u32, u64)>,
+    /// The concatenated vectors of `rows`.
+    values: Vec<f32>,
+}
+
+impl IndexAppends {
+    pub fn push_row(
+        &mut self,
+        index: &Arc<GenerationIndex>,
+        tenant_id: u32,
+        row_number: u64,
+        values: &[f32],
+    ) {
+        let mut generations = self.0.iter_mut();
+        match generations.find(|appends| Arc::ptr_eq(&appends.index, index)) {
+            Some(appends) => {
+                appends.rows.push((tenant_id, row_number));
+                appends.values.extend_from_slice(values);
+            }
+            None => self.0.push(GenerationAppends {
+                index: index.clone(),
+                rows: vec![(tenant_id, row_number)],
+                values: values.to_vec(),
+            }),
+        }
+    }
+
+    pub fn apply_to_indexes(self) {
+        for GenerationAppends {
+            index,
+            rows,
+            values,
+        } in self.0
+        {
+            let vectors = values.chunks_exact(values.len() / rows.len());
+            for ((tenant_id, row_number), vector) in rows.into_iter().zip(vectors) {
+                index.append(tenant_id, row_number, vector);
+            }
+        }
+    }
+}
