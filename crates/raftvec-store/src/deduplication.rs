@@ -6,9 +6,11 @@ use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::{Error, ErrorCode, Result, WriteId};
 use serde::{Deserialize, Serialize};
 
+use crate::collections::MapDelta;
+
 type ClientId = [u8; CLIENT_ID_BYTES];
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct ClientRecord {
     last_write_index: u64,
     lowest_outstanding_sequence: u64,
@@ -35,6 +37,27 @@ pub(crate) struct ClientRecords {
     clients: OrdMap<ClientId, ClientRecord>,
     /// Records of writes at or before this log index may have been dropped.
     expired_index: u64,
+}
+
+/// The difference between two [`ClientRecords`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClientDelta {
+    clients: MapDelta<ClientId, ClientRecord>,
+    expired_index: u64,
+}
+
+impl ClientRecords {
+    pub fn compute_delta(&self, previous: &Self) -> ClientDelta {
+        ClientDelta {
+            clients: MapDelta::compute(&previous.clients, &self.clients),
+            expired_index: self.expired_index,
+        }
+    }
+
+    pub fn apply_delta(&mut self, delta: ClientDelta) {
+        delta.clients.apply_to(&mut self.clients);
+        self.expired_index = delta.expired_index;
+    }
 }
 
 /// What to do with a write that has an id.
@@ -137,13 +160,19 @@ impl DeduplicationTable {
 
     /// Drops the clients whose last write is at or before `through_index`.
     pub fn expire_clients(&mut self, through_index: u64) {
-        let clients = std::mem::take(&mut self.records.clients).into_iter();
-        *self = Self::from_records(ClientRecords {
-            clients: clients
-                .filter(|(_, client)| client.last_write_index > through_index)
-                .collect(),
-            expired_index: self.records.expired_index.max(through_index),
-        });
+        let clients = self.records.clients.iter();
+        let expired_ids: Vec<_> = clients
+            .filter(|(_, client)| client.last_write_index <= through_index)
+            .map(|(client_id, _)| *client_id)
+            .collect();
+        // Removing in place keeps the other nodes shared with the last snapshot.
+        for client in expired_ids
+            .iter()
+            .filter_map(|id| self.records.clients.remove(id))
+        {
+            self.result_count -= client.results.len();
+        }
+        self.records.expired_index = self.records.expired_index.max(through_index);
     }
 
     /// A write applies after its `observed_index`, so its record can have expired only if that is

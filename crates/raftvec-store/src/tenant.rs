@@ -6,11 +6,13 @@ use imbl::OrdMap;
 use raftvec_api::{Error, Result, TenantLayout};
 use serde::{Deserialize, Serialize};
 
+use crate::collections::MapDelta;
+
 /// The id of a tenant before its first upsert and after its deletion. No row has it.
 const UNUSED_TENANT_ID: u32 = 0;
 
 /// The immutable layout of a tenant that spans shards. Only its home shard has it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Declaration {
     pub version: u64,
     pub shard_indexes: Vec<u32>,
@@ -27,13 +29,13 @@ impl Declaration {
 }
 
 /// The state of one generation for one tenant.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Coverage {
     pub is_active: bool,
     pub vector_count: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tenant {
     /// Names the tenant in rows and indexes. A deleted tenant gets a new one, because the
     /// indexes keep the old one until earlier reads finish.
@@ -80,7 +82,26 @@ pub(crate) struct TenantTable {
     last_id: u32,
 }
 
+/// The difference between two [`TenantTable`]s.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TenantDelta {
+    records: MapDelta<Arc<str>, Arc<Tenant>>,
+    last_id: u32,
+}
+
 impl TenantTable {
+    pub fn compute_delta(&self, previous: &Self) -> TenantDelta {
+        TenantDelta {
+            records: MapDelta::compute(&previous.records, &self.records),
+            last_id: self.last_id,
+        }
+    }
+
+    pub fn apply_delta(&mut self, delta: TenantDelta) {
+        delta.records.apply_to(&mut self.records);
+        self.last_id = delta.last_id;
+    }
+
     pub fn len(&self) -> usize {
         self.records.len()
     }

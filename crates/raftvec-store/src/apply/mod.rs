@@ -8,6 +8,7 @@ mod tenants;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
@@ -21,6 +22,7 @@ use crate::deduplication::{Admission, DeduplicationTable};
 use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
 use crate::index_removal::IndexRemoval;
+use crate::snapshot::SavedState;
 use crate::view::{Scope, View, require_field};
 
 /// The newest view, and the state that exists only at the newest position.
@@ -31,6 +33,8 @@ pub(crate) struct State {
     pub index_appends: IndexAppends,
     /// Rows that died since the view was last published.
     pub index_removals: Vec<IndexRemoval>,
+    /// What the last snapshot stored. The next one stores the difference, and replaces this.
+    pub saved_state: Arc<Mutex<Option<SavedState>>>,
 }
 
 /// A log entry whose command, if it has one, is decoded.
@@ -55,6 +59,7 @@ impl State {
             deduplication: DeduplicationTable::default(),
             index_appends: IndexAppends::default(),
             index_removals: Vec::new(),
+            saved_state: Arc::default(),
         }
     }
 
@@ -63,7 +68,9 @@ impl State {
         self.view.applied_index = entry.log_index;
         let command = entry.command.as_ref();
         let result = command.map_or(Ok(Bytes::new()), |command| self.apply_command(command));
-        self.compact_tables();
+        // A client waits for a write. Other entries are how an idle shard finishes compaction.
+        let is_write = matches!(command, Some(Ok(shard_command::Kind::Write(_))));
+        self.compact_tables(usize::from(!is_write) * self.view.config.segment_bytes);
         result.unwrap_or_else(|error| encode_result(Err(error)))
     }
 
@@ -148,17 +155,17 @@ impl State {
         }
     }
 
-    fn compact_tables(&mut self) {
+    fn compact_tables(&mut self, extra_bytes: usize) {
         let View {
             items, generations, ..
         } = &mut self.view;
-        items.compact_segments(|rewrite| {
+        items.compact_segments(extra_bytes, |rewrite| {
             for generation in generations.iter_mut() {
                 generation.track_rewrite(rewrite);
             }
         });
         for generation in generations {
-            generation.vectors.compact_segments(|_| {});
+            generation.vectors.compact_segments(extra_bytes, |_| {});
         }
     }
 }

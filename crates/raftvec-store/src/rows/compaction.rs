@@ -12,9 +12,8 @@ const BYTES_PER_DEAD_BYTE: usize = 5;
 /// A table may also hold one in this many bytes of a segment as dead bytes, so that a small table
 /// is not rewritten after every entry.
 const SEGMENT_BYTES_PER_SLACK_BYTE: usize = 16;
-/// Segments' worth of live rows that one entry copies in one table. A rewrite frees about a
-/// quarter of what it copies or more, so this keeps up with the largest request.
-const MAX_COPIED_SEGMENTS_PER_ENTRY: usize = 8;
+/// A rewrite frees about a quarter of what it copies or more, so this keeps up with any request.
+const COPIED_BYTES_PER_APPENDED_BYTE: usize = 8;
 
 /// Adjacent segments that were replaced with one that holds their live rows in the same order, or
 /// with none if they had no live row.
@@ -35,11 +34,18 @@ impl<R: Record> Table<R> {
         dead_bytes > self.total_bytes / BYTES_PER_DEAD_BYTE + self.get_slack_bytes()
     }
 
-    /// Does one log entry's share of compaction.
-    pub fn compact_segments(&mut self, mut on_rewrite: impl FnMut(&Rewrite<R>)) {
+    /// Does one log entry's share of compaction. No rewrite starts once the copied bytes exceed
+    /// `extra_bytes` plus a multiple of what the entry appended.
+    pub fn compact_segments(
+        &mut self,
+        extra_bytes: usize,
+        mut on_rewrite: impl FnMut(&Rewrite<R>),
+    ) {
+        let appended_bytes = std::mem::take(&mut self.appended_bytes);
+        let budget_bytes = extra_bytes + COPIED_BYTES_PER_APPENDED_BYTE * appended_bytes;
         let mut copied_bytes = 0;
         while self.needs_compaction()
-            && copied_bytes < MAX_COPIED_SEGMENTS_PER_ENTRY * self.segment_bytes
+            && copied_bytes <= budget_bytes
             && let Some(segment_index) = self.find_sparsest_segment()
         {
             let (segment_indexes, live) = self.add_small_neighbors(segment_index);

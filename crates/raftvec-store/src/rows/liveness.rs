@@ -16,6 +16,25 @@ impl Liveness {
         word.is_none_or(|word| word & (1 << (offset % 64)) == 0)
     }
 
+    /// Lists the rows that died since `previous`. Returns `None` if the bitmap is smaller than that
+    /// list, or if `previous` is not an earlier state.
+    pub fn list_newly_dead_offsets(&self, previous: &Self) -> Option<Vec<u16>> {
+        let mut offsets = Vec::new();
+        for index in 0..self.dead_words.len().max(previous.dead_words.len()) {
+            let [word, previous_word] = [self, previous]
+                .map(|liveness| liveness.dead_words.get(index).copied().unwrap_or(0));
+            if previous_word & !word != 0 {
+                return None;
+            }
+            let mut new_bits = word & !previous_word;
+            while new_bits != 0 {
+                offsets.push(u16::try_from(index * 64 + new_bits.trailing_zeros() as usize).ok()?);
+                new_bits &= new_bits - 1;
+            }
+        }
+        (size_of_val(&*offsets) <= size_of_val(&**self.dead_words)).then_some(offsets)
+    }
+
     pub fn mark_dead(&mut self, offset: usize) {
         let words = Arc::make_mut(&mut self.dead_words);
         words.resize(words.len().max(offset / 64 + 1), 0);

@@ -97,6 +97,8 @@ pub(crate) struct Table<R> {
     /// Size of all rows, live and dead.
     pub total_bytes: usize,
     pub(super) segment_bytes: usize,
+    /// Size of the rows that the current entry appended. It is zero between entries.
+    pub(super) appended_bytes: usize,
 }
 
 impl<R: Record> Table<R> {
@@ -107,6 +109,7 @@ impl<R: Record> Table<R> {
             live: RowTotals::default(),
             total_bytes: 0,
             segment_bytes,
+            appended_bytes: 0,
         }
     }
 
@@ -140,6 +143,7 @@ impl<R: Record> Table<R> {
             segments,
             next_row_number,
             segment_bytes,
+            appended_bytes: 0,
         })
     }
 
@@ -203,6 +207,7 @@ impl<R: Record> Table<R> {
         segment.live += totals;
         self.live += totals;
         self.total_bytes += totals.bytes;
+        self.appended_bytes += totals.bytes;
         self.next_row_number += 1;
         Location {
             segment_index,

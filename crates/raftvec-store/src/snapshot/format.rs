@@ -10,13 +10,15 @@ use crate::generation::GenerationMetadata;
 use crate::rows::{Liveness, ParseResult, ensure};
 use crate::tenant::TenantTable;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// The shard's part of a manifest.
 #[derive(Serialize, Deserialize)]
 pub(super) struct SnapshotRoot {
     /// Holds a [`StoredState`].
     pub state_file: FileRef,
+    /// The changes since `state_file`, oldest first.
+    pub state_delta_files: Vec<FileRef>,
     pub indexes: Vec<StoredIndex>,
 }
 

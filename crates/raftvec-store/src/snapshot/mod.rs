@@ -4,10 +4,13 @@ mod format;
 mod index_file;
 mod restore;
 mod save;
+mod state_delta;
+mod state_files;
 
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;
 pub use save::CapturedSnapshot;
+pub(crate) use state_files::SavedState;
 
 pub(crate) fn create_damage_error(
     repository: &Repository,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use raftvec_snapshot::{Error, FileRef, Manifest, Repository, Result};
 use rayon::prelude::*;
 
-use super::create_damage_error;
 use super::format::{SnapshotRoot, StoredState, StoredTable, decode_versioned};
 use super::index_file::restore_index;
+use super::{SavedState, create_damage_error};
 use crate::ShardConfig;
 use crate::apply::State;
 use crate::deduplication::DeduplicationTable;
@@ -38,8 +38,13 @@ pub(crate) fn restore_state(
         repository,
         state_file: root.state_file,
     };
-    let stored = loader.load_stored_state(manifest.last_applied_index)?;
-    let mut view = loader.load_view(&stored)?;
+    let saved = SavedState::load(repository, root.state_file, root.state_delta_files)?;
+    loader.convert_result(check_stored_state(
+        &saved.state,
+        config,
+        manifest.last_applied_index,
+    ))?;
+    let mut view = loader.load_view(&saved.state)?;
 
     let mut id_map = IdMap::new();
     let indexes: Vec<_> = rayon::in_place_scope(|scope| {
@@ -55,7 +60,8 @@ pub(crate) fn restore_state(
     Ok(State {
         view,
         id_map,
-        deduplication: DeduplicationTable::from_records(stored.clients),
+        deduplication: DeduplicationTable::from_records(saved.state.clients.clone()),
+        saved_state: Arc::new(Some(saved).into()),
         index_appends: IndexAppends::default(),
         index_removals: Vec::new(),
     })
@@ -68,11 +74,6 @@ struct SnapshotLoader<'a> {
 }
 
 impl SnapshotLoader<'_> {
-    fn load_stored_state(&self, applied_index: u64) -> Result<StoredState> {
-        let file = self.repository.load_file(&self.state_file)?;
-        self.convert_result(parse_stored_state(&file.bytes, self.config, applied_index))
-    }
-
     fn load_view(&self, stored: &StoredState) -> Result<View> {
         let items = self.load_table(&stored.items, Segment::check_id_lengths)?;
         let generations = stored.generations.iter();
@@ -129,12 +130,11 @@ impl SnapshotLoader<'_> {
     }
 }
 
-fn parse_stored_state(
-    bytes: &[u8],
+fn check_stored_state(
+    stored: &StoredState,
     config: &ShardConfig,
     applied_index: u64,
-) -> ParseResult<StoredState> {
-    let stored: StoredState = decode_versioned(bytes)?;
+) -> ParseResult<()> {
     let identity = (
         &stored.collection_uuid,
         stored.shard_index,
@@ -152,7 +152,7 @@ fn parse_stored_state(
     for (metadata, _) in &stored.generations {
         check_generation_spec(&metadata.spec).map_err(|error| error.message)?;
     }
-    Ok(stored)
+    Ok(())
 }
 
 /// Checks the tenant records against the generations and the numbers of live rows.

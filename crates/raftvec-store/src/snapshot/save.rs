@@ -1,8 +1,12 @@
 //! Captures the state between two entries, and writes it later.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use raftvec_index::IndexCapture;
 use raftvec_snapshot::{FileHandle, FileRef, Repository, Result, SnapshotContents, SnapshotFile};
 
+use super::SavedState;
 use super::format::{SnapshotRoot, StoredIndex, StoredState, StoredTable, encode_versioned};
 use super::index_file::save_index;
 use crate::apply::State;
@@ -14,6 +18,7 @@ use crate::view::View;
 pub struct CapturedSnapshot {
     view: View,
     clients: ClientRecords,
+    saved_state: Arc<Mutex<Option<SavedState>>>,
     /// One for each generation of `view`, in the same order.
     index_captures: Vec<IndexCapture>,
 }
@@ -27,6 +32,7 @@ impl CapturedSnapshot {
                 .map(|generation| generation.index.capture(view.applied_index))
                 .collect(),
             clients: state.deduplication.get_records().clone(),
+            saved_state: state.saved_state.clone(),
             view,
         }
     }
@@ -41,11 +47,19 @@ impl CapturedSnapshot {
             view,
             clients,
             index_captures,
+            saved_state,
         } = self;
-        match write_snapshot(repository, view.clone(), clients.clone(), index_captures) {
+        let saved_state = &mut *saved_state.lock();
+        match write_snapshot(
+            repository,
+            view.clone(),
+            clients.clone(),
+            saved_state,
+            index_captures,
+        ) {
             Err(error) if error.is_disk_full() => {
                 repository.collect_garbage()?;
-                write_snapshot(repository, view, clients, Vec::new())
+                write_snapshot(repository, view, clients, saved_state, Vec::new())
             }
             result => result,
         }
@@ -56,6 +70,7 @@ fn write_snapshot(
     repository: &Repository,
     view: View,
     clients: ClientRecords,
+    saved_state: &mut Option<SavedState>,
     index_captures: Vec<IndexCapture>,
 ) -> Result<(SnapshotContents, Vec<FileHandle>)> {
     let mut writer = SnapshotWriter {
@@ -76,10 +91,16 @@ fn write_snapshot(
             file: writer.add_file(root, true),
         });
     }
-    let state_file = writer.write_state(view, clients)?;
+    let state = writer.write_tables(view, clients)?;
+    let (saved, handles) = SavedState::save(repository, state, saved_state.as_ref())?;
+    for handle in handles {
+        writer.add_file(handle, false);
+    }
+    let saved = saved_state.insert(saved);
     let contents = SnapshotContents {
         state: encode_versioned(&SnapshotRoot {
-            state_file,
+            state_file: saved.base_file,
+            state_delta_files: saved.delta_files.clone(),
             indexes,
         })
         .into(),
@@ -95,9 +116,9 @@ struct SnapshotWriter<'a> {
 }
 
 impl SnapshotWriter<'_> {
-    fn write_state(&mut self, view: View, clients: ClientRecords) -> Result<FileRef> {
+    fn write_tables(&mut self, view: View, clients: ClientRecords) -> Result<StoredState> {
         let generations = view.generations.into_iter();
-        let state = StoredState {
+        Ok(StoredState {
             collection_uuid: view.config.collection_uuid.clone(),
             shard_index: view.config.shard_index,
             applied_index: view.applied_index,
@@ -108,9 +129,7 @@ impl SnapshotWriter<'_> {
             dropped_generations: view.dropped_generations,
             tenants: view.tenants,
             clients,
-        };
-        let handle = self.repository.write_file(&[&encode_versioned(&state)])?;
-        Ok(self.add_file(handle, false))
+        })
     }
 
     fn write_table<R: Record>(&mut self, table: Table<R>) -> Result<StoredTable> {

@@ -159,6 +159,31 @@ fn altered_snapshots_are_rejected_or_usable() {
 }
 
 #[test]
+fn altered_state_deltas_are_rejected_or_usable() {
+    let (original, repository) = (create_reference(200), create_repository());
+    let follower = Replica::from_config(original.config.clone());
+    follower.replay_log(&original.log[..198]);
+    let base_file = list_files(&follower.try_save(&repository).unwrap(), false).pop();
+    follower.replay_log(&original.log);
+    let snapshot = follower.try_save(&repository).unwrap();
+    let mut files = list_files(&snapshot, false);
+    let delta_file = files.pop().unwrap();
+    assert_eq!(files.pop(), base_file);
+    let bytes = repository.load_file(&delta_file).unwrap().bytes;
+    for seed in 0..get_case_count() / 2 {
+        println!("seed={seed}");
+        let altered_bytes = mutate_bytes(&bytes, &mut Random::seed_from_u64(seed));
+        let altered = repository.write_file(&[&altered_bytes]).unwrap();
+        let manifest = replace_in_manifest(snapshot.manifest(), delta_file, altered.file_ref());
+        if let Ok(mut replica) = original.try_restore(&repository, &manifest) {
+            run_reads(&mut replica);
+            let _ = replica.shard.capture_snapshot().write(&repository);
+        }
+        repository.collect_garbage().unwrap();
+    }
+}
+
+#[test]
 fn command_of_another_format_version_is_refused() {
     let command = ShardCommand {
         format_version: 2,

@@ -10,5 +10,6 @@ mod items;
 mod model;
 mod search;
 mod snapshots;
+mod state_deltas;
 mod support;
 mod tenants;

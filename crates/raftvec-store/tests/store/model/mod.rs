@@ -216,8 +216,10 @@ fn run_seed(seed: u64) {
         }
     }
     follower.replay_log(&leader.replica.log);
+    let snapshot = follower.try_save(&repository).unwrap();
+    let restored = follower.try_restore(&repository, snapshot.manifest());
     assert_eq!(
-        list_files(&follower.try_save(&repository).unwrap(), false),
+        restored.unwrap().compute_state_files(),
         leader.replica.compute_state_files()
     );
 }
