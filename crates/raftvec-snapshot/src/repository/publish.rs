@@ -1,5 +1,8 @@
 //! Publication, retention and garbage collection of snapshots.
 
+use std::io;
+
+use crate::error::WithPath;
 use super::file_name::{FileName, ManifestId};
 use super::{Repository, Snapshot, State};
 use crate::file_system::remove_or_warn;
@@ -7,6 +10,10 @@ use crate::{Error, Manifest, Result};
 
 /// The newest snapshot and one fallback.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Upper bound on the encoding of a [`crate::SnapshotFile`].
+const MANIFEST_BYTES_PER_FILE: u64 = 30;
+/// Allowance for a manifest's other fields.
+const MANIFEST_FIXED_BYTES: u64 = 4096;
 
 impl Repository {
     /// Makes `manifest` and its files durable, then collects garbage.
@@ -26,6 +33,16 @@ impl Repository {
             tracing::warn!(%error, "snapshot garbage collection failed");
         }
         result
+    }
+
+    /// Fails with a full-disk error unless a manifest that lists `file_count` files fits now.
+    pub fn check_manifest_space(&self, file_count: usize) -> Result<()> {
+        let directory = &self.shared.directory;
+        let available_bytes = self.file_system().get_available_space(directory).with_path(directory)?;
+        if available_bytes < MANIFEST_FIXED_BYTES + file_count as u64 * MANIFEST_BYTES_PER_FILE {
+            return Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(directory);
+        }
+        Ok(())
     }
 
     fn add_snapshot(&self, snapshot: Snapshot) -> Result<Snapshot> {

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::column::Column;
 use super::row_data::RowData;
 use super::row_numbers::RowNumbers;
+use super::{ParseResult, ensure};
 
 /// The fixed-size part of a row.
 pub(crate) trait Record: Pod + Send + Sync {
@@ -57,6 +58,26 @@ impl<R: Record> Segment<R> {
             is_sealed: false,
             file: OnceLock::new(),
         }
+    }
+
+    /// Copies the rows with `row_numbers` from `sources` into a sealed segment.
+    pub fn from_selected_rows(sources: &[Self], row_numbers: &[u64]) -> ParseResult<Self> {
+        ensure!(
+            (1..=R::MAX_SEGMENT_ROW_COUNT).contains(&row_numbers.len())
+                && row_numbers.is_sorted_by(|left, right| left < right),
+            "row_numbers are not 1 to {} ascending numbers",
+            R::MAX_SEGMENT_ROW_COUNT
+        );
+        let mut segment = Self::with_capacity(row_numbers.len(), Column::with_capacity(0));
+        for &row_number in row_numbers {
+            let (source, offset) = sources
+                .iter()
+                .find_map(|source| Some((source, source.row_numbers.find_offset(row_number)?)))
+                .ok_or_else(|| format!("no source file has row_number={row_number}"))?;
+            segment.copy_row(source, offset);
+        }
+        segment.seal();
+        Ok(segment)
     }
 
     pub fn get_row_count(&self) -> usize {

@@ -30,15 +30,12 @@ struct Header {
 }
 
 impl<R: Record> Segment<R> {
-    /// Returns the segment's file, which is written only if `repository` lacks it.
-    pub fn save(&self, repository: &Repository) -> Result<FileHandle> {
-        if let Some(handle) = self
-            .file
-            .get()
-            .and_then(|file| repository.pin_existing_file(file))
-        {
-            return Ok(handle);
-        }
+    /// Returns the segment's file if `repository` is known to have it.
+    pub fn pin_file(&self, repository: &Repository) -> Option<FileHandle> {
+        repository.pin_existing_file(self.file.get()?)
+    }
+
+    pub fn write_file(&self, repository: &Repository) -> Result<FileHandle> {
         let header = Header {
             magic: R::MAGIC,
             format_version: FORMAT_VERSION,

@@ -5,6 +5,7 @@ use raftvec_snapshot::FileRef;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::stored_rows::StoredRows;
 use crate::deduplication::ClientRecords;
 use crate::generation::GenerationMetadata;
 use crate::rows::{Liveness, ParseResult, ensure};
@@ -43,10 +44,18 @@ pub(super) struct StoredState {
     pub clients: ClientRecords,
 }
 
+impl StoredState {
+    pub fn find_vectors(&self, generation_id: u64) -> Option<&StoredTable> {
+        let mut generations = self.generations.iter();
+        generations
+            .find_map(|(metadata, vectors)| (metadata.id == generation_id).then_some(vectors))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredTable {
     pub next_row_number: u64,
-    pub segments: Vec<(FileRef, Liveness)>,
+    pub segments: Vec<(StoredRows, Liveness)>,
 }
 
 pub(super) fn encode_versioned(value: &impl Serialize) -> Vec<u8> {

@@ -6,6 +6,7 @@ mod restore;
 mod save;
 mod state_delta;
 mod state_files;
+mod stored_rows;
 
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;

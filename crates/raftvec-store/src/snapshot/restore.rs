@@ -110,10 +110,19 @@ impl SnapshotLoader<'_> {
         stored: &StoredTable,
         check_rows: impl Fn(&Segment<R>) -> ParseResult<()> + Sync,
     ) -> Result<Table<R>> {
-        let segments = stored.segments.par_iter().map(|(file, liveness)| {
+        let load_file = |file| {
             let segment = Segment::load(self.repository, file)?;
             check_rows(&segment)
                 .map_err(|reason| create_damage_error(self.repository, file, reason))?;
+            Ok(segment)
+        };
+        let segments = stored.segments.par_iter().map(|(rows, liveness)| {
+            let sources = rows
+                .list_files()
+                .iter()
+                .map(load_file)
+                .collect::<Result<_>>()?;
+            let segment = self.convert_result(rows.assemble_segment(sources))?;
             Ok(TableSegment::new(segment, liveness.clone()))
         });
         let segments = segments.collect::<Result<_>>()?;

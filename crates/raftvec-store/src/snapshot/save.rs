@@ -9,10 +9,14 @@ use raftvec_snapshot::{FileHandle, FileRef, Repository, Result, SnapshotContents
 use super::SavedState;
 use super::format::{SnapshotRoot, StoredIndex, StoredState, StoredTable, encode_versioned};
 use super::index_file::save_index;
+use super::stored_rows::StoredRows;
 use crate::apply::State;
 use crate::deduplication::ClientRecords;
-use crate::rows::{Record, Table};
+use crate::rows::{Record, Segment, Table};
 use crate::view::View;
+
+/// Compacted segments that the successive attempts on a full disk write.
+const FULL_DISK_REWRITE_COUNTS: [usize; 4] = [usize::MAX, 4, 1, 0];
 
 /// The state of a shard at one log position. Later entries do not affect it.
 pub struct CapturedSnapshot {
@@ -40,8 +44,8 @@ impl CapturedSnapshot {
     /// Writes the files that `repository` lacks. The handles protect the snapshot's files from
     /// garbage collection; keep them until its manifest is published.
     ///
-    /// If the disk is too full for the indexes, they are omitted. The result can then still replace
-    /// a snapshot whose rows were deleted.
+    /// If the disk is too full, the indexes are omitted, and then compacted segments are left in
+    /// the files that they came from. The result can still replace a snapshot whose rows were deleted.
     pub fn write(self, repository: &Repository) -> Result<(SnapshotContents, Vec<FileHandle>)> {
         let Self {
             view,
@@ -50,34 +54,40 @@ impl CapturedSnapshot {
             saved_state,
         } = self;
         let saved_state = &mut *saved_state.lock();
-        match write_snapshot(
-            repository,
-            view.clone(),
-            clients.clone(),
-            saved_state,
-            index_captures,
-        ) {
-            Err(error) if error.is_disk_full() => {
+        let mut write_files = |index_captures, rewrite_count| {
+            let writer = SnapshotWriter {
+                repository,
+                remaining_rewrite_count: rewrite_count,
+                files: Vec::new(),
+                handles: Vec::new(),
+            };
+            write_snapshot(
+                writer,
+                view.clone(),
+                clients.clone(),
+                saved_state,
+                index_captures,
+            )
+        };
+        let mut result = write_files(index_captures, usize::MAX);
+        for rewrite_count in FULL_DISK_REWRITE_COUNTS {
+            if result.as_ref().is_err_and(|error| error.is_disk_full()) {
                 repository.collect_garbage()?;
-                write_snapshot(repository, view, clients, saved_state, Vec::new())
+                result = write_files(Vec::new(), rewrite_count);
             }
-            result => result,
         }
+        result
     }
 }
 
 fn write_snapshot(
-    repository: &Repository,
+    mut writer: SnapshotWriter<'_>,
     view: View,
     clients: ClientRecords,
     saved_state: &mut Option<SavedState>,
     index_captures: Vec<IndexCapture>,
 ) -> Result<(SnapshotContents, Vec<FileHandle>)> {
-    let mut writer = SnapshotWriter {
-        repository,
-        files: Vec::new(),
-        handles: Vec::new(),
-    };
+    let repository = writer.repository;
     // Indexes go first, because an index reuses no slot while its capture exists.
     let mut indexes = Vec::new();
     for (generation, capture) in view.generations.iter().zip(index_captures) {
@@ -91,11 +101,17 @@ fn write_snapshot(
             file: writer.add_file(root, true),
         });
     }
-    let state = writer.write_tables(view, clients)?;
+    let earlier = saved_state
+        .as_ref()
+        .map(|saved| &saved.state)
+        .filter(|state| state.applied_index <= view.applied_index);
+    let state = writer.write_tables(view, clients, earlier)?;
     let (saved, handles) = SavedState::save(repository, state, saved_state.as_ref())?;
     for handle in handles {
         writer.add_file(handle, false);
     }
+    // Otherwise every retry would choose the same files and fail to publish them.
+    repository.check_manifest_space(writer.files.len())?;
     let saved = saved_state.insert(saved);
     let contents = SnapshotContents {
         state: encode_versioned(&SnapshotRoot {
@@ -111,20 +127,34 @@ fn write_snapshot(
 
 struct SnapshotWriter<'a> {
     repository: &'a Repository,
+    /// Segments that may still be written although earlier files hold their rows.
+    remaining_rewrite_count: usize,
     files: Vec<SnapshotFile>,
     handles: Vec<FileHandle>,
 }
 
 impl SnapshotWriter<'_> {
-    fn write_tables(&mut self, view: View, clients: ClientRecords) -> Result<StoredState> {
+    fn write_tables(
+        &mut self,
+        view: View,
+        clients: ClientRecords,
+        earlier: Option<&StoredState>,
+    ) -> Result<StoredState> {
         let generations = view.generations.into_iter();
         Ok(StoredState {
             collection_uuid: view.config.collection_uuid.clone(),
             shard_index: view.config.shard_index,
             applied_index: view.applied_index,
-            items: self.write_table(view.items)?,
+            items: self.write_table(view.items, earlier.map(|state| &state.items))?,
             generations: generations
-                .map(|generation| Ok((generation.metadata, self.write_table(generation.vectors)?)))
+                .map(|generation| {
+                    let earlier =
+                        earlier.and_then(|state| state.find_vectors(generation.metadata.id));
+                    Ok((
+                        generation.metadata,
+                        self.write_table(generation.vectors, earlier)?,
+                    ))
+                })
                 .collect::<Result<_>>()?,
             dropped_generations: view.dropped_generations,
             tenants: view.tenants,
@@ -132,15 +162,54 @@ impl SnapshotWriter<'_> {
         })
     }
 
-    fn write_table<R: Record>(&mut self, table: Table<R>) -> Result<StoredTable> {
+    fn write_table<R: Record>(
+        &mut self,
+        table: Table<R>,
+        earlier: Option<&StoredTable>,
+    ) -> Result<StoredTable> {
         let segments = table.segments.into_iter().map(|segment| {
-            let handle = segment.rows.save(self.repository)?;
-            Ok((self.add_file(handle, false), segment.liveness))
+            Ok((
+                self.write_segment(&segment.rows, earlier)?,
+                segment.liveness,
+            ))
         });
         Ok(StoredTable {
             next_row_number: table.next_row_number,
             segments: segments.collect::<Result<_>>()?,
         })
+    }
+
+    fn write_segment<R: Record>(
+        &mut self,
+        segment: &Segment<R>,
+        earlier: Option<&StoredTable>,
+    ) -> Result<StoredRows> {
+        if let Some(handle) = segment.pin_file(self.repository) {
+            return Ok(StoredRows::from_file(segment, self.add_file(handle, false)));
+        }
+        if let Some(rows) = earlier.and_then(|table| StoredRows::from_earlier_files(segment, table))
+        {
+            if self.remaining_rewrite_count == 0 && self.add_existing_files(rows.list_files()) {
+                return Ok(rows);
+            }
+            self.remaining_rewrite_count = self.remaining_rewrite_count.saturating_sub(1);
+        }
+        let handle = segment.write_file(self.repository)?;
+        Ok(StoredRows::from_file(segment, self.add_file(handle, false)))
+    }
+
+    /// Adds `files` and returns true if the repository has all of them.
+    fn add_existing_files(&mut self, files: &[FileRef]) -> bool {
+        let handles = files
+            .iter()
+            .map(|file| self.repository.pin_existing_file(file));
+        let Some(handles) = handles.collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        for handle in handles {
+            self.add_file(handle, false);
+        }
+        true
     }
 
     fn add_file(&mut self, handle: FileHandle, is_derived: bool) -> FileRef {

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use imbl::OrdSet;
-use raftvec_snapshot::FileRef;
 use serde::{Deserialize, Serialize};
 
 use super::format::{StoredState, StoredTable};
+use super::stored_rows::StoredRows;
 use crate::deduplication::ClientDelta;
 use crate::generation::GenerationMetadata;
 use crate::rows::{Liveness, ParseResult, ensure};
@@ -32,7 +32,7 @@ struct TableDelta {
 
 #[derive(Serialize, Deserialize)]
 enum SegmentDelta {
-    Whole(FileRef, Liveness),
+    Whole(StoredRows, Liveness),
     Kept {
         previous_index: usize,
         newly_dead_offsets: Vec<u16>,
@@ -81,20 +81,20 @@ impl StateDelta {
 }
 
 impl TableDelta {
-    fn compute(previous_segments: &[(FileRef, Liveness)], current: &StoredTable) -> Self {
-        let previous_files = previous_segments.iter().map(|(file, _)| file);
-        let previous_indexes: HashMap<_, usize> = previous_files.zip(0..).collect();
-        let describe_as_kept = |file, liveness: &Liveness| {
-            let previous_index = *previous_indexes.get(file)?;
+    fn compute(previous_segments: &[(StoredRows, Liveness)], current: &StoredTable) -> Self {
+        let previous_rows = previous_segments.iter().map(|(rows, _)| rows);
+        let previous_indexes: HashMap<_, usize> = previous_rows.zip(0..).collect();
+        let describe_as_kept = |rows, liveness: &Liveness| {
+            let previous_index = *previous_indexes.get(rows)?;
             let (_, previous_liveness) = &previous_segments[previous_index];
             Some(SegmentDelta::Kept {
                 previous_index,
                 newly_dead_offsets: liveness.list_newly_dead_offsets(previous_liveness)?,
             })
         };
-        let segments = current.segments.iter().map(|(file, liveness)| {
-            describe_as_kept(file, liveness)
-                .unwrap_or_else(|| SegmentDelta::Whole(*file, liveness.clone()))
+        let segments = current.segments.iter().map(|(rows, liveness)| {
+            describe_as_kept(rows, liveness)
+                .unwrap_or_else(|| SegmentDelta::Whole(rows.clone(), liveness.clone()))
         });
         Self {
             next_row_number: current.next_row_number,
@@ -102,19 +102,19 @@ impl TableDelta {
         }
     }
 
-    fn apply_to(self, previous_segments: &[(FileRef, Liveness)]) -> ParseResult<StoredTable> {
+    fn apply_to(self, previous_segments: &[(StoredRows, Liveness)]) -> ParseResult<StoredTable> {
         let segments = self.segments.into_iter().map(|delta| match delta {
-            SegmentDelta::Whole(file, liveness) => Ok((file, liveness)),
+            SegmentDelta::Whole(rows, liveness) => Ok((rows, liveness)),
             SegmentDelta::Kept {
                 previous_index,
                 newly_dead_offsets,
             } => {
-                let (file, mut liveness) = (previous_segments.get(previous_index).cloned())
+                let (rows, mut liveness) = (previous_segments.get(previous_index).cloned())
                     .ok_or_else(|| format!("no segment has previous_index={previous_index}"))?;
                 for offset in newly_dead_offsets {
                     liveness.mark_dead(offset.into());
                 }
-                Ok((file, liveness))
+                Ok((rows, liveness))
             }
         });
         Ok(StoredTable {
@@ -124,9 +124,8 @@ impl TableDelta {
     }
 }
 
-fn find_vector_segments(state: &StoredState, generation_id: u64) -> &[(FileRef, Liveness)] {
-    let mut generations = state.generations.iter();
-    generations
-        .find(|(metadata, _)| metadata.id == generation_id)
-        .map_or(&[], |(_, vectors)| &vectors.segments)
+fn find_vector_segments(state: &StoredState, generation_id: u64) -> &[(StoredRows, Liveness)] {
+    state
+        .find_vectors(generation_id)
+        .map_or(&[], |vectors| &vectors.segments)
 }

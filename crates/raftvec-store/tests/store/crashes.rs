@@ -166,3 +166,45 @@ fn full_disk_keeps_the_previous_snapshot_and_saving_resumes() {
     }
     assert_eq!(count_saved_items(), 1_000);
 }
+
+#[test]
+fn successive_snapshots_free_a_disk_on_which_the_compacted_segments_do_not_fit() {
+    let mut replica = Replica::new(&["a"]);
+    let file_system = SimulatedFileSystem::new(0);
+    let repository = open_repository(&file_system).unwrap();
+    replica.write(upsert_ids(0..3_000, &["a"]));
+    replica.try_save(&repository).unwrap();
+    let initial_bytes = file_system.get_used_bytes();
+    file_system.set_capacity(initial_bytes + 16_000);
+    let mut snapshot_count = 0;
+    while file_system.get_used_bytes() > replica.shard.get_statistics().row_bytes * 11 / 10 {
+        let previous_index = replica.shard.get_applied_index();
+        replica.write(delete_ids((0..3_000).step_by(2)));
+        while replica.shard.has_pending_compaction() {
+            replica.write(delete_ids([0]));
+        }
+        let snapshot = replica.try_save(&repository).unwrap();
+        repository.remove_snapshot(previous_index).unwrap();
+        repository.collect_garbage().unwrap();
+        file_system.set_capacity(file_system.get_used_bytes() + 16_000);
+
+        let replayed = Replica::from_config(replica.config.clone());
+        replayed.replay_log(&replica.log);
+        let restored = replica
+            .try_restore(&repository, snapshot.manifest())
+            .unwrap();
+        assert_eq!(
+            restored.compute_state_files(),
+            replayed.compute_state_files()
+        );
+        if snapshot_count % 2 == 0 {
+            replica
+                .shard
+                .restore(&repository, snapshot.manifest())
+                .unwrap();
+        }
+        snapshot_count += 1;
+        assert!(snapshot_count < 100, "snapshots free no space");
+    }
+    assert!(snapshot_count > 2);
+}

@@ -170,7 +170,7 @@ fn fixed_log_produces_fixed_files() {
     let state_file = replica.compute_state_files().pop().unwrap();
     assert_eq!(
         format!("{:032x}", state_file.hash),
-        "14f13f928f71dcd4453ef31798c217be"
+        "b1e571e410d8dd1fb7483438337e9919"
     );
 }
 
