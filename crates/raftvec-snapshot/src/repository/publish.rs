@@ -2,9 +2,9 @@
 
 use std::io;
 
-use crate::error::WithPath;
 use super::file_name::{FileName, ManifestId};
 use super::{Repository, Snapshot, State};
+use crate::error::WithPath;
 use crate::file_system::remove_or_warn;
 use crate::{Error, Manifest, Result};
 
@@ -38,7 +38,10 @@ impl Repository {
     /// Fails with a full-disk error unless a manifest that lists `file_count` files fits now.
     pub fn check_manifest_space(&self, file_count: usize) -> Result<()> {
         let directory = &self.shared.directory;
-        let available_bytes = self.file_system().get_available_space(directory).with_path(directory)?;
+        let available_bytes = self
+            .file_system()
+            .get_available_space(directory)
+            .with_path(directory)?;
         if available_bytes < MANIFEST_FIXED_BYTES + file_count as u64 * MANIFEST_BYTES_PER_FILE {
             return Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(directory);
         }

@@ -9,9 +9,9 @@ use super::{Liveness, Record, Segment, Table, TableSegment};
 
 /// A table is compacted while more than one in this many bytes is dead.
 const BYTES_PER_DEAD_BYTE: usize = 5;
-/// A table may also hold one in this many bytes of a segment as dead bytes, so that a small table
+/// A table may also hold one in this many of `segment_bytes` as dead bytes, so that a small table
 /// is not rewritten after every entry.
-const SEGMENT_BYTES_PER_SLACK_BYTE: usize = 16;
+const SEGMENT_BYTES_PER_SLACK_BYTE: usize = 64;
 /// A rewrite frees about a quarter of what it copies or more, so this keeps up with any request.
 const COPIED_BYTES_PER_APPENDED_BYTE: usize = 8;
 

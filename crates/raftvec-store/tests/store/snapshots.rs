@@ -170,7 +170,7 @@ fn fixed_log_produces_fixed_files() {
     let state_file = replica.compute_state_files().pop().unwrap();
     assert_eq!(
         format!("{:032x}", state_file.hash),
-        "b1e571e410d8dd1fb7483438337e9919"
+        "2f57da9f61b97bf6c5adecd530e924fe"
     );
 }
 
