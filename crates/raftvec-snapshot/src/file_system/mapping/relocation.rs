@@ -27,6 +27,7 @@ impl Job {
         let Some(region) = self.region.upgrade() else {
             return;
         };
+        self.check_lease();
         // SAFETY: the process ends after an error.
         if let Err(error) = unsafe { region.relocate_pages() } {
             abort_process(&format!("cannot relocate a mapped snapshot file: {error}"));
