@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use super::column::Column;
+use super::row_data::RowData;
 use super::table::RowTotals;
 use super::{Liveness, Record, Segment, Table, TableSegment};
 
@@ -11,7 +12,7 @@ use super::{Liveness, Record, Segment, Table, TableSegment};
 const BYTES_PER_DEAD_BYTE: usize = 5;
 /// A table may also hold one in this many of `segment_bytes` as dead bytes, so that a small table
 /// is not rewritten after every entry.
-const SEGMENT_BYTES_PER_SLACK_BYTE: usize = 64;
+const SEGMENT_BYTES_PER_SLACK_BYTE: usize = 256;
 /// A rewrite frees about a quarter of what it copies or more, so this keeps up with any request.
 const COPIED_BYTES_PER_APPENDED_BYTE: usize = 8;
 
@@ -100,14 +101,13 @@ impl<R: Record> Table<R> {
     }
 
     fn rewrite_segments(&mut self, segment_indexes: Range<usize>, live: RowTotals) -> Rewrite<R> {
-        let data_bytes = live.bytes - live.row_count * Segment::<R>::FIXED_ROW_BYTES;
-        let mut merged = Segment::with_capacity(live.row_count, Column::with_capacity(data_bytes));
-        for segment in &self.segments[segment_indexes.clone()] {
-            for offset in segment.iter_live_offsets() {
-                merged.copy_row(&segment.rows, offset);
-            }
-            self.total_bytes -= segment.get_dead_bytes();
-        }
+        let sources = &self.segments[segment_indexes.clone()];
+        self.total_bytes -= sources
+            .iter()
+            .map(TableSegment::get_dead_bytes)
+            .sum::<usize>();
+        let mut merged =
+            merge_uniform_rows(sources, live).unwrap_or_else(|| merge_rows(sources, live));
         merged.seal();
         let replacement =
             (live.row_count > 0).then(|| TableSegment::new(merged, Liveness::default()));
@@ -119,4 +119,41 @@ impl<R: Record> Table<R> {
             segment_indexes,
         }
     }
+}
+
+fn merge_rows<R: Record>(sources: &[TableSegment<R>], live: RowTotals) -> Segment<R> {
+    let data_bytes = live.bytes - live.row_count * Segment::<R>::FIXED_ROW_BYTES;
+    let mut merged = Segment::with_capacity(live.row_count, Column::with_capacity(data_bytes));
+    for source in sources {
+        for offset in source.iter_live_offsets() {
+            merged.copy_row(&source.rows, offset);
+        }
+    }
+    merged
+}
+
+/// Has the result of [`merge_rows`], but leaves copying the data to another thread. Returns `None`
+/// unless all rows have data of one length, as vectors do.
+fn merge_uniform_rows<R: Record>(
+    sources: &[TableSegment<R>],
+    live: RowTotals,
+) -> Option<Segment<R>> {
+    let mut lengths = sources
+        .iter()
+        .map(|source| source.rows.data.get_uniform_length());
+    let row_bytes = lengths.next()??;
+    if row_bytes * live.row_count == 0 || lengths.any(|length| length != Some(row_bytes)) {
+        return None;
+    }
+    let mut merged = Segment::with_capacity(live.row_count, Column::with_capacity(0));
+    let mut data_sources = Vec::new();
+    for source in sources {
+        let offsets = Vec::from_iter(source.iter_live_offsets());
+        for &offset in &offsets {
+            merged.copy_row_without_data(&source.rows, offset);
+        }
+        data_sources.push((source.rows.data.clone(), offsets));
+    }
+    merged.data = RowData::copy_in_background(data_sources, row_bytes);
+    Some(merged)
 }

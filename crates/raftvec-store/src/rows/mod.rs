@@ -2,6 +2,7 @@
 
 mod column;
 mod compaction;
+mod deferred_column;
 mod liveness;
 mod row_data;
 mod row_numbers;

@@ -1,11 +1,16 @@
 //! The variable-length data of a segment's rows.
 
+use std::sync::Arc;
+
 use super::column::Column;
+use super::deferred_column::DeferredColumn;
 use super::{ParseResult, ensure};
 
 #[derive(Clone)]
 pub(crate) struct RowData {
-    pub(super) bytes: Column<u8>,
+    bytes: Column<u8>,
+    /// Takes the place of `bytes` in a compacted segment whose rows have a uniform length.
+    deferred_bytes: Option<Arc<DeferredColumn>>,
     /// Where each row's part of `bytes` ends. Empty while all rows have `first_row_bytes`.
     pub(super) ends: Column<u32>,
     first_row_bytes: usize,
@@ -15,6 +20,7 @@ impl RowData {
     pub(super) fn new(bytes: Column<u8>) -> Self {
         Self {
             bytes,
+            deferred_bytes: None,
             ends: Column::with_capacity(0),
             first_row_bytes: 0,
         }
@@ -42,9 +48,36 @@ impl RowData {
             .map_or(bytes.len() / row_count, |&end| end as usize);
         Ok(Self {
             bytes,
+            deferred_bytes: None,
             ends,
             first_row_bytes,
         })
+    }
+
+    /// Returns the data of the rows at the given offsets of each source, all of `row_bytes` each.
+    /// No row may be pushed to the result.
+    pub(super) fn copy_in_background(sources: Vec<(Self, Vec<usize>)>, row_bytes: usize) -> Self {
+        let copy_rows = move || {
+            let row_count: usize = sources.iter().map(|(_, offsets)| offsets.len()).sum();
+            let mut bytes = Column::with_capacity(row_count * row_bytes);
+            for (source, offsets) in sources {
+                for offset in offsets {
+                    bytes.extend_from_slice(source.get(offset));
+                }
+            }
+            bytes
+        };
+        Self {
+            deferred_bytes: Some(DeferredColumn::spawn(copy_rows)),
+            first_row_bytes: row_bytes,
+            ..Self::new(Column::with_capacity(0))
+        }
+    }
+
+    pub(super) fn as_bytes(&self) -> &[u8] {
+        self.deferred_bytes
+            .as_ref()
+            .map_or(&self.bytes, |column| column.wait_for_bytes())
     }
 
     /// Returns the length that all rows have, if there is one.
@@ -53,7 +86,7 @@ impl RowData {
     }
 
     pub(super) fn get(&self, offset: usize) -> &[u8] {
-        &self.bytes[self.get_start(offset)..self.get_start(offset + 1)]
+        &self.as_bytes()[self.get_start(offset)..self.get_start(offset + 1)]
     }
 
     /// Appends the concatenation of `parts`. `offset` must be the number of rows.
@@ -74,7 +107,8 @@ impl RowData {
         }
     }
 
-    fn get_start(&self, offset: usize) -> usize {
+    /// Returns the summed length of the rows before `offset`, without waiting for a copy.
+    pub(super) fn get_start(&self, offset: usize) -> usize {
         let previous_end = offset
             .checked_sub(1)
             .and_then(|previous| self.ends.get(previous));

@@ -89,28 +89,34 @@ impl<R: Record> Segment<R> {
     }
 
     pub(super) fn get_total_bytes(&self) -> usize {
-        self.get_row_count() * Self::FIXED_ROW_BYTES + self.data.bytes.len()
+        self.get_row_count() * Self::FIXED_ROW_BYTES + self.data.get_start(self.get_row_count())
     }
 
     pub(super) fn get_row_bytes(&self, offset: usize) -> usize {
-        Self::FIXED_ROW_BYTES + self.get_data(offset).len()
+        Self::FIXED_ROW_BYTES + self.data.get_start(offset + 1) - self.data.get_start(offset)
     }
 
     /// Appends a row whose data is the concatenation of `data_parts`, and returns its offset.
     pub(super) fn append_row(&mut self, row_number: u64, record: R, data_parts: &[&[u8]]) -> usize {
         let offset = self.get_row_count();
-        self.push_columns(row_number, record, data_parts);
+        debug_assert!(!self.is_sealed);
+        self.file.take();
+        self.data.push(offset, data_parts);
+        self.row_numbers.push(row_number);
+        self.records.push(record);
         self.checksums.push(self.compute_checksum(offset));
         offset
     }
 
     pub(super) fn copy_row(&mut self, source: &Self, offset: usize) {
-        let data = source.get_data(offset);
-        self.push_columns(
-            source.row_numbers.get(offset),
-            source.records[offset],
-            &[data],
-        );
+        self.data
+            .push(self.get_row_count(), &[source.get_data(offset)]);
+        self.copy_row_without_data(source, offset);
+    }
+
+    pub(super) fn copy_row_without_data(&mut self, source: &Self, offset: usize) {
+        self.row_numbers.push(source.row_numbers.get(offset));
+        self.records.push(source.records[offset]);
         self.checksums.push(source.checksums[offset]);
     }
 
@@ -126,13 +132,5 @@ impl<R: Record> Segment<R> {
         let record = bytemuck::bytes_of(&self.records[offset]);
         let seed = xxh3_64_with_seed(record, self.row_numbers.get(offset));
         (seed ^ xxh3_64(self.get_data(offset))) as u32
-    }
-
-    fn push_columns(&mut self, row_number: u64, record: R, data_parts: &[&[u8]]) {
-        debug_assert!(!self.is_sealed);
-        self.file.take();
-        self.data.push(self.get_row_count(), data_parts);
-        self.row_numbers.push(row_number);
-        self.records.push(record);
     }
 }

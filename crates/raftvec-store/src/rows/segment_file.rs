@@ -45,7 +45,7 @@ impl<R: Record> Segment<R> {
             first_row_number: self.row_numbers.get(0),
             listed_row_number_count: self.row_numbers.as_listed().len() as u32,
             data_end_count: self.data.ends.len() as u32,
-            data_bytes: self.data.bytes.len() as u32,
+            data_bytes: self.data.as_bytes().len() as u32,
             padding: 0,
         };
         let parts = self.list_file_parts(&header);
@@ -71,7 +71,7 @@ impl<R: Record> Segment<R> {
             self.checksums.as_bytes(),
             self.data.ends.as_bytes(),
             self.key_order.as_bytes(),
-            self.data.bytes.as_bytes(),
+            self.data.as_bytes(),
         ];
         let add_padding = |section: &'a [u8]| {
             let padding_bytes = section.len().next_multiple_of(COLUMN_ALIGNMENT) - section.len();

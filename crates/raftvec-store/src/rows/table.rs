@@ -242,7 +242,7 @@ impl<R: Record> Table<R> {
 
     fn allocate_successor(&self, previous: &Segment<R>) -> Segment<R> {
         let Some(length) = previous.data.get_uniform_length() else {
-            let data = Column::with_capacity(previous.data.bytes.len().next_power_of_two());
+            let data = Column::with_capacity(previous.data.as_bytes().len().next_power_of_two());
             return Segment::with_capacity(previous.get_row_count().next_power_of_two(), data);
         };
         let row_count = self
