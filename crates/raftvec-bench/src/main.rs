@@ -9,6 +9,7 @@ mod ingest;
 mod options;
 #[cfg(feature = "qdrant")]
 mod qdrant;
+mod rack;
 mod recovery;
 mod report;
 mod search;
@@ -34,6 +35,8 @@ enum Command {
     Compare(compare::Compare),
     /// Inject seeded faults under load, and check the history of all clients
     Faults(faults::Faults),
+    /// Restart a rack of nodes behind one capped link that queries share
+    Rack(rack::Rack),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -41,6 +44,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Shard(scenario) => scenario.run(),
         Command::Compare(comparison) => comparison.run(),
         Command::Faults(scenario) => scenario.run(),
+        Command::Rack(scenario) => scenario.run(),
     }
 }
 

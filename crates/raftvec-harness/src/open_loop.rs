@@ -45,7 +45,7 @@ impl OpenLoop {
     }
 
     /// From now on, each replica gets an equal share of the queries, with no retry or hedging.
-    pub(crate) fn enable_local_routing(&self) {
+    pub fn enable_local_routing(&self) {
         self.uses_local_routing.store(true, Ordering::Relaxed);
     }
 
