@@ -1,5 +1,6 @@
 //! The settings and dependencies of a [`crate::ReplicaHost`].
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,8 @@ pub struct ReplicationConfig {
     pub log_pin_timeout: Duration,
     /// Delay before each pass that verifies a group's snapshot files.
     pub scrub_interval: Duration,
+    /// Limit of the sum of this node's snapshot downloads, which are paced in any case.
+    pub max_transfer_bytes_per_s: Option<NonZeroU64>,
     /// Seed of the election timeouts. It is combined with the node id and the group id.
     pub random_seed: u64,
 }
@@ -44,6 +47,7 @@ impl Default for ReplicationConfig {
             disk_reserve_bytes: 64 << 20,
             log_pin_timeout: Duration::from_secs(600),
             scrub_interval: Duration::from_secs(60),
+            max_transfer_bytes_per_s: None,
             random_seed: 0,
         }
     }

@@ -50,7 +50,8 @@ impl ReplicaHost {
         let options = Arc::new(options);
         let services = Arc::new(HostServices {
             donor: Arc::new(Donor::new(options.executor)),
-            fetcher: Fetcher::new(options.transport.clone(), options.executor),
+            fetcher: Fetcher::new(options.transport.clone(), options.executor)
+                .with_rate_limit(options.config.max_transfer_bytes_per_s),
             write_timer: WriteTimer::new(options.log_store.clone()),
             disk_space: DiskSpace::start_monitor(options.clone()),
             fatal_error: SetOnce::new(),

@@ -1,6 +1,7 @@
 //! The options of `raftvec serve`.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -61,6 +62,9 @@ pub struct NodeConfig {
     #[arg(long, value_name = "SECONDS",
         default_value_t = ClusterConfig::default().replace_delay.as_secs())]
     pub replace_delay_s: u64,
+    /// Limit this node's snapshot downloads [default: the bandwidth that the network has spare]
+    #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_transfer_mbit_s: Option<u32>,
 }
 
 impl NodeConfig {
@@ -88,6 +92,9 @@ impl NodeConfig {
             replace_delay: Duration::from_secs(self.replace_delay_s),
             replication: ReplicationConfig {
                 recovery_budget: Duration::from_millis(self.recovery_budget_ms),
+                max_transfer_bytes_per_s: self
+                    .max_transfer_mbit_s
+                    .and_then(|mbit_s| NonZeroU64::new(u64::from(mbit_s) * 1_000_000 / 8)),
                 ..ReplicationConfig::default()
             },
         })

@@ -120,8 +120,10 @@ impl fmt::Display for FileRef {
 /// One block of a data file, with its stored checksum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
-    pub(crate) data: Bytes,
-    pub(crate) checksum: [u8; CHECKSUM_BYTES],
+    /// Covers the block's bytes, its index and the file's identity.
+    pub checksum: [u8; CHECKSUM_BYTES],
+    /// The block's bytes. As the last field, they are serialized without a reallocation.
+    pub data: Bytes,
 }
 
 impl Block {

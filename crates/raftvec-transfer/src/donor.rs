@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftvec_snapshot::{Error, FileRef, Repository, Snapshot};
+use raftvec_snapshot::{Block, Error, Repository, Snapshot};
 use raftvec_transport::{Handler, TransportError, decode_message, encode_message};
 use tokio::sync::Semaphore;
 
@@ -47,6 +47,21 @@ impl Donor {
         self.groups.lock().remove(&group_id);
     }
 
+    async fn serve_read(
+        &self,
+        read: impl FnOnce() -> Result<Option<Block>, Error> + Send + 'static,
+    ) -> Result<Bytes, TransportError> {
+        let encode_block = || match read() {
+            Ok(block) => Ok(encode_message(&block)),
+            Err(Error::MissingFile { .. } | Error::Damaged { .. }) => {
+                Ok(encode_message(&None::<Block>))
+            }
+            Err(error) => Err(TransportError::Rejected(error.to_string())),
+        };
+        let _permit = self.read_permits.acquire().await;
+        self.executor.run(encode_block).await
+    }
+
     fn get_group(&self, cluster_id: u128, group_id: u64) -> Result<Group, TransportError> {
         match self.groups.lock().get(&group_id) {
             Some(group) if group.repository.cluster_id() == cluster_id => Ok(group.clone()),
@@ -72,9 +87,15 @@ impl Handler for Donor {
                 Ok(self.executor.run(encode_offer).await)
             }
             Operation::ReadBlock { file, block_index } => {
-                let _permit = self.read_permits.acquire().await;
-                self.executor
-                    .run(move || group.encode_block(&file, block_index))
+                self.serve_read(move || group.repository.read_block(&file, block_index))
+                    .await
+            }
+            Operation::ReadBlockPart {
+                file,
+                block_index,
+                range,
+            } => {
+                self.serve_read(move || group.repository.read_block_part(&file, block_index, range))
                     .await
             }
         }
@@ -113,14 +134,5 @@ impl Group {
                     .list_missing_files(snapshot.manifest())
                     .is_empty()
             })
-    }
-
-    fn encode_block(&self, file: &FileRef, block_index: u64) -> Result<Bytes, TransportError> {
-        let block = match self.repository.read_block(file, block_index) {
-            Ok(block) => block,
-            Err(Error::MissingFile { .. } | Error::Damaged { .. }) => None,
-            Err(error) => return Err(TransportError::Rejected(error.to_string())),
-        };
-        Ok(encode_message(&block))
     }
 }

@@ -10,11 +10,13 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::paced_read::read_paced_block;
 use crate::protocol::DonorClient;
+use crate::window::Priority;
 
-/// Largest number of outstanding block requests per donor.
+/// Largest number of blocks that are assigned to one donor.
 const MAX_WINDOW: usize = 16;
-/// A slower response halves the window, so that requests on a slow link do not time out.
+/// A slower response halves the window, so that a slow donor does not hold blocks for long.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// Failures without a block in between after which a donor is not used again.
 const MAX_FAILURE_COUNT: u32 = 4;
@@ -84,11 +86,14 @@ impl DonorPool {
         })
     }
 
-    /// Pings unresponsive donors until the returned tasks are dropped.
+    /// Pings the donors until the returned tasks are dropped.
     pub fn spawn_probes(self: &Arc<Self>) -> JoinSet<()> {
-        (0..self.clients.len())
-            .map(|index| self.clone().probe_donor(index))
-            .collect()
+        let mut tasks = JoinSet::new();
+        for (index, client) in self.clients.iter().cloned().enumerate() {
+            tasks.spawn(self.clone().probe_donor(index));
+            tasks.spawn(async move { client.path.run_probes(&client).await });
+        }
+        tasks
     }
 
     async fn probe_donor(self: Arc<Self>, donor_index: usize) {
@@ -103,7 +108,7 @@ impl DonorPool {
     }
 
     /// Waits for the least loaded of `donor_indexes` to accept a request, or returns `None` if all
-    /// of them are dead. Every block request is admitted here, so this is the point for pacing.
+    /// of them are dead.
     pub async fn acquire_permit(&self, donor_indexes: &[usize]) -> Option<RequestPermit<'_>> {
         loop {
             let state_changed = self.state_changed.notified();
@@ -130,6 +135,27 @@ impl DonorPool {
         }
     }
 
+    /// A replica counts as healthy if it responds and has offered a snapshot.
+    fn get_priority(&self) -> Priority {
+        let states = self.states.lock();
+        let healthy_donors = (self.clients.iter().zip(states.iter()))
+            .filter(|(client, state)| client.leased_snapshot.is_some() && state.failure_count == 0);
+        match healthy_donors.count() {
+            1 => Priority::Urgent,
+            _ => Priority::Normal,
+        }
+    }
+
+    async fn wait_for_failure(&self, donor_index: usize) -> TransportError {
+        loop {
+            let state_changed = self.state_changed.notified();
+            if !self.states.lock()[donor_index].is_responsive {
+                return TransportError::Unreachable("an earlier request failed".to_owned());
+            }
+            state_changed.await;
+        }
+    }
+
     fn update_state(&self, donor_index: usize, update: impl FnOnce(&mut DonorState)) {
         update(&mut self.states.lock()[donor_index]);
         self.state_changed.notify_waiters();
@@ -149,9 +175,13 @@ impl RequestPermit<'_> {
         block_index: u64,
     ) -> Result<Option<Block>, TransportError> {
         let start = Instant::now();
-        let result = self.pool.clients[self.donor_index]
-            .read_block(file, block_index)
-            .await;
+        let client = &self.pool.clients[self.donor_index];
+        let result = tokio::select! {
+            biased;
+            result = read_paced_block(client, file, block_index, self.pool.get_priority()) => result,
+            // Otherwise the blocks that wait for the window would time out one after another.
+            error = self.pool.wait_for_failure(self.donor_index) => Err(error),
+        };
         self.pool
             .update_state(self.donor_index, |state| match &result {
                 Ok(Some(_)) => state.record_block(start.elapsed()),

@@ -1,6 +1,7 @@
 //! The receiving side of transfers.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use raftvec_snapshot::{FileRef, Repository, Snapshot};
 use raftvec_transport::Transport;
 
 use crate::download::download_files;
+use crate::pacer::Pacer;
 use crate::plan::{OfferCriteria, Offers, plan_files, plan_snapshot};
 use crate::protocol::{DonorClient, OfferRequest, SnapshotId};
 use crate::{BlockingExecutor, Progress, TransferError};
@@ -26,6 +28,7 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 pub struct Fetcher {
     transport: Arc<dyn Transport>,
     executor: BlockingExecutor,
+    pacer: Arc<Pacer>,
 }
 
 impl Fetcher {
@@ -34,7 +37,14 @@ impl Fetcher {
         Self {
             transport,
             executor,
+            pacer: Arc::new(Pacer::new(None)),
         }
+    }
+
+    /// Limits the sum of all downloads, in addition to the pacing by queueing delay.
+    pub fn with_rate_limit(mut self, max_bytes_per_s: Option<NonZeroU64>) -> Self {
+        self.pacer = Arc::new(Pacer::new(max_bytes_per_s));
+        self
     }
 
     /// Downloads a snapshot at or after `minimum_index` from the addresses in `donors`.
@@ -130,6 +140,7 @@ impl Fetcher {
         let create_client = |address: &String| DonorClient {
             transport: self.transport.clone(),
             address: address.clone(),
+            path: self.pacer.get_path(address),
             cluster_id: repository.cluster_id(),
             group_id: repository.group_id(),
             leased_snapshot: None,

@@ -13,9 +13,12 @@ mod error;
 mod executor;
 mod fetcher;
 mod lease;
+mod paced_read;
+mod pacer;
 mod plan;
 mod progress;
 mod protocol;
+mod window;
 
 pub use donor::Donor;
 pub use error::TransferError;

@@ -1,12 +1,15 @@
 //! The messages of [`Service::Transfer`], and the receiver's side of each call.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raftvec_snapshot::{Block, FileRef, Manifest};
 use raftvec_transport::{Service, Transport, TransportError, decode_message, encode_message};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::pacer::DonorPath;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Timeout of a call whose response holds a manifest or a block.
@@ -39,6 +42,12 @@ pub(crate) enum Operation {
     GetOffer(OfferRequest),
     /// The response is `Option<Block>`.
     ReadBlock { file: FileRef, block_index: u64 },
+    /// The response is `Option<Block>`, with only the bytes in `range` of the block.
+    ReadBlockPart {
+        file: FileRef,
+        block_index: u64,
+        range: Range<usize>,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,6 +68,7 @@ pub(crate) struct Offer {
 pub(crate) struct DonorClient {
     pub transport: Arc<dyn Transport>,
     pub address: String,
+    pub path: Arc<DonorPath>,
     pub cluster_id: u128,
     pub group_id: u64,
     pub leased_snapshot: Option<SnapshotId>,
@@ -66,40 +76,54 @@ pub(crate) struct DonorClient {
 
 impl DonorClient {
     pub async fn send_ping(&self) -> Result<(), TransportError> {
-        self.send_request(Operation::Ping, PING_TIMEOUT).await
+        decode_message(&self.send_request(Operation::Ping).await?)
     }
 
     pub async fn get_offer(&self, request: OfferRequest) -> Result<Option<Offer>, TransportError> {
-        self.send_request(Operation::GetOffer(request), DATA_TIMEOUT)
-            .await
+        decode_message(&self.send_request(Operation::GetOffer(request)).await?)
     }
 
-    /// Returns `None` if the donor has no intact copy of the file.
+    /// Reads `range` of a block. Returns `None` if the donor has no intact copy of the file.
     pub async fn read_block(
         &self,
         file: FileRef,
         block_index: u64,
+        range: Range<usize>,
     ) -> Result<Option<Block>, TransportError> {
-        self.send_request(Operation::ReadBlock { file, block_index }, DATA_TIMEOUT)
-            .await
+        let operation = if range.len() == file.get_block_length(block_index) {
+            Operation::ReadBlock { file, block_index }
+        } else {
+            Operation::ReadBlockPart {
+                file,
+                block_index,
+                range,
+            }
+        };
+        let response = self.send_request(operation).await?;
+        // Decoding a `Block` would copy its data.
+        let fields: Option<(_, &[u8])> = decode_message(&response)?;
+        Ok(fields.map(|(checksum, data)| Block {
+            checksum,
+            data: response.slice_ref(data),
+        }))
     }
 
-    async fn send_request<T: DeserializeOwned>(
-        &self,
-        operation: Operation,
-        timeout: Duration,
-    ) -> Result<T, TransportError> {
+    async fn send_request(&self, operation: Operation) -> Result<Bytes, TransportError> {
+        let is_ping = matches!(operation, Operation::Ping);
         let request = encode_message(&Request {
             cluster_id: self.cluster_id,
             group_id: self.group_id,
             leased_snapshot: self.leased_snapshot,
             operation,
         });
-        let call = self
-            .transport
-            .call(&self.address, Service::Transfer, request, timeout);
-        call.await.and_then(|response| decode_message(&response)).inspect_err(|error| {
-            tracing::debug!(donor = self.address, group_id = self.group_id, %error, "transfer request failed");
+        let (transport, address) = (&self.transport, &self.address);
+        let call = if is_ping {
+            transport.call(address, Service::Transfer, request, PING_TIMEOUT)
+        } else {
+            transport.call_bulk(address, Service::Transfer, request, DATA_TIMEOUT)
+        };
+        call.await.inspect_err(|error| {
+            tracing::debug!(donor = address, group_id = self.group_id, %error, "transfer request failed");
         })
     }
 }

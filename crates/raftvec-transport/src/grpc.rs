@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 
@@ -22,8 +22,10 @@ mod generated {
 
 type ChannelFactory = dyn Fn(&str) -> Result<Channel, TransportError> + Send + Sync;
 
-/// Keeps two connections to each peer that it has called: one for snapshot files and one for
-/// everything else.
+/// One task on each side drives a connection, and networks limit the rate of a single TCP stream.
+const BULK_CONNECTION_COUNT: usize = 8;
+
+/// Keeps one connection to each peer that it has called, and more for concurrent bulk calls.
 pub struct GrpcTransport {
     create_channel: Box<ChannelFactory>,
     channels: Mutex<HashMap<String, PeerChannels>>,
@@ -31,7 +33,8 @@ pub struct GrpcTransport {
 
 struct PeerChannels {
     control: Channel,
-    bulk: Channel,
+    /// Each call in progress holds a reference, so the reference count is the channel's load.
+    bulk: Vec<Arc<Channel>>,
 }
 
 impl GrpcTransport {
@@ -45,17 +48,31 @@ impl GrpcTransport {
         }
     }
 
-    fn get_channel(&self, address: &str, service: Service) -> Result<Channel, TransportError> {
+    fn lock_channels(
+        &self,
+        address: &str,
+    ) -> Result<MappedMutexGuard<'_, PeerChannels>, TransportError> {
         let mut channels = self.channels.lock();
         if !channels.contains_key(address) {
-            let control = (self.create_channel)(address)?;
-            let bulk = (self.create_channel)(address)?;
+            let (control, bulk) = ((self.create_channel)(address)?, Vec::new());
             channels.insert(address.to_owned(), PeerChannels { control, bulk });
         }
-        Ok(match service {
-            Service::Raft | Service::Cluster => channels[address].control.clone(),
-            Service::Transfer => channels[address].bulk.clone(),
-        })
+        Ok(MutexGuard::map(channels, |channels| {
+            channels.get_mut(address).expect("the entry exists")
+        }))
+    }
+
+    /// Returns the least loaded bulk channel, or a new one if all are in use.
+    fn select_bulk_channel(&self, address: &str) -> Result<Arc<Channel>, TransportError> {
+        let bulk = &mut self.lock_channels(address)?.bulk;
+        if let Some(channel) = bulk.iter().min_by_key(|channel| Arc::strong_count(channel))
+            && (Arc::strong_count(channel) == 1 || bulk.len() == BULK_CONNECTION_COUNT)
+        {
+            return Ok(channel.clone());
+        }
+        let channel = Arc::new((self.create_channel)(address)?);
+        bulk.push(channel.clone());
+        Ok(channel)
     }
 }
 
@@ -68,23 +85,42 @@ impl Transport for GrpcTransport {
         message: Bytes,
         timeout: Duration,
     ) -> Result<Bytes, TransportError> {
-        let mut client = PeerClient::new(self.get_channel(address, service)?)
-            .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let request = PeerRequest {
-            service: service as u32,
-            message,
-        };
-        let response = tokio::time::timeout(timeout, client.call(request))
-            .await
-            .map_err(|_| TransportError::Timeout)?
-            .map_err(|status| {
-                TransportError::Unreachable(format!("{address}: {}", status.message()))
-            })?
-            .into_inner();
-        match response.rejection {
-            Some(reason) => Err(TransportError::Rejected(reason)),
-            None => Ok(response.message),
-        }
+        let channel = self.lock_channels(address)?.control.clone();
+        call_peer(channel, address, service, message, timeout).await
+    }
+
+    async fn call_bulk(
+        &self,
+        address: &str,
+        service: Service,
+        message: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, TransportError> {
+        let channel = self.select_bulk_channel(address)?;
+        call_peer(Channel::clone(&channel), address, service, message, timeout).await
+    }
+}
+
+async fn call_peer(
+    channel: Channel,
+    address: &str,
+    service: Service,
+    message: Bytes,
+    timeout: Duration,
+) -> Result<Bytes, TransportError> {
+    let mut client = PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let request = PeerRequest {
+        service: service as u32,
+        message,
+    };
+    let response = tokio::time::timeout(timeout, client.call(request))
+        .await
+        .map_err(|_| TransportError::Timeout)?
+        .map_err(|status| TransportError::Unreachable(format!("{address}: {}", status.message())))?
+        .into_inner();
+    match response.rejection {
+        Some(reason) => Err(TransportError::Rejected(reason)),
+        None => Ok(response.message),
     }
 }
 

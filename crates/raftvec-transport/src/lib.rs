@@ -24,7 +24,7 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub enum Service {
     /// Log replication, elections, ReadIndex and rejoin polls.
     Raft = 0,
-    /// Snapshot files. They have their own connections, so they never delay a heartbeat.
+    /// Snapshot files.
     Transfer = 1,
     /// Node heartbeats and catalog requests.
     Cluster = 2,
@@ -61,6 +61,18 @@ pub trait Transport: Send + Sync + 'static {
         request: Bytes,
         timeout: Duration,
     ) -> Result<Bytes, TransportError>;
+
+    /// Like [`Transport::call`], but on other connections, so that a large message never delays a
+    /// heartbeat.
+    async fn call_bulk(
+        &self,
+        address: &str,
+        service: Service,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, TransportError> {
+        self.call(address, service, request, timeout).await
+    }
 }
 
 /// Answers the requests for one [`Service`].

@@ -1,6 +1,7 @@
 //! Verified reads of data files, quarantine and scrubbing.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -70,6 +71,32 @@ impl Repository {
         Ok(Some(block))
     }
 
+    /// Reads `range` of a block with the whole block's checksum, or returns `None` if `range` is
+    /// empty or exceeds the block. Only a read from offset 0 verifies the block, so the caller must
+    /// verify the joined parts.
+    pub fn read_block_part(
+        &self,
+        file: &FileRef,
+        block_index: u64,
+        range: Range<usize>,
+    ) -> Result<Option<Block>> {
+        if range.is_empty() || range.end > file.get_block_length(block_index) {
+            return Ok(None);
+        }
+        if range.start == 0 {
+            let block = self.read_block(file, block_index)?;
+            return Ok(block.map(|block| Block {
+                data: block.data.slice(range),
+                ..block
+            }));
+        }
+        let (part, _) = self.read_or_quarantine(file, |path| {
+            let part = self.read_unverified_part(path, file, block_index, range)?;
+            Ok(part.ok_or(Defect::Block(block_index))?)
+        })?;
+        Ok(Some(part))
+    }
+
     /// Verifies and pins `file`, on the calling thread. A damaged file is quarantined.
     pub fn verify_file(&self, file: &FileRef) -> Result<FileHandle> {
         let ((), handle) = self.read_or_quarantine(file, |path| {
@@ -131,13 +158,30 @@ impl Repository {
         file: &FileRef,
         index: u64,
     ) -> io::Result<Option<Block>> {
+        let block =
+            self.read_unverified_part(path, file, index, 0..file.get_block_length(index))?;
+        Ok(block.filter(|block| block.is_valid(file, index)))
+    }
+
+    /// Returns `None` if the copy at `path` ends before the block's checksum.
+    fn read_unverified_part(
+        &self,
+        path: &Path,
+        file: &FileRef,
+        index: u64,
+        range: Range<usize>,
+    ) -> io::Result<Option<Block>> {
         let read_at = |offset, length| self.file_system().read_at(path, offset, length);
         let checksum = read_at(file.get_checksum_offset(index), CHECKSUM_BYTES)?;
         let Ok(checksum) = checksum.try_into() else {
             return Ok(None);
         };
-        let data = read_at(file.get_block_offset(index), file.get_block_length(index))?.into();
-        Ok(Some(Block { data, checksum }).filter(|block| block.is_valid(file, index)))
+        let data = read_at(
+            file.get_block_offset(index) + range.start as u64,
+            range.len(),
+        )?
+        .into();
+        Ok(Some(Block { checksum, data }))
     }
 
     /// Runs `read` on the path of `file` while the file is pinned.

@@ -121,3 +121,26 @@ fn quarantined_file_accepts_only_the_correct_copy_of_its_damaged_block() {
     partial.finish().unwrap();
     assert!(repository.load_file(&file).unwrap().bytes == expected);
 }
+
+#[test]
+fn block_parts_stay_within_their_block_and_the_first_detects_damage() {
+    let content = generate_content(1, BLOCK_BYTES + 100);
+    let (disk, repository) = create_repository(&[]);
+    let file = repository.write_file(&[&content]).unwrap().file_ref();
+    let read_part = |block_index, range| repository.read_block_part(&file, block_index, range);
+    for range in [0..1, 0..100, 40..100] {
+        let part = read_part(1, range.clone()).unwrap().unwrap();
+        assert_eq!(part.data, content[BLOCK_BYTES..][range]);
+    }
+    for (block_index, range) in [(1, 0..101), (1, 5..5), (0, 1..usize::MAX), (u64::MAX, 1..2)] {
+        assert_eq!(read_part(block_index, range).unwrap(), None);
+    }
+
+    disk.corrupt_byte(&repository.get_file_path(&file), 5_000)
+        .unwrap();
+    assert!(matches!(read_part(0, 0..10), Err(Error::Damaged { .. })));
+    assert!(matches!(
+        read_part(0, 10..20),
+        Err(Error::MissingFile { .. })
+    ));
+}

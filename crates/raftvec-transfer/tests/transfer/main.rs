@@ -3,4 +3,5 @@
 mod donor_faults;
 mod fetch;
 mod fixture;
+mod pacing;
 mod receiver_faults;

@@ -1,0 +1,208 @@
+//! Admission of data requests, shared by all downloads of a node.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as FifoMutex, MutexGuard as FifoGuard, Notify};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::protocol::DonorClient;
+use crate::window::{CongestionWindow, Priority};
+
+/// The shortest time from one probe of a donor to the next.
+const PROBE_INTERVAL: Duration = Duration::from_millis(4);
+/// The rate limit lets requests catch up by this much, which covers the timer's resolution.
+const RATE_LIMIT_BURST: Duration = Duration::from_millis(5);
+
+pub(crate) struct Pacer {
+    paths: Mutex<BTreeMap<String, Weak<DonorPath>>>,
+    rate_limit: Option<Arc<RateLimit>>,
+}
+
+impl Pacer {
+    pub fn new(max_bytes_per_s: Option<NonZeroU64>) -> Self {
+        let create_limit = |bytes_per_s: NonZeroU64| RateLimit {
+            bytes_per_s: bytes_per_s.get() as f64,
+            next_start: Mutex::new(Instant::now()),
+        };
+        Self {
+            paths: Mutex::default(),
+            rate_limit: max_bytes_per_s.map(create_limit).map(Arc::new),
+        }
+    }
+
+    /// A path is forgotten with its last download, because its window would become outdated.
+    pub fn get_path(&self, address: &str) -> Arc<DonorPath> {
+        let mut paths = self.paths.lock();
+        if let Some(path) = paths.get(address).and_then(Weak::upgrade) {
+            return path;
+        }
+        let path = Arc::new(DonorPath {
+            state: Mutex::new(PathState {
+                window: CongestionWindow::INITIAL,
+                in_flight_bytes: 0,
+                demand: None,
+            }),
+            state_changed: Notify::new(),
+            normal_queue: FifoMutex::default(),
+            block_queue: FifoMutex::default(),
+            prober: FifoMutex::default(),
+            rate_limit: self.rate_limit.clone(),
+        });
+        paths.retain(|_, path| path.strong_count() > 0);
+        paths.insert(address.to_owned(), Arc::downgrade(&path));
+        path
+    }
+}
+
+/// The network path from one donor to this node.
+pub(crate) struct DonorPath {
+    state: Mutex<PathState>,
+    state_changed: Notify,
+    /// Admits one block of normal priority to `block_queue` at a time, so urgent ones overtake.
+    normal_queue: FifoMutex<()>,
+    /// Blocks are requested one after another, so that few are incomplete at any time.
+    block_queue: FifoMutex<()>,
+    /// Held by the one download that probes on behalf of all.
+    prober: FifoMutex<()>,
+    rate_limit: Option<Arc<RateLimit>>,
+}
+
+struct PathState {
+    window: CongestionWindow,
+    in_flight_bytes: usize,
+    /// The priority of a request that has found the window full since the last probe.
+    demand: Option<Priority>,
+}
+
+impl DonorPath {
+    /// Adapts the window to the round-trip time of pings, until the future is dropped. A ping
+    /// touches no disk and shares no connection with data, so it is delayed only as a query is.
+    pub async fn run_probes(&self, client: &DonorClient) {
+        let _prober = self.prober.lock().await;
+        loop {
+            self.wait_for_state(|state| (state.in_flight_bytes > 0).then_some(()))
+                .await;
+            let start = Instant::now();
+            if client.send_ping().await.is_ok() {
+                self.update_state(|state| {
+                    let demand = state.demand.take();
+                    state.window.record_probe(start.elapsed(), demand);
+                    tracing::trace!(
+                        donor = client.address,
+                        round_trip_us = start.elapsed().as_micros(),
+                        window_bytes = state.window.get_size_bytes(),
+                        "probed a donor"
+                    );
+                });
+            }
+            sleep_until(start + PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the blocks ahead have sent all their requests.
+    pub async fn begin_block(&self, priority: Priority) -> BlockAdmission<'_> {
+        let normal_guard = match priority {
+            Priority::Normal => Some(self.normal_queue.lock().await),
+            Priority::Urgent => None,
+        };
+        BlockAdmission {
+            path: self,
+            priority,
+            _guards: (self.block_queue.lock().await, normal_guard),
+        }
+    }
+
+    async fn wait_for_state<T>(&self, mut attempt: impl FnMut(&mut PathState) -> Option<T>) -> T {
+        loop {
+            let state_changed = self.state_changed.notified();
+            if let Some(output) = attempt(&mut self.state.lock()) {
+                return output;
+            }
+            state_changed.await;
+        }
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut PathState)) {
+        update(&mut self.state.lock());
+        self.state_changed.notify_waiters();
+    }
+}
+
+/// The exclusive right to send requests on a path.
+pub(crate) struct BlockAdmission<'a> {
+    path: &'a DonorPath,
+    priority: Priority,
+    _guards: (FifoGuard<'a, ()>, Option<FifoGuard<'a, ()>>),
+}
+
+impl<'a> BlockAdmission<'a> {
+    /// Waits until a request for some of `remaining_bytes`, which must not be 0, may be sent.
+    pub async fn reserve_bytes(&self, remaining_bytes: usize) -> Reservation<'a> {
+        let path = self.path;
+        if let Some(limit) = &path.rate_limit {
+            limit.wait_for_credit().await;
+        }
+        let try_reserve = |state: &mut PathState| {
+            let byte_count = remaining_bytes.min(state.window.get_request_bytes());
+            if state.in_flight_bytes + byte_count > state.window.get_size_bytes() {
+                state.demand = Some(self.priority);
+                return None;
+            }
+            state.in_flight_bytes += byte_count;
+            Some(byte_count)
+        };
+        let byte_count = path.wait_for_state(try_reserve).await;
+        path.state_changed.notify_waiters();
+        if let Some(limit) = &path.rate_limit {
+            limit.charge_bytes(byte_count);
+        }
+        Reservation {
+            path,
+            start: Instant::now(),
+            byte_count,
+        }
+    }
+}
+
+/// A part of a path's window, released on drop.
+pub(crate) struct Reservation<'a> {
+    path: &'a DonorPath,
+    start: Instant,
+    pub byte_count: usize,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.path.update_state(|state| {
+            state.in_flight_bytes -= self.byte_count;
+            state
+                .window
+                .record_delivery(self.byte_count, self.start.elapsed());
+        });
+    }
+}
+
+/// The operator's limit on the sum of all paths.
+struct RateLimit {
+    bytes_per_s: f64,
+    next_start: Mutex<Instant>,
+}
+
+impl RateLimit {
+    async fn wait_for_credit(&self) {
+        let delay = *self.next_start.lock() - Instant::now();
+        if delay > RATE_LIMIT_BURST {
+            sleep(delay - RATE_LIMIT_BURST).await;
+        }
+    }
+
+    fn charge_bytes(&self, byte_count: usize) {
+        let mut next_start = self.next_start.lock();
+        *next_start = Instant::now().max(*next_start)
+            + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s);
+    }
+}
