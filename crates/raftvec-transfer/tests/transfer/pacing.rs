@@ -21,6 +21,8 @@ use crate::fixture::*;
 const MILLISECOND: Duration = Duration::from_millis(1);
 /// The first receivers find an idle link, and keep a larger share for about this long.
 const CONVERGENCE_TIME: Duration = Duration::from_secs(1);
+/// A receiver backs off for this long before it attributes a delay to distance.
+const LONG_PATH_DETECTION_TIME: Duration = Duration::from_secs(2);
 const FILE_BYTES: usize = 4 * BLOCK_BYTES;
 
 #[derive(Clone, Copy)]
@@ -209,7 +211,8 @@ async fn disk_cpu_and_propagation_delays_are_not_taken_for_queueing() {
     ] {
         let link = SharedLink::new(conditions);
         let duration = measure_fetch(link.create_fetcher(), 2).await;
-        let utilization = link.compute_utilization(1, duration);
+        let detection_time = LONG_PATH_DETECTION_TIME * u32::from(!conditions.round_trip.is_zero());
+        let utilization = link.compute_utilization(1, duration - detection_time);
         println!(
             "delay={name} utilization={utilization:.3} delay_p99={:?}",
             link.get_queueing_delay_p99()
