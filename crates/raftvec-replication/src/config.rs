@@ -31,7 +31,7 @@ pub struct ReplicationConfig {
     pub log_pin_timeout: Duration,
     /// Delay before each pass that verifies a group's snapshot files.
     pub scrub_interval: Duration,
-    /// Limit of the sum of this node's snapshot downloads, which are paced in any case.
+    /// Limit of the snapshots that this node downloads plus the missed entries that it sends.
     pub max_transfer_bytes_per_s: Option<NonZeroU64>,
     /// Seed of the election timeouts. It is combined with the node id and the group id.
     pub random_seed: u64,

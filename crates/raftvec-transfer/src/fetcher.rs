@@ -14,7 +14,7 @@ use crate::download::download_files;
 use crate::pacer::Pacer;
 use crate::plan::{OfferCriteria, Offers, plan_files, plan_snapshot};
 use crate::protocol::{DonorClient, OfferRequest, SnapshotId};
-use crate::{BlockingExecutor, Progress, TransferError};
+use crate::{BlockingExecutor, Progress, TransferError, UploadPacer};
 
 /// How long other donors may take to answer once an acceptable offer has arrived.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(250);
@@ -41,7 +41,7 @@ impl Fetcher {
         }
     }
 
-    /// Limits the sum of all downloads, in addition to the pacing by queueing delay.
+    /// Limits the sum of all paced transfers, in addition to the pacing by queueing delay.
     pub fn with_rate_limit(mut self, max_bytes_per_s: Option<NonZeroU64>) -> Self {
         self.pacer = Arc::new(Pacer::new(max_bytes_per_s));
         self
@@ -136,16 +136,33 @@ impl Fetcher {
         }
     }
 
+    /// Starts pacing the data that this node sends to a group's replica at `address`.
+    pub fn start_upload_pacer(
+        &self,
+        address: &str,
+        cluster_id: u128,
+        group_id: u64,
+    ) -> UploadPacer {
+        UploadPacer::start(self.create_client(address, cluster_id, group_id))
+    }
+
     fn create_clients(&self, repository: &Repository, donors: &[String]) -> Vec<DonorClient> {
-        let create_client = |address: &String| DonorClient {
+        let (cluster_id, group_id) = (repository.cluster_id(), repository.group_id());
+        donors
+            .iter()
+            .map(|address| self.create_client(address, cluster_id, group_id))
+            .collect()
+    }
+
+    fn create_client(&self, address: &str, cluster_id: u128, group_id: u64) -> DonorClient {
+        DonorClient {
             transport: self.transport.clone(),
-            address: address.clone(),
+            address: address.to_owned(),
             path: self.pacer.get_path(address),
-            cluster_id: repository.cluster_id(),
-            group_id: repository.group_id(),
+            cluster_id,
+            group_id,
             leased_snapshot: None,
-        };
-        donors.iter().map(create_client).collect()
+        }
     }
 }
 

@@ -18,10 +18,13 @@ mod pacer;
 mod plan;
 mod progress;
 mod protocol;
+mod upload;
 mod window;
 
 pub use donor::Donor;
 pub use error::TransferError;
 pub use executor::BlockingExecutor;
 pub use fetcher::Fetcher;
+pub use pacer::Reservation;
 pub use progress::{Progress, ProgressReport};
+pub use upload::UploadPacer;

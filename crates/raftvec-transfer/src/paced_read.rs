@@ -44,14 +44,14 @@ async fn read_parts(
 ) -> Result<Vec<Block>, PartError> {
     let block_length = file.get_block_length(block_index);
     let (mut requests, mut parts) = (FuturesOrdered::new(), Vec::new());
-    let admission = client.path.begin_block(priority).await;
+    let admission = client.path.wait_for_admission(priority).await;
     let mut offset = 0;
     while offset < block_length {
         tokio::select! {
             biased;
             Some(part) = requests.next() => parts.push(part?),
-            reservation = admission.reserve_bytes(block_length - offset) => {
-                let range = offset..offset + reservation.byte_count;
+            reservation = admission.reserve_bytes(1..=block_length - offset) => {
+                let range = offset..offset + reservation.byte_count();
                 offset = range.end;
                 requests.push_back(read_part(client, file, block_index, range, reservation));
             }
@@ -69,7 +69,7 @@ async fn read_part(
     file: FileRef,
     block_index: u64,
     range: Range<usize>,
-    _reservation: Reservation<'_>,
+    _reservation: Reservation,
 ) -> Result<Block, PartError> {
     let mut attempt_count = 0;
     loop {

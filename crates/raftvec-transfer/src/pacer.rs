@@ -1,7 +1,8 @@
-//! Admission of data requests, shared by all downloads of a node.
+//! Admission of data requests, shared by all transfers of a node.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,12 +14,12 @@ use crate::protocol::DonorClient;
 use crate::window::{CongestionWindow, Priority};
 
 /// The shortest time from one probe of a donor to the next.
-const PROBE_INTERVAL: Duration = Duration::from_millis(4);
+const PROBE_INTERVAL: Duration = Duration::from_millis(1);
 /// The rate limit lets requests catch up by this much, which covers the timer's resolution.
 const RATE_LIMIT_BURST: Duration = Duration::from_millis(5);
 
 pub(crate) struct Pacer {
-    paths: Mutex<BTreeMap<String, Weak<DonorPath>>>,
+    paths: Mutex<BTreeMap<String, Weak<PeerPath>>>,
     rate_limit: Option<Arc<RateLimit>>,
 }
 
@@ -34,13 +35,13 @@ impl Pacer {
         }
     }
 
-    /// A path is forgotten with its last download, because its window would become outdated.
-    pub fn get_path(&self, address: &str) -> Arc<DonorPath> {
+    /// A path is forgotten with its last transfer, because its window would become outdated.
+    pub fn get_path(&self, address: &str) -> Arc<PeerPath> {
         let mut paths = self.paths.lock();
         if let Some(path) = paths.get(address).and_then(Weak::upgrade) {
             return path;
         }
-        let path = Arc::new(DonorPath {
+        let path = Arc::new(PeerPath {
             state: Mutex::new(PathState {
                 window: CongestionWindow::INITIAL,
                 in_flight_bytes: 0,
@@ -58,15 +59,15 @@ impl Pacer {
     }
 }
 
-/// The network path from one donor to this node.
-pub(crate) struct DonorPath {
+/// The network path between this node and one peer.
+pub(crate) struct PeerPath {
     state: Mutex<PathState>,
     state_changed: Notify,
     /// Admits one block of normal priority to `block_queue` at a time, so urgent ones overtake.
     normal_queue: FifoMutex<()>,
     /// Blocks are requested one after another, so that few are incomplete at any time.
     block_queue: FifoMutex<()>,
-    /// Held by the one download that probes on behalf of all.
+    /// Held by the one transfer that probes on behalf of all.
     prober: FifoMutex<()>,
     rate_limit: Option<Arc<RateLimit>>,
 }
@@ -78,7 +79,7 @@ struct PathState {
     demand: Option<Priority>,
 }
 
-impl DonorPath {
+impl PeerPath {
     /// Adapts the window to the round-trip time of pings, until the future is dropped. A ping
     /// touches no disk and shares no connection with data, so it is delayed only as a query is.
     pub async fn run_probes(&self, client: &DonorClient) {
@@ -104,12 +105,12 @@ impl DonorPath {
     }
 
     /// Waits until the blocks ahead have sent all their requests.
-    pub async fn begin_block(&self, priority: Priority) -> BlockAdmission<'_> {
+    pub async fn wait_for_admission(self: &Arc<Self>, priority: Priority) -> Admission<'_> {
         let normal_guard = match priority {
             Priority::Normal => Some(self.normal_queue.lock().await),
             Priority::Urgent => None,
         };
-        BlockAdmission {
+        Admission {
             path: self,
             priority,
             _guards: (self.block_queue.lock().await, normal_guard),
@@ -133,22 +134,26 @@ impl DonorPath {
 }
 
 /// The exclusive right to send requests on a path.
-pub(crate) struct BlockAdmission<'a> {
-    path: &'a DonorPath,
+pub(crate) struct Admission<'a> {
+    path: &'a Arc<PeerPath>,
     priority: Priority,
     _guards: (FifoGuard<'a, ()>, Option<FifoGuard<'a, ()>>),
 }
 
-impl<'a> BlockAdmission<'a> {
-    /// Waits until a request for some of `remaining_bytes`, which must not be 0, may be sent.
-    pub async fn reserve_bytes(&self, remaining_bytes: usize) -> Reservation<'a> {
-        let path = self.path;
+impl Admission<'_> {
+    /// Waits until a request with a size in `bytes` may be sent. One that exceeds the window is
+    /// sent alone.
+    pub async fn reserve_bytes(&self, bytes: RangeInclusive<usize>) -> Reservation {
+        let path = self.path.clone();
         if let Some(limit) = &path.rate_limit {
             limit.wait_for_credit().await;
         }
         let try_reserve = |state: &mut PathState| {
-            let byte_count = remaining_bytes.min(state.window.get_request_bytes());
-            if state.in_flight_bytes + byte_count > state.window.get_size_bytes() {
+            let byte_count = state
+                .window
+                .get_request_bytes()
+                .clamp(*bytes.start(), *bytes.end());
+            if state.in_flight_bytes > state.window.get_size_bytes().saturating_sub(byte_count) {
                 state.demand = Some(self.priority);
                 return None;
             }
@@ -169,13 +174,20 @@ impl<'a> BlockAdmission<'a> {
 }
 
 /// A part of a path's window, released on drop.
-pub(crate) struct Reservation<'a> {
-    path: &'a DonorPath,
+pub struct Reservation {
+    path: Arc<PeerPath>,
     start: Instant,
-    pub byte_count: usize,
+    byte_count: usize,
 }
 
-impl Drop for Reservation<'_> {
+impl Reservation {
+    /// Returns the number of bytes that may be sent.
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+}
+
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.path.update_state(|state| {
             state.in_flight_bytes -= self.byte_count;

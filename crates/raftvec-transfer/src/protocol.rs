@@ -9,7 +9,7 @@ use raftvec_snapshot::{Block, FileRef, Manifest};
 use raftvec_transport::{Service, Transport, TransportError, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 
-use crate::pacer::DonorPath;
+use crate::pacer::PeerPath;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Timeout of a call whose response holds a manifest or a block.
@@ -68,7 +68,7 @@ pub(crate) struct Offer {
 pub(crate) struct DonorClient {
     pub transport: Arc<dyn Transport>,
     pub address: String,
-    pub path: Arc<DonorPath>,
+    pub path: Arc<PeerPath>,
     pub cluster_id: u128,
     pub group_id: u64,
     pub leased_snapshot: Option<SnapshotId>,

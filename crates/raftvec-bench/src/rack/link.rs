@@ -63,8 +63,16 @@ impl Link {
             "tc qdisc replace dev {DEVICE} root tbf rate {bytes_per_s}bps burst {burst_bytes} \
              latency {BUFFER_MS}ms"
         );
-        run_command(&command)?;
-        self.run_on_remote_side(|| run_command(&command))
+        self.run_on_both_sides(&command)
+    }
+
+    pub fn remove_cap(&self) -> Result<()> {
+        self.run_on_both_sides(&format!("tc qdisc delete dev {DEVICE} root"))
+    }
+
+    fn run_on_both_sides(&self, command: &str) -> Result<()> {
+        run_command(command)?;
+        self.run_on_remote_side(|| run_command(command))
     }
 
     /// Returns the bytes that have crossed the link towards the rack.

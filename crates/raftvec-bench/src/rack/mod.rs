@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 
 use self::link::Link;
 use self::report::RackReport;
-use self::testbed::RackTestbed;
+use self::testbed::{CoreSets, RackTestbed};
 use crate::options::CommonOptions;
 use crate::report::print_report;
 
@@ -66,14 +66,14 @@ enum Outage {
 
 impl Rack {
     pub fn run(&self) -> Result<()> {
-        // The runtime's threads must start in the new namespace.
-        let link = Link::create()?;
-        let report = Runtime::new()?.block_on(self.build_report(link))?;
+        // The runtime's threads must start in the new namespace, and on their own cores.
+        let (link, cores) = (Link::create()?, CoreSets::partition_cores()?);
+        let report = Runtime::new()?.block_on(self.build_report(link, cores))?;
         print_report(&report, self.common.json)
     }
 
-    async fn build_report(&self, link: Link) -> Result<RackReport> {
-        let mut testbed = RackTestbed::start(self, link).await?;
+    async fn build_report(&self, link: Link, cores: CoreSets) -> Result<RackReport> {
+        let mut testbed = RackTestbed::start(self, link, &cores).await?;
         let rates = LoadRates {
             queries_per_s: self.query_rate,
             operations_per_s: self.write_rate,
@@ -87,6 +87,7 @@ impl Rack {
             }
         }
         eprintln!("checking answers, stored rows and recall");
+        testbed.link.remove_cap()?;
         let verdicts = testbed.check_shards().await?;
         Ok(RackReport::new(self.common.clone(), outages, &verdicts))
     }

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use raftvec_client::GrpcConfig;
 use raftvec_harness::{
     ClusterOptions, LocalCluster, LocalNode, RaftvecDatabase, Verdict, Workload, check_run,
-    find_raftvec_binary,
+    find_raftvec_binary, list_allowed_cores, pin_current_thread,
 };
 
 use super::Rack;
@@ -21,6 +21,23 @@ const REMOTE_RACK_COUNT: usize = 2;
 /// The remote racks have fewer nodes than the returning one, so that one machine can run them all.
 const SHARDS_PER_REMOTE_NODE: usize = 4;
 
+/// Keeps the starting nodes from taking the CPU of the serving ones. An empty set means any core.
+pub struct CoreSets {
+    remote: Vec<usize>,
+    rack: Vec<usize>,
+}
+
+impl CoreSets {
+    /// Gives each side's nodes three eighths of the cores, and the calling thread the rest.
+    pub fn partition_cores() -> Result<Self> {
+        let mut cores = list_allowed_cores()?;
+        let side_core_count = cores.len() / 8 * 3;
+        let [remote, rack] = [(); 2].map(|()| cores.drain(..side_core_count).collect());
+        pin_current_thread(&cores)?;
+        Ok(Self { remote, rack })
+    }
+}
+
 pub struct RackTestbed {
     pub link: Link,
     pub cluster: LocalCluster,
@@ -31,7 +48,7 @@ pub struct RackTestbed {
 
 impl RackTestbed {
     /// Returns once every shard is loaded, indexed and saved.
-    pub async fn start(options: &Rack, link: Link) -> Result<Self> {
+    pub async fn start(options: &Rack, link: Link, cores: &CoreSets) -> Result<Self> {
         let shard_count = usize::from(options.nodes);
         let remote_node_count = REMOTE_RACK_COUNT * shard_count.div_ceil(SHARDS_PER_REMOTE_NODE);
         let cluster = LocalCluster::create(ClusterOptions {
@@ -46,19 +63,21 @@ impl RackTestbed {
             phase_duration: options.common.get_phase_duration(),
             remote_node_count,
         };
-        testbed.start_nodes().await?;
+        testbed.start_nodes(cores).await?;
         eprintln!("loading and indexing {shard_count} shards");
         let result = testbed.load_shards(options).await;
         result.inspect_err(|_| testbed.print_log_tails())?;
         Ok(testbed)
     }
 
-    async fn start_nodes(&mut self) -> Result<()> {
+    async fn start_nodes(&mut self, cores: &CoreSets) -> Result<()> {
         for (index, node) in self.cluster.nodes.iter_mut().enumerate() {
             if index < self.remote_node_count {
                 assign_address(node, Side::Remote, index.try_into()?);
+                node.cores.clone_from(&cores.remote);
             } else {
                 assign_address(node, Side::Rack, index.try_into()?);
+                node.cores.clone_from(&cores.rack);
                 node.rack = "returning".to_owned();
             }
         }

@@ -4,7 +4,7 @@
 //! then never succeed, so the timeouts are chosen here.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::Stream;
@@ -18,6 +18,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use raftvec_transfer::UploadPacer;
 use raftvec_transport::TransportError;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
@@ -60,6 +61,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
             network: self.clone(),
             target,
             append_failure_count: AtomicU32::new(0),
+            is_catching_up: AtomicBool::new(true),
         }
     }
 }
@@ -68,9 +70,31 @@ pub(super) struct PeerClient {
     network: Network,
     target: NodeId,
     append_failure_count: AtomicU32,
+    /// True at first and after a failed append, until the follower reaches the commit position.
+    is_catching_up: AtomicBool,
 }
 
 impl PeerClient {
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up.load(Ordering::Relaxed)
+    }
+
+    /// Returns `None` if the follower's address is unknown.
+    pub fn start_pacer(&self) -> Option<UploadPacer> {
+        let Group {
+            host,
+            services,
+            group_id,
+            ..
+        } = &*self.network.group;
+        let address = host.address_resolver.resolve_address(self.target)?;
+        Some(
+            services
+                .fetcher
+                .start_upload_pacer(&address, host.cluster_id.as_u128(), *group_id),
+        )
+    }
+
     /// `preceding_count` is the number of requests that are in flight before this one.
     pub async fn send_append(
         &self,
@@ -91,6 +115,7 @@ impl PeerClient {
             count_command_bytes(&request.entries) + preceding_count as u64 * MAX_BATCH_BYTES;
         let failure_count = self.append_failure_count.load(Ordering::Relaxed);
         let transfer_seconds = (byte_count << failure_count) as f64 / APPEND_BYTES_PER_SECOND;
+        let leader_commit = request.leader_commit;
         let request = RaftRequest::Append {
             request,
             is_pipelined: preceding_count > 0,
@@ -104,12 +129,16 @@ impl PeerClient {
         };
         self.append_failure_count
             .store(failure_count, Ordering::Relaxed);
+        self.is_catching_up
+            .fetch_or(response.is_err(), Ordering::Relaxed);
         let AppendResponse {
             result,
             is_disk_full,
         } = response?;
         followers.set_disk_full(self.target, is_disk_full);
         if let Ok(matching) = &result {
+            self.is_catching_up
+                .fetch_and(*matching < leader_commit, Ordering::Relaxed);
             followers.advance_pin(self.target, matching.next_index());
         }
         Ok(result.map_err(Into::into))

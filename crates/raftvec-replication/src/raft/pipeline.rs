@@ -2,20 +2,27 @@
 //!
 //! Reading the log, sending it and the follower's fsync then overlap. A follower that is current
 //! gets one request at a time, which batches the entries that arrive meanwhile.
+//!
+//! The entries that a returning follower has missed are bulk data, and a rack's worth would fill a
+//! shared link's queue. Those requests are split into parts that the transfer pacer admits.
 
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, Fuse, FuturesOrdered};
+use futures::{FutureExt, StreamExt};
 use openraft::raft::AppendEntriesRequest;
+use raftvec_transfer::{Reservation, UploadPacer};
 
 use super::network::{AppendOutcome, PeerClient};
-use super::{MAX_BATCH_BYTES, TypeConfig, count_command_bytes};
+use super::{MAX_BATCH_BYTES, TypeConfig, count_command_bytes, get_command_size};
 
 const MAX_IN_FLIGHT_COUNT: usize = 4;
 /// A request is sent early only behind one of at least this size.
 const MIN_PIPELINED_BYTES: u64 = MAX_BATCH_BYTES / 2;
+/// A smaller backlog is sent at once.
+const MIN_PACED_BYTES: u64 = 32 << 10;
 
-type Requests = BoxStream<'static, AppendEntriesRequest<TypeConfig>>;
+type Request = AppendEntriesRequest<TypeConfig>;
+type Requests = BoxStream<'static, Request>;
 
 /// Sends `requests` and yields their outcomes in order, up to the first failure.
 pub(super) fn pipeline_appends(
@@ -28,6 +35,8 @@ pub(super) fn pipeline_appends(
         in_flight: FuturesOrdered::new(),
         has_response: false,
         last_request_bytes: 0,
+        pacer: None,
+        paced_request: None,
     };
     Box::pin(stream::unfold(Some(pipeline), |pipeline| async {
         let mut pipeline = pipeline?;
@@ -40,30 +49,64 @@ pub(super) fn pipeline_appends(
 struct Pipeline<'a> {
     client: &'a PeerClient,
     requests: Fuse<Requests>,
-    in_flight: FuturesOrdered<BoxFuture<'a, AppendOutcome>>,
+    /// A part that succeeds has no outcome, unless it is the last of its request.
+    in_flight: FuturesOrdered<BoxFuture<'a, Option<AppendOutcome>>>,
     /// Before the first response, openraft would delay a further request by its backoff.
     has_response: bool,
     last_request_bytes: u64,
+    pacer: Option<UploadPacer>,
+    /// The unsent remainder of a request that is being split.
+    paced_request: Option<Request>,
 }
 
 impl Pipeline<'_> {
     async fn receive_outcome(&mut self) -> Option<AppendOutcome> {
         loop {
-            let may_send = self.may_send();
+            let may_send = self.paced_request.is_none() && self.may_send();
+            let paced = self.pacer.as_ref().zip(self.paced_request.as_ref());
             tokio::select! {
                 biased;
                 Some(outcome) = self.in_flight.next() => {
                     self.has_response = true;
-                    return Some(outcome);
+                    if outcome.is_some() { return outcome; }
                 }
-                Some(request) = self.requests.next(), if may_send => {
-                    self.last_request_bytes = count_command_bytes(&request.entries);
-                    let append = self.client.send_append(request, self.in_flight.len());
-                    self.in_flight.push_back(Box::pin(append));
+                Some(reservation) = reserve_part(paced) => {
+                    self.send_part(reservation);
                 }
+                Some(request) = self.requests.next(), if may_send => self.accept_request(request),
                 else => return None,
             }
         }
+    }
+
+    fn accept_request(&mut self, request: Request) {
+        self.last_request_bytes = count_command_bytes(&request.entries);
+        let is_paced = self.last_request_bytes >= MIN_PACED_BYTES && self.client.is_catching_up();
+        if !is_paced {
+            self.pacer = None;
+        } else if self.pacer.is_none() {
+            self.pacer = self.client.start_pacer();
+        }
+        if self.pacer.is_some() {
+            self.paced_request = Some(request);
+        } else {
+            let append = self.client.send_append(request, self.in_flight.len());
+            self.in_flight.push_back(Box::pin(append.map(Some)));
+        }
+    }
+
+    fn send_part(&mut self, reservation: Reservation) {
+        let Some(mut part) = self.paced_request.take() else {
+            return;
+        };
+        self.paced_request = split_request(&mut part, reservation.byte_count() as u64);
+        let is_last = self.paced_request.is_none();
+        let append = self.client.send_append(part, self.in_flight.len());
+        self.in_flight.push_back(Box::pin(async move {
+            let outcome = append.await;
+            drop(reservation);
+            (is_last || !matches!(outcome, Ok(Ok(_)))).then_some(outcome)
+        }));
     }
 
     fn may_send(&self) -> bool {
@@ -72,4 +115,26 @@ impl Pipeline<'_> {
                 && self.last_request_bytes >= MIN_PIPELINED_BYTES
                 && self.in_flight.len() < MAX_IN_FLIGHT_COUNT)
     }
+}
+
+async fn reserve_part(paced: Option<(&UploadPacer, &Request)>) -> Option<Reservation> {
+    let (pacer, Request { entries, .. }) = paced?;
+    let bytes = get_command_size(entries.first()?) as usize..=count_command_bytes(entries) as usize;
+    Some(pacer.reserve_bytes(bytes).await)
+}
+
+/// Leaves the entries that fit in `max_bytes` in `request`, and returns a request for the others.
+/// `max_bytes` must cover the first entry.
+fn split_request(request: &mut Request, max_bytes: u64) -> Option<Request> {
+    let mut byte_count = 0;
+    let split_index = request.entries.iter().position(|entry| {
+        byte_count += get_command_size(entry);
+        byte_count > max_bytes
+    })?;
+    let entries = request.entries.split_off(split_index);
+    Some(Request {
+        prev_log_id: request.entries.last().map(|entry| entry.log_id),
+        entries,
+        ..*request
+    })
 }

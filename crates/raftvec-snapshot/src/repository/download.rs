@@ -14,7 +14,11 @@ use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository, Snapshot};
 use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
 use crate::file_system::remove_or_warn;
-use crate::{BLOCK_BYTES, Block, Error, FileRef, Manifest, Result};
+use crate::{Block, Error, FileRef, Manifest, Result};
+
+/// Synced blocks survive a power loss only under a durable name. This bounds the summed length of
+/// the partial files without one, at fewer syncs than one for each file.
+const DIRECTORY_SYNC_INTERVAL_BYTES: u64 = 16 << 20;
 
 impl Repository {
     /// Records `manifest` as the snapshot being downloaded, replacing the previous one.
@@ -60,9 +64,7 @@ impl Repository {
         let directory = self.lock_directory();
         let output = SyncingFile::open(self.file_system(), path)?;
         drop(directory);
-        if file.length >= BLOCK_BYTES as u64 {
-            // Synced blocks survive a power loss only under a durable name. A smaller file is
-            // cheaper to fetch again than this sync.
+        if self.is_directory_sync_due(file) {
             self.sync_directory()?;
         }
         let missing_blocks = self.find_invalid_blocks(output.path(), file);
@@ -74,6 +76,15 @@ impl Repository {
                 missing_blocks,
             }),
         })
+    }
+
+    fn is_directory_sync_due(&self, opened_file: &FileRef) -> bool {
+        let mut state = self.lock_state();
+        let remaining_bytes = state
+            .bytes_until_directory_sync
+            .checked_sub(opened_file.length);
+        state.bytes_until_directory_sync = remaining_bytes.unwrap_or(DIRECTORY_SYNC_INTERVAL_BYTES);
+        remaining_bytes.is_none()
     }
 
     /// An unreadable block counts as invalid, because overwriting it can repair the sector.

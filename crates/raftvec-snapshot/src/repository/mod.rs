@@ -61,6 +61,7 @@ struct State {
     pins: PinTable,
     snapshots: BTreeMap<ManifestId, Snapshot>,
     download: Option<Snapshot>,
+    bytes_until_directory_sync: u64,
     quarantine_count: u64,
     manifest_damage: Vec<String>,
 }
