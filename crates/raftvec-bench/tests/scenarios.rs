@@ -148,3 +148,22 @@ fn invalid_options_are_named() {
         );
     }
 }
+
+#[test]
+#[ignore = "needs iproute2 and the privilege to create network namespaces"]
+fn rack_returns_over_the_capped_link() {
+    let output = run_bench("rack --nodes 2 --rows 4000 --link-mbit-s 50 --phase-s 0.5 --json");
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_positive(&report, &["time_to_serve_s", "checked_answer_count"]);
+    assert!(
+        !report["failed_conditions"].to_string().contains("history"),
+        "{report}"
+    );
+    let empty_disk_bytes = report["outages"][1]["link_bytes"].as_u64();
+    assert!(empty_disk_bytes > Some(4_000 * 512), "{report}");
+}

@@ -42,7 +42,7 @@ pub struct Rack {
     )]
     outages: Vec<Outage>,
     /// Queries per second on each shard
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     query_rate: u32,
     /// Upserts and deletes per second on each shard
     #[arg(long, default_value_t = 84)]

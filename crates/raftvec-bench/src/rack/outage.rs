@@ -56,6 +56,8 @@ impl RackTestbed {
                 vector_bytes: state.row_count * shard.dataset.get_row_bytes() as u64,
                 has_lost_majority: lost_majorities[index],
                 queries: shard.summarize_queries(&window),
+                queries_until_serving: shard
+                    .summarize_queries(&(window.start..window.start + *time_to_serve)),
                 writes: shard.summarize_writes(&window),
             }
         });

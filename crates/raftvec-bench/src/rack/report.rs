@@ -57,6 +57,7 @@ pub struct ShardFigures {
     /// Such a shard must refuse linearizable queries, so it has no latency condition.
     pub has_lost_majority: bool,
     pub queries: LatencySummary,
+    pub queries_until_serving: LatencySummary,
     pub writes: LatencySummary,
 }
 
@@ -76,6 +77,8 @@ pub struct OutageFigures {
     spare_bandwidth_utilization: f64,
     query_p50_ms: f64,
     query_p99_ms: f64,
+    /// Of the queries before the returning replica serves, all of which cross the link.
+    query_p99_until_serving_ms: f64,
     write_p99_ms: f64,
     failed_query_count: usize,
     /// The queries of each shard that lost its majority.
@@ -104,6 +107,11 @@ impl OutageFigures {
             usage,
             query_p50_ms: find_maximum(queries.clone().map(|summary| summary.p50_ms)),
             query_p99_ms: find_maximum(queries.clone().map(|summary| summary.p99_ms)),
+            query_p99_until_serving_ms: find_maximum(
+                available
+                    .iter()
+                    .map(|shard| shard.queries_until_serving.p99_ms),
+            ),
             write_p99_ms: find_maximum(available.iter().map(|shard| shard.writes.p99_ms)),
             failed_query_count: queries.map(|summary| summary.failed_count).sum(),
             queries_without_majority: unavailable

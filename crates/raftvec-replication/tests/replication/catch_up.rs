@@ -1,10 +1,12 @@
 //! The return of a replica with an intact disk. All times are simulated.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use raftvec_replication::ReplicationConfig;
 use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::{Instant, sleep};
 
@@ -113,4 +115,31 @@ async fn reordered_appends_are_sent_once_and_report_progress() {
     assert_eq!(cluster.get_status(follower).recovery, None);
     let received_bytes = handler.received_bytes.load(Ordering::Relaxed) as usize;
     assert_eq!(received_bytes / COMMAND_BYTES, COMMAND_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missed_entries_are_paced_and_survive_a_power_loss_between_parts() {
+    let config = ReplicationConfig {
+        max_transfer_bytes_per_s: NonZeroU64::new(1 << 20),
+        ..ReplicationConfig::default()
+    };
+    let mut cluster = Cluster::start_with(3, config).await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.kill_node(follower).await;
+    // About 3 MiB, in entries both smaller and larger than the initial window.
+    for value in 1..=80 {
+        cluster
+            .write_command(vec![value; usize::from(value) << 10].into())
+            .await;
+    }
+    let started_at = Instant::now();
+    cluster.start_node(follower);
+    sleep(Duration::from_millis(700)).await;
+    cluster.cut_power(follower).await;
+    cluster.start_node(follower);
+
+    assert!(cluster.wait_for_first_read(follower).await == cluster.acknowledged);
+    assert_eq!(cluster.get_status(follower).transferred_bytes, 0);
+    assert!(started_at.elapsed() > Duration::from_secs(2));
+    cluster.assert_converged().await;
 }
