@@ -87,12 +87,10 @@ impl Kernel {
     pub fn run_vectorized<T>(self, operation: impl FnOnce() -> T) -> T {
         match self.0 {
             InstructionSet::Portable => operation(),
-            // SAFETY: `list_accelerated` creates this variant only after detecting AVX2.
+            // With AVX-512, the compiler turns the rotation into gathers, which are slower.
+            // SAFETY: `list_accelerated` creates the other variants only after detecting AVX2.
             #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx2 => unsafe { x86::run_with_avx2(operation) },
-            // SAFETY: `list_accelerated` creates this variant only after detecting AVX-512.
-            #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx512Vnni => unsafe { x86::run_with_avx512(operation) },
+            _ => unsafe { x86::run_with_avx2(operation) },
         }
     }
 }
@@ -152,11 +150,6 @@ mod x86 {
         operation()
     }
 
-    #[target_feature(enable = "avx512f")]
-    pub fn run_with_avx512<T>(operation: impl FnOnce() -> T) -> T {
-        operation()
-    }
-
     /// `maddubs` needs one unsigned operand, so the query's signs are moved to the code.
     #[target_feature(enable = "avx2")]
     pub fn multiply_codes_avx2<'a, T>(
@@ -192,12 +185,21 @@ mod x86 {
             excess = _mm512_dpbusd_epi32(excess, offset, must_cast(block));
         }
         let initial_sums = _mm512_sub_epi32(_mm512_setzero_si512(), excess);
+        let add_product = |sums, (&a, &b): (&[i8; 64], &[i8; 64])| {
+            _mm512_dpbusd_epi32(sums, _mm512_xor_si512(must_cast(b), offset), must_cast(a))
+        };
         for (item, code) in items {
-            let mut sums = initial_sums;
-            for (&a, &b) in query_blocks.iter().zip(code.as_chunks::<64>().0) {
-                sums =
-                    _mm512_dpbusd_epi32(sums, _mm512_xor_si512(must_cast(b), offset), must_cast(a));
-            }
+            let sums = match (query_blocks, code.as_chunks().0) {
+                // At 128 dimensions, the setup of the unrolled loop would cost more than its body.
+                ([a, b], [c, d]) => add_product(add_product(initial_sums, (a, c)), (b, d)),
+                (_, blocks) => {
+                    let mut sums = initial_sums;
+                    for pair in query_blocks.iter().zip(blocks) {
+                        sums = add_product(sums, pair);
+                    }
+                    sums
+                }
+            };
             consume(item, _mm512_reduce_add_epi32(sums));
         }
     }

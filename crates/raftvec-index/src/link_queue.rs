@@ -6,9 +6,9 @@ use std::collections::{BinaryHeap, VecDeque};
 pub(crate) struct LinkQueue {
     /// Oldest first.
     unsorted: VecDeque<u32>,
-    /// Pairs of a nearest entry point and a slot. Rows with the same entry point visit many of the
+    /// Pairs of the nearest entry points and a slot. Rows that share those visit many of the
     /// same nodes, so linking them in succession saves cache misses.
-    sorted: BinaryHeap<(u32, u32)>,
+    sorted: BinaryHeap<([u32; 2], u32)>,
 }
 
 impl LinkQueue {
@@ -31,8 +31,8 @@ impl LinkQueue {
         self.unsorted.push_back(slot);
     }
 
-    pub fn push_sorted(&mut self, slot: u32, entry_point: u32) {
-        self.sorted.push((entry_point, slot));
+    pub fn push_sorted(&mut self, slot: u32, entry_points: [u32; 2]) {
+        self.sorted.push((entry_points, slot));
     }
 
     pub fn pop_unsorted(&mut self) -> Option<u32> {
@@ -58,6 +58,6 @@ impl LinkQueue {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        (self.unsorted.capacity() + 2 * self.sorted.capacity()) * size_of::<u32>()
+        (self.unsorted.capacity() + 3 * self.sorted.capacity()) * size_of::<u32>()
     }
 }

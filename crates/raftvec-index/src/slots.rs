@@ -162,7 +162,8 @@ impl Slots {
         slots: &[u32],
         consume: impl FnMut(u32, Record, f32),
     ) {
-        let records = slots.iter().map(
+        let records = map_inlined(
+            slots.iter(),
             #[inline(always)]
             |&slot| (slot, self.get_record(slot)),
         );
@@ -233,13 +234,24 @@ impl Slots {
         &self,
         origin: u32,
         items: impl Iterator<Item = (u32, T)>,
-        mut consume: impl FnMut(T, f32),
+        consume: impl FnMut(T, f32),
     ) {
-        let origin = self.get_record(origin);
-        let records = items.map(
+        let records = map_inlined(
+            items,
             #[inline(always)]
             |(slot, item)| (item, self.get_record(slot)),
         );
+        self.estimate_squared_distances(self.get_record(origin), records, consume);
+    }
+
+    /// Like `estimate_node_distances`, for records that are already located.
+    #[inline(always)]
+    pub fn estimate_squared_distances<'a, T>(
+        &self,
+        origin: Record,
+        records: impl Iterator<Item = (T, Record<'a>)>,
+        mut consume: impl FnMut(T, f32),
+    ) {
         self.multiply_records(
             origin,
             records,
@@ -258,7 +270,8 @@ impl Slots {
         records: impl Iterator<Item = (T, Record<'a>)>,
         mut consume: impl FnMut(T, Record, i32),
     ) {
-        let codes = records.map(
+        let codes = map_inlined(
+            records,
             #[inline(always)]
             |(item, record)| ((item, record), record.get_code()),
         );
@@ -271,6 +284,27 @@ impl Slots {
             },
         );
     }
+}
+
+/// Like `Iterator::map`, whose `next` the compiler leaves as a call in the kernels' loops.
+#[inline(always)]
+fn map_inlined<I: Iterator, T>(
+    items: I,
+    convert: impl FnMut(I::Item) -> T,
+) -> impl Iterator<Item = T> {
+    struct InlinedMap<I, F>(I, F);
+
+    impl<I: Iterator, T, F: FnMut(I::Item) -> T> Iterator for InlinedMap<I, F> {
+        type Item = T;
+
+        #[inline(always)]
+        fn next(&mut self) -> Option<T> {
+            let item = self.0.next()?;
+            Some(self.1(item))
+        }
+    }
+
+    InlinedMap(items, convert)
 }
 
 #[inline(always)]

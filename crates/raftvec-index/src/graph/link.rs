@@ -2,7 +2,6 @@
 
 use rand::prelude::*;
 
-use super::prune::EdgeCandidate;
 use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
 use crate::quantizer::EncodedQuery;
 
@@ -22,8 +21,8 @@ impl Graph<'_> {
         let nearest = self.find_nearest_nodes(slot, LINK_BEAM_WIDTH);
         let candidates = nearest
             .iter()
-            .map(|node| EdgeCandidate::new(Edge::new(node.slot, false), node.distance));
-        let edges = self.select_edges(candidates.collect());
+            .map(|node| (Edge::new(node.slot, false), node.distance));
+        let edges = self.select_edges(candidates);
         for edge in &edges {
             self.adjacency.prefetch_for_write(edge.get_target());
         }
@@ -37,23 +36,26 @@ impl Graph<'_> {
         is_anchored
     }
 
-    /// Returns the entry point that is nearest to `slot`, or `slot` if there is none.
-    pub fn find_nearest_entry_point(&self, slot: u32) -> u32 {
+    /// Returns the two entry points that are nearest to `slot`. A missing one is `slot` itself.
+    pub fn find_nearest_entry_points(&self, slot: u32) -> [u32; 2] {
         let query = EncodedQuery::from_record(self.slots.get_record(slot));
-        let mut nearest = Candidate {
+        let mut nearest = [Candidate {
             slot,
             distance: f32::INFINITY,
-        };
+        }; 2];
         self.scan_entry_points(
             &query,
             #[inline(always)]
             |slot, distance| {
-                if distance < nearest.distance {
-                    nearest = Candidate { slot, distance };
+                if distance < nearest[1].distance {
+                    nearest[1] = Candidate { slot, distance };
+                    if distance < nearest[0].distance {
+                        nearest.swap(0, 1);
+                    }
                 }
             },
         );
-        nearest.slot
+        nearest.map(|candidate| candidate.slot)
     }
 
     /// Replaces the lost anchor of `slot`. The result is as for `link_node`.

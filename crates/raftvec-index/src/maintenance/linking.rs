@@ -46,17 +46,17 @@ fn is_sorting_due(state: &TableState) -> bool {
 
 fn sort_slots(table: &Table, batch: &[u32]) {
     let graph = table.pin_graph();
-    let entry_points = Vec::from_iter(
+    let keys = Vec::from_iter(
         batch
             .iter()
-            .map(|&slot| graph.find_nearest_entry_point(slot)),
+            .map(|&slot| graph.find_nearest_entry_points(slot)),
     );
     let mut state = table.state.lock();
     release_batch(&mut state, batch);
-    for (&slot, entry_point) in batch.iter().zip(entry_points) {
+    for (&slot, entry_points) in batch.iter().zip(keys) {
         // A sweep may have deleted the slot and already purged the queue.
         if table.slots.get_state(slot) == SlotState::Unlinked {
-            state.link_queue.push_sorted(slot, entry_point);
+            state.link_queue.push_sorted(slot, entry_points);
         }
     }
 }
