@@ -1,4 +1,4 @@
-//! Replaces a tenant's table when most of its slots are unused or its center is far from its rows.
+//! Replaces a tenant's table when 40% of its slots are unused or its center is far from its rows.
 //!
 //! New rows go to the new table at once, and the old rows are copied at the rate at which they are
 //! linked. Until all are copied, the old table stays unchanged and queries search both.
@@ -42,7 +42,7 @@ impl Migration {
         let table = &*tables.current;
         let state = table.state.lock();
         let (live_count, append_count) = (state.get_live_count(), state.append_count);
-        let is_sparse = state.slot_count as usize >= 2 * live_count + MIN_UNUSED_SLOT_COUNT;
+        let is_sparse = state.slot_count as usize >= live_count * 5 / 3 + MIN_UNUSED_SLOT_COUNT;
         drop(state);
 
         let mut center = None;
