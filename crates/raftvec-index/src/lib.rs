@@ -13,7 +13,6 @@ mod file;
 mod generation;
 mod graph;
 mod kernels;
-mod link_queue;
 mod maintenance;
 mod metric;
 mod planner;

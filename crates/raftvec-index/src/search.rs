@@ -39,11 +39,8 @@ impl<R: RowSource> SearchRequest<'_, R> {
         let graph = Graph::new(table, view.as_deref(), &state);
         let slot_count = state.slot_count;
         let plan = self.plan_graph_search(&state);
-        let unlinked = state
-            .link_queue
-            .iter()
-            .chain(state.linking_slots.iter().copied());
-        let unlinked = plan.map_or_else(Vec::new, |_| unlinked.collect());
+        let (front, back) = state.link_queue.as_slices();
+        let unlinked = plan.map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
         drop(state);
 
         let accepts = |slot| self.accepts_slot(table, slot);

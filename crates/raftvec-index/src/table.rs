@@ -1,5 +1,6 @@
 //! A tenant's encoded rows under one quantizer, with their graph and its bookkeeping.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, Weak};
 
@@ -12,7 +13,6 @@ use crate::calibration::{Calibrations, QuerySource};
 use crate::context::Context;
 use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
-use crate::link_queue::LinkQueue;
 use crate::quantizer::{Quantizer, Record};
 use crate::slots::{SlotState, Slots};
 use crate::workload::{QueryReport, Workload};
@@ -65,8 +65,8 @@ pub(crate) struct TableState {
     pub pin: Pin,
     pub append_count: u64,
     pub has_graph: bool,
-    pub link_queue: LinkQueue,
-    /// Taken from `link_queue` by a thread that has not finished sorting or linking them.
+    pub link_queue: VecDeque<u32>,
+    /// Taken from `link_queue` by a thread that has not finished linking them.
     pub linking_slots: Vec<u32>,
     pub entry_points: Arc<EntryPoints>,
     /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
@@ -138,7 +138,7 @@ impl Table {
         state.filled_slots.insert(slot);
         state.append_count += 1;
         if state.has_graph {
-            state.link_queue.push_unsorted(slot);
+            state.link_queue.push_back(slot);
         } else if state.get_live_count() >= self.context.cost_model.get_graph_threshold() {
             self.enable_graph(&mut state);
         }
@@ -157,11 +157,9 @@ impl Table {
     pub fn enable_graph(&self, state: &mut TableState) {
         self.adjacency.reserve(state.slot_count);
         state.has_graph = true;
-        for slot in 0..state.slot_count {
-            if self.slots.get_state(slot) == SlotState::Unlinked {
-                state.link_queue.push_unsorted(slot);
-            }
-        }
+        state.link_queue = (0..state.slot_count)
+            .filter(|&slot| self.slots.get_state(slot) == SlotState::Unlinked)
+            .collect();
     }
 
     /// Offers a query to the sample. Returns whether a measurement is due.
@@ -199,8 +197,7 @@ impl Table {
         let edge_bytes = usize::from(state.has_graph) * self.adjacency.get_bytes_per_slot();
         size_of::<Self>()
             + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
-            + state.link_queue.get_memory_bytes()
-            + state.free_slots.capacity() * size_of::<u32>()
+            + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
             + state.removed_rows.allocation_size()
             + state.workload.get_memory_bytes()
     }

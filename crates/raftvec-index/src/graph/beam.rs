@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::{Edge, Graph, MAX_DEGREE, SlotSet, iter_set_bits};
+use super::{Edge, Graph, MAX_DEGREE, SlotSet};
 use crate::quantizer::EncodedQuery;
 
 /// Fraction of the beam width that must match. The remainder tolerates the dead nodes that
@@ -237,21 +237,14 @@ impl<'a> BeamSearch<'a> {
     /// `slots` has at most `MAX_DEGREE` items.
     #[inline(always)]
     fn visit_slots(&mut self, slots: &[u32], capacity: usize) {
-        // No store depends on these loads, so their cache misses overlap.
-        let visited = &mut self.buffers.visited;
-        let unvisited_mask = slots.iter().rfold(0, |mask, &slot| {
-            mask << 1 | u32::from(!visited.contains(slot))
-        });
         let mut unvisited = [0; MAX_DEGREE];
         let mut count = 0;
-        for slot in iter_set_bits(unvisited_mask).map(|index| slots[index]) {
-            if visited.insert(slot) {
-                self.graph.slots.prefetch_records(&[slot]);
-                unvisited[count] = slot;
-                count += 1;
-            }
+        for &slot in slots {
+            unvisited[count] = slot;
+            count += usize::from(self.buffers.visited.insert(slot));
         }
         let unvisited = &unvisited[..count];
+        self.graph.slots.prefetch_records(unvisited);
 
         let mut entries = [Entry::default(); MAX_DEGREE];
         let mut unset_entries = entries.iter_mut();

@@ -36,28 +36,6 @@ impl Graph<'_> {
         is_anchored
     }
 
-    /// Returns the two entry points that are nearest to `slot`. A missing one is `slot` itself.
-    pub fn find_nearest_entry_points(&self, slot: u32) -> [u32; 2] {
-        let query = EncodedQuery::from_record(self.slots.get_record(slot));
-        let mut nearest = [Candidate {
-            slot,
-            distance: f32::INFINITY,
-        }; 2];
-        self.scan_entry_points(
-            &query,
-            #[inline(always)]
-            |slot, distance| {
-                if distance < nearest[1].distance {
-                    nearest[1] = Candidate { slot, distance };
-                    if distance < nearest[0].distance {
-                        nearest.swap(0, 1);
-                    }
-                }
-            },
-        );
-        nearest.map(|candidate| candidate.slot)
-    }
-
     /// Replaces the lost anchor of `slot`. The result is as for `link_node`.
     pub fn anchor_node(&self, slot: u32) -> bool {
         self.add_anchor(slot, &self.find_nearest_nodes(slot, ANCHOR_BEAM_WIDTH))

@@ -181,7 +181,7 @@ impl Sweep {
             Phase::Mark { .. } => {
                 state
                     .link_queue
-                    .retain(|slot| !self.deleted_set.contains(slot));
+                    .retain(|&slot| !self.deleted_set.contains(slot));
                 state.change_count += self.deleted_slots.len() as u64;
                 self.grace_period = state.start_grace_period();
                 self.phase = Phase::Repair { slots: None };
