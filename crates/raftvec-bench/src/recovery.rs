@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use raftvec_harness::{OpenLoop, RecoveryPlan, Workload, measure_recovery};
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::options::{ClusterSelection, CommonOptions, LoadOptions};
 use crate::testbed::{Scenario, Testbed};
@@ -178,6 +178,9 @@ pub struct Backlog {
     /// Upserts and deletes that the node misses, besides those of the warm-up
     #[arg(long, default_value_t = 1_000_000)]
     operations: usize,
+    /// The longest wait for the other nodes to index them, after which the run continues
+    #[arg(long, value_name = "SECONDS", default_value_t = 7_200)]
+    indexing_timeout_s: u64,
 }
 
 impl Scenario for Backlog {
@@ -199,10 +202,11 @@ impl Scenario for Backlog {
             .await
             .context("cannot write the backlog")?;
         // At the normal write rate, the peers would have indexed the backlog as it arrived.
-        testbed
-            .workload
-            .wait_until_indexed(Some(node_index))
-            .await?;
+        let indexed = testbed.workload.wait_until_indexed(Some(node_index));
+        match timeout(Duration::from_secs(self.indexing_timeout_s), indexed).await {
+            Ok(result) => result?,
+            Err(_) => testbed.log_step("the other nodes are still indexing"),
+        }
         let load = testbed.start_load(self.options.load.get_rates()).await;
         self.options
             .measure_return(testbed, "backlog", node_index, load)
