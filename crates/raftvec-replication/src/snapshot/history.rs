@@ -14,6 +14,7 @@ const WRITE_BUDGET_FACTOR: u64 = 8;
 const WRITE_BURST_BYTES: u64 = 128 << 20;
 /// The duration of a smaller save reflects the latency of fsync rather than the throughput.
 const MIN_MEASURED_SAVE_BYTES: u64 = 16 << 20;
+const MIN_MEASURED_LOG_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct SaveHistory {
@@ -28,6 +29,9 @@ pub(crate) struct SaveHistory {
     excess_bytes: u64,
     /// The highest throughput of a large save. The others competed with a bulk load.
     bytes_per_second: Option<f64>,
+    /// The lowest over the large backlogs. A replay applies full batches beside no queries, so the
+    /// mean would overestimate it several times.
+    apply_seconds_per_byte: Option<f64>,
 }
 
 impl SaveHistory {
@@ -59,6 +63,11 @@ impl SaveHistory {
         total.derived_work.unsaved_duration += backlog.derived_work.unsaved_duration;
         self.excess_bytes = (self.excess_bytes + written_bytes)
             .saturating_sub(backlog.byte_count * WRITE_BUDGET_FACTOR);
+        if backlog.byte_count >= MIN_MEASURED_LOG_BYTES {
+            let seconds = backlog.get_apply_seconds_per_byte();
+            self.apply_seconds_per_byte =
+                Some(seconds.min(self.apply_seconds_per_byte.unwrap_or(seconds)));
+        }
         if written_bytes >= MIN_MEASURED_SAVE_BYTES && !duration.is_zero() {
             let throughput = written_bytes as f64 / duration.as_secs_f64();
             self.bytes_per_second = Some(throughput.max(self.bytes_per_second.unwrap_or(0.0)));
@@ -84,7 +93,9 @@ impl SaveHistory {
         let log_bytes = total.byte_count.max(1) as f64;
         RecoveryRates {
             bytes_per_second: self.bytes_per_second.unwrap_or(BYTES_PER_SECOND),
-            apply_seconds_per_byte: total.estimate_apply_duration().as_secs_f64() / log_bytes,
+            apply_seconds_per_byte: self
+                .apply_seconds_per_byte
+                .unwrap_or_else(|| total.get_apply_seconds_per_byte()),
             link_seconds_per_byte: total.derived_work.unsaved_duration.as_secs_f64() / log_bytes,
         }
     }

@@ -31,7 +31,11 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn estimate_apply_duration(&self) -> Duration {
+    pub fn get_apply_seconds_per_byte(&self) -> f64 {
+        self.estimate_apply_duration().as_secs_f64() / self.byte_count.max(1) as f64
+    }
+
+    fn estimate_apply_duration(&self) -> Duration {
         self.apply_duration + Duration::from_secs_f64(self.entry_count as f64 * SECONDS_PER_ENTRY)
     }
 
