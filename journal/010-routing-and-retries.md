@@ -66,3 +66,12 @@ Only a mixed batch is checked against a linearizable `Describe` first.
 After `OVERLOADED`, the leader counted as failed. A client that had no successful write yet then
 sent the whole batch to the followers, adding load to an overloaded shard. The node that reports
 overload is now remembered as the leader.
+
+## A recorded refusal settles a write
+
+On a loaded machine, the test of eight conflicting generation additions once got `OUTCOME_UNKNOWN`
+for all seven losers instead of `ALREADY_EXISTS`. The client reported any refusal as unknown while
+another attempt was unresolved, as happens after a leader change or a hedge. That is safe, but
+needless for a refusal from the state machine: it is recorded under the write id, so it is the
+result of every attempt. The codes that only the state machine produces now settle the write.
+`INVALID_ARGUMENT` does not, because a node also returns it before the log.

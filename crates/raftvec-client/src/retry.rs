@@ -81,14 +81,24 @@ where
         .await;
     result.map_err(|error| {
         let may_apply = destination.is_write && unresolved_count.load(Relaxed) > 0;
-        // STALE_LAYOUT settles earlier attempts too: the shard found no duplicate, and a layout is
-        // permanent, so it refuses any of them that arrives later.
-        if may_apply && error.code() != ErrorCode::StaleLayout {
+        if may_apply && !is_recorded_refusal(error.code()) {
             Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
         } else {
             convert_to_read_error(error)
         }
     })
+}
+
+/// Returns whether only a shard's state machine produces `code`. It records that result under the
+/// write id, so no other attempt of the write has applied or will apply.
+fn is_recorded_refusal(code: ErrorCode) -> bool {
+    use ErrorCode::{
+        AlreadyExists, FailedPrecondition, GenerationIncomplete, NotFound, StaleLayout,
+    };
+    matches!(
+        code,
+        AlreadyExists | FailedPrecondition | GenerationIncomplete | NotFound | StaleLayout
+    )
 }
 
 struct ShardCall<'a> {

@@ -95,6 +95,17 @@ async fn refusal_after_an_unknown_attempt_stays_unknown() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recorded_refusal_settles_an_unknown_attempt() {
+    let (_cluster, session) = MockCluster::new(1)
+        .script_writes(|call| match call.index {
+            0 => Err(Error::outcome_unknown("the leader changed")),
+            _ => Err(Error::already_exists("recorded by the shard")),
+        })
+        .open_session();
+    assert_eq!(delete_item(&session).await, Err(ErrorCode::AlreadyExists));
+}
+
+#[tokio::test(start_paused = true)]
 async fn successor_of_a_silent_leader_receives_the_same_write_id() {
     let (cluster, session) = MockCluster::new(1).open_session();
     delete_item(&session).await.unwrap();
