@@ -25,6 +25,8 @@ const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// After a save, the replica waits for this many times its duration, even if that exceeds the
 /// recovery budget.
 const SAVE_PAUSE_FACTOR: u32 = 3;
+/// A slow save means that much is arriving, and a long pause would leave all of that unsaved.
+const MAX_SAVE_PAUSE: Duration = Duration::from_secs(1);
 
 impl Instance {
     /// Saves snapshots according to the policy, and trims the log as pins expire.
@@ -52,7 +54,7 @@ impl Instance {
             if let Err(error) = &result {
                 tracing::warn!(%error, "saving a snapshot failed");
             }
-            sleep(started_at.elapsed() * SAVE_PAUSE_FACTOR).await;
+            sleep((started_at.elapsed() * SAVE_PAUSE_FACTOR).min(MAX_SAVE_PAUSE)).await;
             if result.is_err() || conditions.is_disk_full || conditions.lacks_derived_files {
                 sleep(SAVE_RETRY_DELAY).await;
             }
