@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use raftvec_transport::TransportError;
 use tokio::sync::{Mutex as FifoMutex, MutexGuard as FifoGuard, Notify};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -88,7 +89,8 @@ impl PeerPath {
             self.wait_for_state(|state| (state.in_flight_bytes > 0).then_some(()))
                 .await;
             let start = Instant::now();
-            if client.send_ping().await.is_ok() {
+            // The peer may lack this client's group and still serve the others on this path.
+            if let Ok(()) | Err(TransportError::Rejected(_)) = client.send_ping().await {
                 self.update_state(|state| {
                     let demand = state.demand.take();
                     state.window.record_probe(start.elapsed(), demand);

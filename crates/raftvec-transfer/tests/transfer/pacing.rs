@@ -235,3 +235,12 @@ async fn rate_limit_applies_to_the_sum_of_all_downloads() {
         "utilization={utilization}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn transfer_for_a_group_that_the_peer_lacks_does_not_freeze_the_shared_window() {
+    let link = SharedLink::new(GIGABIT);
+    let fetcher = link.create_fetcher();
+    let _prober = fetcher.start_upload_pacer("donor-0", CLUSTER_ID, GROUP_ID + 1);
+    let utilization = link.compute_utilization(1, measure_fetch(fetcher, 1).await);
+    assert!(utilization > 0.5, "utilization={utilization}");
+}
