@@ -142,8 +142,14 @@ impl Slots {
 
     #[inline(always)]
     pub fn prefetch_records(&self, slots: &[u32]) {
+        if self.saved_records.is_some() {
+            return slots
+                .iter()
+                .for_each(|&slot| prefetch_slice(self.get_record(slot).0));
+        }
+        let records = &*self.records;
         for &slot in slots {
-            prefetch_slice(self.get_record(slot).0);
+            prefetch_slice(records.get(slot));
         }
     }
 

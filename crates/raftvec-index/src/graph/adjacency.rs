@@ -2,6 +2,7 @@
 //!
 //! An edge keeps its word until it is removed, so a save writes one word per added or removed edge.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -24,8 +25,10 @@ static LIST_LOCKS: [Mutex<()>; LOCK_COUNT] = [const { Mutex::new(()) }; LOCK_COU
 pub(crate) struct Edge(pub u32);
 
 impl Edge {
-    pub fn new(target: u32, is_anchor: bool) -> Self {
-        Self((target + 1) << 1 | u32::from(is_anchor))
+    const MIN: Self = Self::new(0, false);
+
+    pub const fn new(target: u32, is_anchor: bool) -> Self {
+        Self((target + 1) << 1 | is_anchor as u32)
     }
 
     #[inline(always)]
@@ -76,18 +79,23 @@ impl Adjacency {
     /// During a concurrent write, the result may mix edges of the old and the new list.
     #[inline(always)]
     pub fn iter_edges(&self, slot: u32) -> impl Iterator<Item = Edge> {
-        let (edges, count) = self.load_edges(slot);
-        edges.into_iter().take(count)
+        iter_list(
+            self.find_saved_list(slot)
+                .unwrap_or_else(|| load_words(self.lists.get(slot))),
+        )
     }
 
-    /// Returns an array that starts with the edges of `iter_edges`, and their number.
     #[inline(always)]
-    pub fn load_edges(&self, slot: u32) -> ([Edge; MAX_DEGREE], usize) {
-        let saved = self
-            .saved_lists
-            .as_ref()
-            .and_then(|saved| saved.find_list(slot));
-        pack_edges(saved.unwrap_or_else(|| load_words(self.lists.get(slot))))
+    pub fn find_saved_list(&self, slot: u32) -> Option<[u32; MAX_DEGREE]> {
+        self.saved_lists.as_ref()?.find_list(slot)
+    }
+
+    /// Returns the words of a list for which `find_saved_list` returns `None`.
+    #[inline(always)]
+    pub fn iter_words(&self, slot: u32) -> impl Iterator<Item = u32> {
+        self.lists.get(slot)[..MAX_DEGREE]
+            .iter()
+            .map(|word| word.load(Ordering::Acquire))
     }
 
     #[inline(always)]
@@ -133,14 +141,26 @@ fn load_words(words: &[AtomicU32]) -> [u32; MAX_DEGREE] {
 
 /// Skips the vacant words without a branch, because their positions are unpredictable.
 #[inline(always)]
-fn pack_edges(words: [u32; MAX_DEGREE]) -> ([Edge; MAX_DEGREE], usize) {
-    let min_edge = Edge::new(0, false);
-    let (mut edges, mut count) = ([min_edge; MAX_DEGREE], 0);
+fn iter_list(words: [u32; MAX_DEGREE]) -> impl Iterator<Item = Edge> {
+    let (mut edges, mut count) = ([Edge::MIN; MAX_DEGREE], 0);
     for word in words {
-        edges[count % MAX_DEGREE] = Edge(word.max(min_edge.0));
-        count += usize::from(word >= min_edge.0);
+        edges[count % MAX_DEGREE] = Edge(word);
+        count += usize::from(word >= Edge::MIN.0);
     }
-    (edges, count)
+    edges.into_iter().take(count)
+}
+
+/// Returns the target of each word, and `owner` for a vacant one. This is cheaper than skipping
+/// those, for a search that has visited `owner` anyway.
+#[inline(always)]
+pub(super) fn iter_targets(
+    owner: u32,
+    words: impl IntoIterator<Item = u32>,
+) -> impl Iterator<Item = u32> {
+    let self_edge = Edge::new(owner, false);
+    words.into_iter().map(move |word| {
+        select_unpredictable(word >= Edge::MIN.0, Edge(word), self_edge).get_target()
+    })
 }
 
 /// Returns the indexes of the set bits of `mask` in ascending order.
@@ -161,8 +181,7 @@ pub(crate) struct LockedList<'a> {
 
 impl LockedList<'_> {
     pub fn iter(&self) -> impl Iterator<Item = Edge> {
-        let (edges, count) = pack_edges(load_words(self.words));
-        edges.into_iter().take(count)
+        iter_list(load_words(self.words))
     }
 
     pub fn to_vec(&self) -> Vec<Edge> {

@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-use super::{Edge, Graph, MAX_DEGREE, SlotSet};
+use super::adjacency::iter_targets;
+use super::{Graph, MAX_DEGREE, SlotSet};
 use crate::quantizer::EncodedQuery;
 
 /// Fraction of the beam width that must match. The remainder tolerates the dead nodes that
@@ -201,8 +202,13 @@ impl<'a> BeamSearch<'a> {
         self.refill_beam(capacity);
         self.visit_entry_points(capacity);
         while let Some(slot) = self.take_nearest_unexpanded() {
-            let (edges, count) = graph.adjacency.load_edges(slot);
-            self.visit_slots(&edges.map(Edge::get_target)[..count], capacity);
+            match graph.adjacency.find_saved_list(slot) {
+                Some(words) => self.visit_slots(iter_targets(slot, words), capacity),
+                None => self.visit_slots(
+                    iter_targets(slot, graph.adjacency.iter_words(slot)),
+                    capacity,
+                ),
+            }
         }
     }
 
@@ -218,7 +224,7 @@ impl<'a> BeamSearch<'a> {
         let count = capacity.div_ceil(CAPACITY_PER_ENTRY_POINT) - used_count;
         let slots = Vec::from_iter(drain_nearest(unused, count).map(Entry::get_slot));
         for slots in slots.chunks(MAX_DEGREE) {
-            self.visit_slots(slots, capacity);
+            self.visit_slots(slots.iter().copied(), capacity);
         }
     }
 
@@ -236,10 +242,10 @@ impl<'a> BeamSearch<'a> {
 
     /// `slots` has at most `MAX_DEGREE` items.
     #[inline(always)]
-    fn visit_slots(&mut self, slots: &[u32], capacity: usize) {
+    fn visit_slots(&mut self, slots: impl Iterator<Item = u32>, capacity: usize) {
         let mut unvisited = [0; MAX_DEGREE];
         let mut count = 0;
-        for &slot in slots {
+        for slot in slots {
             unvisited[count] = slot;
             count += usize::from(self.buffers.visited.insert(slot));
         }
