@@ -21,6 +21,7 @@ use crate::{NodeId, ReadError, ReadPermit};
 
 /// Interval of the background ReadIndex that lets session reads proceed without one.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_INITIAL_LAG: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 
 /// What a read must observe.
@@ -118,14 +119,29 @@ impl Instance {
     pub async fn refresh_read_gate(&self) -> Infallible {
         let gate = &self.group.gate;
         loop {
-            let (epoch, requested_at) = (gate.get_epoch(), Instant::now());
+            let epoch = gate.get_epoch();
             let refresh = async {
-                self.catch_up_with_leader().await;
-                gate.open(epoch, requested_at);
+                gate.open(epoch, self.reduce_lag().await);
                 self.group.record_phase(self.group.get_phase());
                 sleep(REFRESH_INTERVAL).await;
             };
             gate.run_during_epoch(epoch, refresh).await;
+        }
+    }
+
+    /// Catches up, and returns when the last applied read index was requested. The replica then
+    /// lacks what was committed since, and reads would wait for that. While the gate is closed, it
+    /// therefore repeats the catch-up for as long as each one halves the lag.
+    async fn reduce_lag(&self) -> Instant {
+        let mut previous_lag = Duration::MAX;
+        loop {
+            let requested_at = Instant::now();
+            self.catch_up_with_leader().await;
+            let lag = requested_at.elapsed();
+            if self.group.gate.is_open() || lag <= MAX_INITIAL_LAG || lag > previous_lag / 2 {
+                return requested_at;
+            }
+            previous_lag = lag;
         }
     }
 
