@@ -166,18 +166,41 @@ fn altered_state_deltas_are_rejected_or_usable() {
     let base_file = list_files(&follower.try_save(&repository).unwrap(), false).pop();
     follower.replay_log(&original.log);
     let snapshot = follower.try_save(&repository).unwrap();
-    let mut files = list_files(&snapshot, false);
-    let delta_file = files.pop().unwrap();
-    assert_eq!(files.pop(), base_file);
-    let bytes = repository.load_file(&delta_file).unwrap().bytes;
+    assert_eq!(
+        list_files(&snapshot, false).into_iter().nth_back(1),
+        base_file
+    );
+    fuzz_last_state_file(&original, &repository, &snapshot);
+}
+
+#[test]
+fn altered_segment_subsets_are_rejected_or_usable() {
+    let file_system = SimulatedFileSystem::new(0);
+    let repository = open_repository(&file_system).unwrap();
+    let mut original = Replica::new(&["a"]);
+    original.write(upsert_ids(0..600, &["a"]));
+    original.try_save(&repository).unwrap();
+    for _ in 0..20 {
+        original.write(delete_ids((0..600).step_by(2)));
+    }
+    assert!(original.shard.get_statistics().row_bytes > 30_000);
+    file_system.set_capacity(file_system.get_used_bytes() + 16_000);
+    let snapshot = original.try_save(&repository).unwrap();
+    file_system.set_capacity(u64::MAX);
+    fuzz_last_state_file(&original, &repository, &snapshot);
+}
+
+fn fuzz_last_state_file(original: &Replica, repository: &Repository, snapshot: &Snapshot) {
+    let state_file = list_files(snapshot, false).pop().unwrap();
+    let bytes = repository.load_file(&state_file).unwrap().bytes;
     for seed in 0..get_case_count() / 2 {
         println!("seed={seed}");
         let altered_bytes = mutate_bytes(&bytes, &mut Random::seed_from_u64(seed));
         let altered = repository.write_file(&[&altered_bytes]).unwrap();
-        let manifest = replace_in_manifest(snapshot.manifest(), delta_file, altered.file_ref());
-        if let Ok(mut replica) = original.try_restore(&repository, &manifest) {
+        let manifest = replace_in_manifest(snapshot.manifest(), state_file, altered.file_ref());
+        if let Ok(mut replica) = original.try_restore(repository, &manifest) {
             run_reads(&mut replica);
-            let _ = replica.shard.capture_snapshot().write(&repository);
+            let _ = replica.shard.capture_snapshot().write(repository);
         }
         repository.collect_garbage().unwrap();
     }
