@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use raftvec_replication::Replica;
 use tokio_util::sync::CancellationToken;
 
 use crate::{ClusterNode, get_core_count};
@@ -43,7 +44,17 @@ fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex
 fn maintain_indexes(cluster: &ClusterNode) -> bool {
     let mut did_work = false;
     for replica in cluster.list_replicas() {
-        did_work |= replica.machine.shard.run_index_maintenance();
+        if !is_replaying(&replica.replica) {
+            did_work |= replica.machine.shard.run_index_maintenance();
+        }
     }
     did_work
+}
+
+/// Linking slows `apply`, and a recovering replica serves only once it has applied its backlog.
+fn is_replaying(replica: &Replica) -> bool {
+    !replica.is_serving() && {
+        let status = replica.get_status();
+        status.applied_index < status.committed_index
+    }
 }
