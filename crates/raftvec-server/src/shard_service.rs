@@ -23,9 +23,6 @@ const DEFAULT_MAX_STALENESS_MS: u64 = 2_000;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time that a write waits for a majority before its outcome is reported as unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The reads that have waited for an election all become ready at once. Those that waited longer
-/// than this use the scan pool, so that they do not delay new lookups.
-const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(30);
 const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -91,12 +88,12 @@ impl ShardService {
             .wait_for_read(select_consistency(&shard, &request), CATCH_UP_TIMEOUT)
             .await
             .map_err(|error| Error::unavailable(error.to_string()))?;
-        let pool = if may_scan(&request) || arrival_time.elapsed() > MAX_LOOKUP_DELAY {
+        let pool = if may_scan(&request) {
             &self.scan_pool
         } else {
             &self.lookup_pool
         };
-        pool.run_read(move || {
+        pool.run_read(arrival_time.elapsed(), move || {
             let _permit = permit;
             shard.machine.shard.read(&request)
         })
