@@ -31,7 +31,7 @@ pub struct Link {
 
 impl Link {
     /// Moves the calling thread, and so the threads that it starts later, to [`Side::Rack`].
-    pub fn create() -> Result<Self> {
+    pub fn create(congestion_control: &str) -> Result<Self> {
         enter_new_namespace()?;
         let remote_namespace = File::open("/proc/thread-self/ns/net")?;
         enter_new_namespace()?;
@@ -41,8 +41,8 @@ impl Link {
             remote_namespace.as_raw_fd()
         ))?;
         let link = Self { remote_namespace };
-        configure_routes(Side::Rack, Side::Remote)?;
-        link.run_on_remote_side(|| configure_routes(Side::Remote, Side::Rack))?;
+        configure_routes(Side::Rack, Side::Remote, congestion_control)?;
+        link.run_on_remote_side(|| configure_routes(Side::Remote, Side::Rack, congestion_control))?;
         Ok(link)
     }
 
@@ -94,7 +94,7 @@ fn enter_new_namespace() -> Result<()> {
 
 /// Routes loopback addresses over the link, so the nodes run with the same settings as in the
 /// other scenarios.
-fn configure_routes(local: Side, other: Side) -> Result<()> {
+fn configure_routes(local: Side, other: Side, congestion_control: &str) -> Result<()> {
     let (local, other) = (local as u8, other as u8);
     // The harness binds an address outside these subnets for each node that it creates.
     for setting in ["ip_nonlocal_bind", &format!("conf/{DEVICE}/route_localnet")] {
@@ -106,7 +106,9 @@ fn configure_routes(local: Side, other: Side) -> Result<()> {
         &format!("ip address add 127.{local}.0.1/16 dev lo"),
         &format!("ip address add 127.0.1.{local}/24 dev {DEVICE} scope global"),
         &format!("ip link set {DEVICE} up"),
-        &format!("ip route add 127.{other}.0.0/16 via 127.0.1.{other}"),
+        &format!(
+            "ip route add 127.{other}.0.0/16 via 127.0.1.{other} congctl {congestion_control}"
+        ),
     ]
     .into_iter()
     .try_for_each(run_command)

@@ -34,6 +34,9 @@ pub struct Rack {
         value_parser = clap::value_parser!(u32).range(1..)
     )]
     link_mbit_s: Vec<u32>,
+    /// TCP's algorithm on the link
+    #[arg(long, default_value = "cubic", value_parser = ["cubic", "bbr"])]
+    congestion_control: String,
     /// The outages to measure
     #[arg(
         long,
@@ -67,7 +70,8 @@ enum Outage {
 impl Rack {
     pub fn run(&self) -> Result<()> {
         // The runtime's threads must start in the new namespace, and on their own cores.
-        let (link, cores) = (Link::create()?, CoreSets::partition_cores()?);
+        let link = Link::create(&self.congestion_control)?;
+        let cores = CoreSets::partition_cores()?;
         let report = Runtime::new()?.block_on(self.build_report(link, cores))?;
         print_report(&report, self.common.json)
     }
