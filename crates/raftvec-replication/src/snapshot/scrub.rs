@@ -28,7 +28,9 @@ impl Instance {
 
     async fn run_scrub_pass(&self) -> Result<(), Failure> {
         let applier = &self.applier;
-        for file in list_files(&applier.repository.list_snapshots()) {
+        // The snapshots must be dropped before the loop, or they would pin their files for minutes.
+        let files = list_files(&applier.repository.list_snapshots());
+        for file in files {
             // A damaged file is quarantined. A newer snapshot may also have released the file.
             match applier
                 .access_repository(move |repository| repository.verify_file(&file).map(drop))

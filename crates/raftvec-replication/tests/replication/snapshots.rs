@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftvec_replication::{RecoveryWork, ReplicationConfig};
+use raftvec_snapshot::FileRef;
 use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::sleep;
 
@@ -98,6 +99,23 @@ async fn idle_group_releases_its_fallback_only_if_it_is_large() {
         cluster.restart_node(1).await;
         cluster.assert_converged().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrub_in_progress_does_not_retain_replaced_files() {
+    let mut cluster = Cluster::start_with(1, ReplicationConfig::default()).await;
+    // The scrub needs 4 s for this file.
+    let index = Bytes::from(vec![0; 64_000_000]);
+    let file_name = FileRef::compute(&[&index]).to_string();
+    *cluster.nodes[&1].state.index.lock() = Some(index);
+    cluster.write_and_save(3).await;
+    sleep(ReplicationConfig::default().scrub_interval + Duration::from_secs(1)).await;
+    assert_eq!(cluster.list_files(1, &file_name).len(), 1);
+    *cluster.nodes[&1].state.index.lock() = None;
+    for _ in 0..3 {
+        cluster.write_and_save(3).await;
+    }
+    assert_eq!(cluster.list_files(1, &file_name).len(), 0);
 }
 
 #[tokio::test(start_paused = true)]
