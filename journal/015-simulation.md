@@ -70,3 +70,15 @@ scripts (one voter, three voters, install), each with a kill, a power loss and a
 
 The real shard state machine, raft-engine (entry 003 has its own sweep), several groups on one node,
 the operator override, and more than one damaged disk at a time.
+
+## A deadlock found by new seeds
+
+Of 10,000 new seeds at `a27df52`, seed 124830 failed the liveness check: every replica waited for a
+poll reply from a node that had been removed and had deleted its replica. Only the leader's disk
+recorded that the final configuration was committed. That disk was then wiped and the other voters
+rebooted, so they still counted the joint configuration as live. Nothing was lost, but the shard
+needed the override.
+
+A voter change is now reported as complete only when a majority of the new voters have synced the
+commit position. `removed_voter_is_not_awaited_after_the_leader_loses_its_disk` is the regression
+test. One failure in 20,000 seeds shows that 10,000 clean seeds do not exhaust this simulator.

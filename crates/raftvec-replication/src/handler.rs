@@ -54,6 +54,11 @@ impl RaftHandler {
             group.ok_or_else(|| format!("node_id={target} does not host group_id={group_id}"))?;
         match request {
             Request::Poll => Ok(encode_message(&group.answer_poll()?)),
+            Request::DurablePoll => {
+                let (instance, response) = (group.get_instance()?, group.answer_poll()?);
+                instance.log.sync().await?;
+                Ok(encode_message(&response))
+            }
             Request::Raft(request) => group.get_instance()?.handle_request(source, request).await,
         }
     }

@@ -7,13 +7,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::ChangeMembers;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::EmptyNode;
+use raftvec_rejoin::ReplicaReport;
 
 use crate::disk_health::DiskHealth;
 use crate::group::wait_for_value;
 use crate::instance::Instance;
+use crate::protocol::{PollResponse, Request};
 use crate::raft::Membership;
 use crate::{NodeId, ReplicaPhase, ReplicationError};
 
@@ -77,13 +80,46 @@ impl Instance {
             self.commit_change(ChangeMembers::RemoveNodes(learners))
                 .await?;
         }
-        self.confirm_voters(voters).await?;
-        // The removed nodes may now delete their replicas. Polls after a power loss would wait for
-        // them unless the disk shows that the change is committed.
+        self.confirm_voters(voters.clone()).await?;
+        self.persist_membership_commit(&voters).await
+    }
+
+    /// Waits until the disks of a majority of `voters` show that the membership is committed. The
+    /// removed nodes may then delete their replicas: no later poll waits for them, even if one of
+    /// those disks is lost.
+    async fn persist_membership_commit(&self, voters: &BTreeSet<NodeId>) -> Result<()> {
+        let (group, config) = (&self.group, &self.group.host.config);
+        let get_commit_position =
+            |report: ReplicaReport<_>| Some(report.committed_membership?.log_id);
+        let required_position = get_commit_position(group.create_report(&self.log));
         self.log
             .sync()
             .await
-            .map_err(ReplicationError::from_storage)
+            .map_err(ReplicationError::from_storage)?;
+        let wait_for_voter = async |node_id| -> Result<()> {
+            loop {
+                let response = group
+                    .call_peer(node_id, Request::DurablePoll, config.get_request_timeout())
+                    .await;
+                if let Ok(PollResponse { report, .. }) = response
+                    && get_commit_position(report) >= required_position
+                {
+                    return Ok(());
+                }
+                tokio::time::sleep(config.heartbeat_interval).await;
+                self.check_leadership()?;
+            }
+        };
+        let mut waits = FuturesUnordered::new();
+        for &node_id in voters {
+            if node_id != group.host.node_id {
+                waits.push(wait_for_voter(node_id));
+            }
+        }
+        for _ in 0..voters.len() / 2 {
+            waits.next().await.transpose()?;
+        }
+        Ok(())
     }
 
     /// Reads the membership linearizably. If no entry was needed, this may be a deposed leader

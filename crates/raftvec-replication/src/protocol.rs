@@ -36,6 +36,8 @@ pub(crate) struct Envelope {
 pub(crate) enum Request {
     /// The response is a [`PollResponse`].
     Poll,
+    /// The response is a [`PollResponse`] whose report is on disk.
+    DurablePoll,
     Raft(RaftRequest),
 }
 

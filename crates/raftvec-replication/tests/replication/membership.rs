@@ -47,6 +47,24 @@ async fn dead_voter_is_replaced_through_a_learner() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removed_voter_is_not_awaited_after_the_leader_loses_its_disk() {
+    let mut cluster = Cluster::start().await;
+    let [leader, follower, removed] = cluster.get_roles().await;
+    cluster.write_commands(3).await;
+    cluster.start_node(4);
+    change_voters(&mut cluster, [leader, follower, 4].into()).await;
+    for node_id in [follower, 4, removed] {
+        cluster.cut_power(node_id).await;
+    }
+    cluster.wipe_node(leader).await;
+    cluster.start_node(leader);
+    cluster.start_node(follower);
+    cluster.start_node(4);
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_voter_moves_to_another_node_and_its_files_are_removed() {
     let mut cluster = Cluster::start_with(1, ReplicationConfig::default()).await;
     cluster.write_until_trimmed().await;
