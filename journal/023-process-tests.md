@@ -39,3 +39,11 @@ only if a kill falls between a commit and its response, so the explicit retry te
 The first 32 tests passed on their first run, in 34 s with six test threads. On two cores shared
 with other builds they passed in 111 s, and the 15 HTTP tests in 25 s. The HTTP tests found two bugs
 (022).
+
+## A write acknowledged by "paused" nodes
+
+At a load average above 100, `follower_refuses_writes_while_the_other_nodes_are_paused` once saw its
+first write acknowledged. The nodes had not stopped yet: `kill` returns when SIGSTOP is queued, and
+the other threads run until one has been scheduled to take it. A two-thread echo process answered
+after `kill` in 27 of 300 trials on the same machine. The harness now waits for the stop. The test
+is unchanged.

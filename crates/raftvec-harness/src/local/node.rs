@@ -11,6 +11,7 @@ use std::{future, thread};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use raftvec_api::NodeStatus;
 use raftvec_client::{Client, GrpcConfig};
@@ -165,9 +166,14 @@ impl LocalNode {
         self.start()
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP and waits until every thread has stopped. Until the kernel has scheduled the
+    /// thread that takes the signal, the others still answer requests.
     pub fn pause(&self) -> Result<()> {
-        Ok(kill(self.require_pid()?, Signal::SIGSTOP)?)
+        let pid = self.require_pid()?;
+        kill(pid, Signal::SIGSTOP)?;
+        let flags = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+        waitid(Id::Pid(pid), flags)?;
+        Ok(())
     }
 
     /// Sends SIGCONT.
