@@ -58,3 +58,12 @@ ended with a refused revision.
   shares of that and of parsing refused requests were not separated.
 - A write that is admitted to the queue and then times out is still refused only after 2 s.
 - Only the leader's backlog throttles writes. A follower that links more slowly is not protected.
+
+## Writes stalled during a table migration
+
+Under full-speed replacements at 3 M rows, all writes stopped for over 120 s after 7.3 M operations,
+with 200,208 vectors reported as unlinked. By our reading of the code, sweeps had fallen behind, the
+table was replaced, and the old table's backlog stayed in the count for the whole migration, so the
+throttle never saw progress. That backlog now counts in proportion to the rows left to copy. A unit
+test covers the count; the long run has not been repeated. Sweeps still have no backpressure of
+their own, and sustained full-speed writes can delay the end of a migration.

@@ -50,7 +50,12 @@ impl TenantState {
         drop(current);
         if let Some(previous) = &self.tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);
-            count += uncopied_count.min(previous.state.lock().get_unlinked_count() as u64);
+            // The previous table's backlog stays until the migration ends. It counts in proportion
+            // to the rows left to copy, because writers wait for the count to fall.
+            let previous = previous.state.lock();
+            let backlog_share = (uncopied_count * previous.get_unlinked_count() as u64)
+                .div_ceil(previous.get_live_count().max(1) as u64);
+            count += uncopied_count.min(backlog_share);
         }
         if self.is_removed {
             count = 0;

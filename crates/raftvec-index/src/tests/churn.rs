@@ -51,6 +51,21 @@ fn deleting_most_rows_keeps_recall_and_releases_memory() {
 }
 
 #[test]
+fn unlinked_count_falls_during_a_migration() {
+    let mut generator = Generator::new(DIMENSION, 2);
+    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(60_000));
+    fixture.remove_rows(0..40_000);
+    fixture.append_vectors(generator.sample_clustered(10_000));
+    let tenant = fixture.index.get_tenant(TENANT).unwrap();
+    let mut unlinked_counts = Vec::new();
+    while fixture.run_maintenance() && tenant.get_tables().previous.is_some() {
+        unlinked_counts.push(fixture.index.get_unlinked_count());
+    }
+    let halfway_count = unlinked_counts[unlinked_counts.len() / 2];
+    assert!(halfway_count < 9_000, "{halfway_count}");
+}
+
+#[test]
 fn recall_and_memory_hold_through_200_rounds_of_churn() {
     let mut generator = Generator::new(DIMENSION, 3);
     let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(5000));
