@@ -55,7 +55,7 @@ prefix of the log. Except in bootstrap, term 1 starts with a leader. These bound
 | 3 voters | 2 | 1 | 1, any node | 214,106 |
 | with a reboot (†) | 2 | 1 | 1, any node | 13,050,190 |
 | with more terms (†) | 3 | 2 | 1, any node | 23,984,251 |
-| with a delayed append | 2 | 1 | 2, any node | 2,623,910 |
+| with a delayed append | 2 | 2 | 2, any node | 33,959,337 |
 | Snapshots | 2 | 1 | 1, one node | 300,440 |
 | with a reboot | 2 | 1 | 1, one node | 16,068,294 |
 | Bootstrap | 1 | 1 | 1, any node | 20,947,528 |
@@ -73,5 +73,7 @@ the marker that compares log ids; the marker's encoding is outside the model.
 
 Three searches were stopped without a result, and without a violation: bootstrap with two terms and a
 proposal (420 s), five voters (400 s), and a whole voter replacement with two terms (23 minutes), which
-is the search that found the deadlock. The delayed-append and snapshot-with-reboot rows were planned
-with two proposals and reduced to one for time. The override is not modeled, since it may lose writes.
+is the search that found the deadlock. A fourth, snapshots with a reboot and two proposals, was stopped
+after 600 s. They remain as ignored tests in the module `unverified`.
+
+The override is not modeled, since it may lose writes.

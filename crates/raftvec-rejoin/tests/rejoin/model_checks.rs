@@ -373,6 +373,7 @@ fn rule_holds_with_three_terms() {
 fn rule_holds_with_two_rollbacks_and_a_delayed_append() {
     assert_properties_hold(Scenario {
         max_rollbacks: 2,
+        max_proposals: 2,
         has_delayed_append: true,
         ..create_static_scenario()
     });
@@ -406,20 +407,9 @@ fn rule_holds_with_bootstrap_and_two_terms() {
     });
 }
 
-/// Searches that have found no violation of the current rule, but have never been run to their end.
+/// Searches that have never been run to their end.
 mod unverified {
     use super::*;
-
-    #[test]
-    #[ignore = "state space of unknown size"]
-    fn rule_holds_with_two_rollbacks_a_delayed_append_and_two_proposals() {
-        assert_properties_hold(Scenario {
-            max_rollbacks: 2,
-            max_proposals: 2,
-            has_delayed_append: true,
-            ..create_static_scenario()
-        });
-    }
 
     #[test]
     #[ignore = "state space of unknown size"]
