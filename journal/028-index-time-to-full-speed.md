@@ -43,15 +43,27 @@ A second series, later:
 | Without sorting too | 193, 154, 169 |
 
 With delete repair, one pair of simultaneous runs of 490,000 replacements gave 474 µs for the first
-row of that table and 349 for the last. The paced run had done only about 2.4 of the other's 3 sweeps.
+row of that table and 349 for the last. Pacing had deferred part of the second run's repair.
+
+Against the code before journal 027, the net gain is small. One pair of simultaneous builds of 3 M rows
+took 531 CPU-s before and 511 after.
+
+## A write stall
+
+In a backlog run at full speed, writes were refused for over 120 s after about 7.3 M operations, with
+200,208 rows waiting to be linked. The likely cause: the sweep runs on one thread and fell behind until
+enough slots were unused to start a migration, and the old table's unlinked rows count until a migration
+nearly ends. An index test reproduces that count; the cluster run was not repeated. Shrinking now waits
+until linking has caught up. The sweep can still fall behind, and a migration to a new center can
+still start with a backlog.
 
 ## Wrong guesses
 
 - **Sorting the backlog** should have let consecutive rows share cached nodes. It gained nothing, and
   was removed.
-- **The starting point was a regression.** Vacant words and the branch for in-place reads had raised
-  a build of 3 M rows to 527 and 533 CPU-s, from 443 on another machine. The record lookup had stopped
-  being inlined, and every expansion compacted its list first. At 1 M rows, the last row of the table
+- **The starting point was a regression.** Vacant words and the branch for in-place reads had slowed
+  linking, which both tables hide. The record lookup had stopped being inlined,
+  and every expansion compacted its list first. At 1 M rows, the last row of the table
   was therefore no faster than the code before journal 027: 159 against 140 CPU-s to build, and 266
   against 255 µs per replacement. A search now treats a vacant word as an edge to the node itself.
   Six builds of 100,000 rows took a median of 9.1 s without that, 7.7 s with it, and 7.9 s originally.
@@ -64,4 +76,5 @@ Half of the time in `expand_beam` is spent in the prefetch instructions themselv
 address translation, not bandwidth. Fewer pages per search would need slots ordered by locality.
 
 After churn at 1 M rows, a search for a row's own vector missed 154 and 224 of 99,611 rows, against 125
-and 126 before these changes. Recall was 0.963 to 0.976, against 0.969 to 0.976. The cause is not known.
+and 126 before these changes; after the 3 M builds, 248 against 132 of 300,000.
+Recall after churn was 0.963 to 0.976, against 0.969 to 0.976. The cause is not known.

@@ -19,6 +19,8 @@ const CENTER_SAMPLE_SIZE: usize = 64;
 const MIN_CENTER_GAIN: f64 = 4.0;
 /// Copying pauses while the new table has this many unlinked rows.
 const MAX_UNLINKED_COUNT: usize = 2048;
+/// Shrinking does not start while the old table has this many unlinked rows.
+const MAX_INITIAL_UNLINKED_COUNT: usize = 256;
 /// Cost of copying one row, in the unit of `STEP_BUDGET`.
 const COPY_COST: usize = 150;
 
@@ -43,6 +45,8 @@ impl Migration {
         let state = table.state.lock();
         let (live_count, append_count) = (state.get_live_count(), state.append_count);
         let is_sparse = state.slot_count as usize >= live_count * 5 / 3 + MIN_UNUSED_SLOT_COUNT;
+        // The old table's unlinked rows would stay unlinked, and block writes, until the end.
+        let should_shrink = is_sparse && state.get_unlinked_count() < MAX_INITIAL_UNLINKED_COUNT;
         drop(state);
 
         let mut center = None;
@@ -52,7 +56,7 @@ impl Migration {
             center = find_better_center(table, rows, &mut SmallRng::seed_from_u64(append_count));
         }
         let Some(center) =
-            center.or_else(|| is_sparse.then(|| table.quantizer.get_center().to_vec()))
+            center.or_else(|| should_shrink.then(|| table.quantizer.get_center().to_vec()))
         else {
             return false;
         };

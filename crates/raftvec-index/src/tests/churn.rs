@@ -150,3 +150,21 @@ fn sweep_of_a_large_table_advances_with_the_writes_and_bounds_the_slots() {
     fixture.assert_graph_is_connected();
     fixture.assert_recall(&generator.sample_clustered(100), 10, None);
 }
+
+/// The server refuses writes while `unlinked_count` is high.
+#[test]
+fn shrinking_a_table_does_not_keep_its_link_backlog_for_the_whole_migration() {
+    let mut generator = Generator::new(8, 1);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(30_000));
+    fixture.append_vectors(generator.sample_clustered(4000));
+    fixture.remove_rows(0..20_000);
+    let tenant = fixture.index.get_tenant(TENANT).unwrap();
+    while fixture.run_maintenance() {
+        let unlinked_count = fixture.index.get_unlinked_count();
+        assert!(
+            tenant.get_tables().previous.is_none() || unlinked_count < 4500,
+            "unlinked_count={unlinked_count}"
+        );
+    }
+    assert_eq!(tenant.get_tables().current.state.lock().slot_count, 14_000);
+}
