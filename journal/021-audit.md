@@ -110,3 +110,45 @@ configuration in every test run".
   author reports that the original hit a 420 s timeout without a violation, and that three other
   ignored checks were reduced because they had never finished. The larger bounds are unverified.
 - The other changes follow renamed or removed functions, move tests, or add assertions.
+
+## Second audit, after the recovery work
+
+A second model, which wrote none of the product, reviewed the changes from the tag `baseline` to
+commit 2ffbc82, and repeated the audit on that commit's release build.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 2395395: the checker skips reads that an unfinished history does not determine | As strict. Such a history always fails, and a complete one is checked in full. |
+| 821c54c, f0b9c29, 2dc1df4: model checks reduced, ignored or removed | **Less strict; undone.** See below. |
+| 839330f: the full disk test expected any one manifest instead of the same two | **Less strict; tightened.** Releasing the fallback is intended, and all three disks must be full now that a leader transfers leadership. The test requires exactly the newest manifest and a log that continues it. |
+| f575ffd: a linearizable read precedes the read with an ignored token | As strict. The token is still ahead of the log, so only the bug answers. |
+| 3a15ff5, b537c19: unfinished writes are recorded; a pause waits for the stop | Harness fixes. No assertion changed. |
+| b51d1a9, 450e6da and the fixed file hashes: new formats | Equivalent. The index fuzzer has twice the cases. A truncated index root must be refused; truncation of the other index files is left to their checksums. Replicas' files are compared after a restore, because deltas depend on when a replica saved. |
+| 2f7c293: a new pacing test allows 2 s to detect a long path | A weaker throughput bound, and not a fault test. The 2 s are the design's constant. Kept. |
+
+Two model checks run by default again, the growth check has two reboots again, and all three pass.
+The delayed-append check passes at its original two proposals (33,959,337 states, 270 s on four
+shared cores). The other four original bounds are back as ignored tests in the module `unverified`.
+**None of those has ever finished.** Two were tried again and stopped after 600 s without a
+violation. The auditor made these corrections, and nobody else has reviewed them.
+
+### Product changes
+
+The review read the background load, pipelined and paced appends, failure detection, fallback
+release, voter changes, mapped files, index and state deltas, the apply pipeline, recorded refusals
+and the new unsafe code. It did not read the changes to the transport, the transfer messages, the
+planner's estimates, the index's file layout planning or the metrics. It found no way to lose an
+acknowledged write or to answer wrongly within the fault model.
+
+- **A lease does not outlast a long pause.** If a node is paused for 45 s while a program opens a
+  mapped file for writing, the kernel admits the writer. The node aborts when it resumes, but that
+  races with reads, and it copied one more file before it checked. The check now comes first
+  (6259a2f). In 15 trials before that change, the node aborted before it answered any of 60 waiting
+  reads. The race remains, and `docs/guarantees.md` states it as a limit.
+- **A wrong guess.** State deltas depend on `imbl`'s map difference, which skips shared nodes. A
+  missed change would drop a deduplication record. In 117,000 random pairs of maps it missed none.
+- **The second of the remaining limits above is gone.** Every override raises the term (be2cf4b).
+
+Every test that `docs/guarantees.md` names exists.
