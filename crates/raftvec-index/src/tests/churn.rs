@@ -53,10 +53,12 @@ fn deleting_most_rows_keeps_recall_and_releases_memory() {
 #[test]
 fn unlinked_count_falls_during_a_migration() {
     let mut generator = Generator::new(DIMENSION, 2);
-    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(60_000));
-    fixture.remove_rows(0..40_000);
+    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(20_000));
     fixture.append_vectors(generator.sample_clustered(10_000));
     let tenant = fixture.index.get_tenant(TENANT).unwrap();
+    // As after a change of center, which does not wait for the backlog.
+    let context = tenant.get_tables().current.context.clone();
+    tenant.replace_table(crate::table::Table::new(context, vec![0.0; DIMENSION]));
     let mut unlinked_counts = Vec::new();
     while fixture.run_maintenance() && tenant.get_tables().previous.is_some() {
         unlinked_counts.push(fixture.index.get_unlinked_count());
