@@ -55,7 +55,7 @@ cannot reach the disk also stops reporting itself as the leader.
 ## Open
 
 - After heavy overwrites, an idle replica keeps a fallback snapshot that shares no files with the
-  newest, and the log between them. One more save when idle would release both.
+  newest, and the log between them. Entry 032 fixes this.
 - Deletes free no space if one shard's compacted segments exceed the free space. That needs
   compaction in steps, with a snapshot after each.
 - Tenants of one node share its read queue, so a saturated node refuses small tenants too.

@@ -15,7 +15,7 @@ incremental snapshots, and the changes below except the last two.
 
 | Phase | Before | After | Roofline |
 |---|---|---|---|
-| Process start and log open | not timed; 24 files of 64 MiB | 9 ms for the log; 3 files of 16 MiB | |
+| Process start and log open | not timed | 9 ms for the log; 3 files of 16 MiB | |
 | Restore | 6,082 ms | 390 ms | |
 | Replay of the local log | 623 ms | 15 ms | |
 | Catch-up, about 42,000 operations | 406 ms | 226 ms | 42 ms at 1 M operations/s |
