@@ -81,4 +81,4 @@ needed the override.
 
 A voter change is now reported as complete only when a majority of the new voters have synced the
 commit position. `removed_voter_is_not_awaited_after_the_leader_loses_its_disk` is the regression
-test. One failure in 20,000 seeds shows that 10,000 clean seeds do not exhaust this simulator.
+test. One failure in the first 45,000 seeds shows that 10,000 clean seeds do not exhaust this simulator.

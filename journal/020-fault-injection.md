@@ -101,3 +101,16 @@ reads after the first unresolved write. Complete histories are checked as strict
 - More than half of all reads fail. Many are sent to a node that has no replica of the tenant's
   shards (60% of the failures in one five-node run), which tests little.
 - Sixteen dimensions make recall easy. The check finds a wrong index, not a poorly tuned one.
+
+## Repeat after the recovery work
+
+Incremental snapshots, mapped loading, the planner and pacing changed most recovery paths, so the
+runs were repeated with the same workload and checker.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| Seeded faults | `a27df52` | 12 seeds, 720 faults | no violation |
+| Seeded faults | `86e8e63` | 12 seeds, 1,200 faults | no violation |
+| Simulation | `a27df52` | 35,000 seeds | one deadlock (015) |
+| Simulation | `2ffbc82` | seeds 115,000 to 124,999, which include that one | no violation |
+| Real power loss, default settings | `2ffbc82` | 9 of one node and 9 of all five, in 200 s; 19,916 acknowledged writes | no violation |

@@ -59,3 +59,15 @@ cannot reach the disk also stops reporting itself as the leader.
 - Deletes free no space if one shard's compacted segments exceed the free space. That needs
   compaction in steps, with a snapshot after each.
 - Tenants of one node share its read queue, so a saturated node refuses small tenants too.
+
+## The misses, after the recovery work
+
+One run at full size on `86e8e63`, one scenario at a time on an 8-core VM. The earlier p99 figures
+came from shared cores, so part of their improvement is the idle machine.
+
+| Scenario | Result |
+|---|---|
+| 100,000 items overwritten 20 times | Restart 0.28 s before and 0.29 s after; idle disk use 122 and 107 MB |
+| Restart with a cold page cache | p99 6 ms, no failed query |
+| Eight transfers on capped links | 347 MB in 16.7 s, p99 22 ms |
+| Volume 95% full, half deleted | Passes; snapshot files 70 to 119 MB |
