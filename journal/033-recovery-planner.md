@@ -31,7 +31,7 @@ from the snapshot in which each file first appeared. It does not know the link's
 slower than the disk it chooses a transfer too early.
 
 A transfer fetches a subset of what an empty disk fetches, and the local load runs beside it. No
-backlog should therefore cost much more than an empty disk.
+backlog should therefore cost much more than an empty disk at the same moment.
 
 A planner on the returning replica was rejected without being built: downloading before Raft starts
 would bypass the comparison with the leader's history.
@@ -51,3 +51,8 @@ reached full speed after 11.8 s. It transferred 1,760 MiB in 4.7 s. The run was 
 p99 of 114 ms. It predates the lag rule of entry 032. The target of 3 s is missed: those bytes would
 need over 1 GB/s. Replaying to serve and adopting the index afterwards might meet it, and is not
 built. The backlog of 40 M operations was not run for this entry.
+
+One run with the same ratio, 2.7 M operations on 200,000 rows, served after 2.3 s, and was invalid
+with a p99 of 156 ms. An empty disk took 0.74 s before those writes, so the bound of 1.5 times is
+missed. The peers' snapshot had grown: the transfer was 854 MiB against 182 MiB. Which of its files
+grew was not examined.
