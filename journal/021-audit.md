@@ -114,7 +114,8 @@ configuration in every test run".
 ## Second audit, after the recovery work
 
 A second model, which wrote none of the product, reviewed the changes from the tag `baseline` to
-commit 2ffbc82, and repeated the audit on that commit's release build.
+commit 7b327cd. It repeated the audit on release builds of that commit and of 2ffbc82, which lacks
+one fix to the index.
 
 ### Changed tests
 
@@ -152,3 +153,31 @@ acknowledged write or to answer wrongly within the fault model.
 - **The second of the remaining limits above is gone.** Every override raises the term (be2cf4b).
 
 Every test that `docs/guarantees.md` names exists.
+
+### The repeat
+
+The first audit's client and checker ran unchanged, on virtual machines with four or eight cores.
+
+| Commit | Runs | Faults | Acknowledged | Refused | Unknown | Reads checked | Migrations | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 2ffbc82 | 12 | 180 | 45,834 | 4,791 | 311 | 80,742 | 119 | 0 |
+| 7b327cd | 6 | 90 | 19,981 | 2,179 | 170 | 35,616 | 56 | 0 |
+
+On both builds the two override cases, the deleted collection, the bad input and the four recall
+data sets passed. The lowest mean recall was 0.975 and 0.995, both on Gaussian data.
+
+Those shards are too small for mapped files, index deltas or pipelining, so a new scenario used
+300,000 rows of 96 dimensions on three nodes, with one sequential writer. Each run had 12
+recoveries, each after at least 30,000 missed operations: a restart, repeated kills during the load,
+a restart of all nodes with and without markers, the loss of each peer during catch-up, an empty
+disk, an old disk, interrupted transfers, damaged index files, damaged row files, and mapped files
+that were overwritten or truncated while the node served. It checked each replica's first answers
+against brute force, then its count and 3,000 rows, and replayed old idempotency keys.
+
+| Commit | Runs | Recoveries | Damaged files | Queries | Rows read | Lowest recall of 100 queries | Violations |
+|---|---|---|---|---|---|---|---|
+| 2ffbc82 | 4 | 48 | 485 | 16,000 | 456,000 | 0.976 | 0 |
+| 7b327cd | 2 | 24 | 268 | 8,000 | 228,000 | 0.980 | 0 |
+
+Still not covered: loss of unsynced pages, full disks, gRPC clients, TLS, client expiry and high
+rates. The review also missed the write stall during a table migration (journal 019).
