@@ -15,6 +15,7 @@ The measured build is `8965aea`. The few product commits after it were not timed
 
 These are the only runs that alternate with Qdrant. Qdrant's third `restart` is absent: its cold half
 did not serve within the 150 s timeout, and the figure of its warm half was lost with the run.
+The series was stopped for lack of time before Qdrant's idle `restart` had finished.
 
 | System | Recovery | Serve, s | Full speed, s | GB | Query p99, ms | Write p99, ms | Failed conditions |
 |---|---|---|---|---|---|---|---|
@@ -35,6 +36,9 @@ did not serve within the 150 s timeout, and the figure of its warm half was lost
 | `8965aea` | empty disk | 2.42 | 29.2 | 3.24 | 10 | 51 |  |
 | Qdrant | empty disk | 33.78 | 33.8 |  | 4295 | 29038 | history, query_p99 |
 | `8965aea` | empty disk, idle | 4.39 | 6.4 | 3.25 | 26 | 0 |  |
+| Qdrant | empty disk, idle | 22.44 | 22.4 |  | 303 | 0 | query_p99 |
+| `8965aea` | warm, idle | 0.31 | 0.8 |  | 5 | 0 |  |
+| `8965aea` | cold, idle | 1.08 | 26.2 |  | 7 | 0 |  |
 
 ## Qdrant alone: machine A
 
@@ -185,7 +189,11 @@ Ratios below 1 show the noise of a p99 over 20 s.
 Reading the code gave a likely cause for each. An index table migration kept the old table's
 200,000 unlinked rows in the count that throttles writes, until the whole table was rebuilt
 (`2ffbc82`, `7b327cd`). The scrub pinned replaced snapshots for its whole pass (`ea8045b`); the
-first guess had been that the migration held those files. The fixes have not been confirmed at full size.
+first guess had been that the migration held those files.
+
+With `2ffbc82`, one run of 10 M operations finished, with about 5 GB on each disk. The replica served after
+10.1 s and 4.3 GB. The run is invalid: query p99 was 67 ms, and full speed took over 60 s. Memory
+was 3.4 times the raw vectors.
 
 ## Other findings
 
