@@ -65,5 +65,5 @@ Under full-speed replacements at 3 M rows, all writes stopped for over 120 s aft
 with 200,208 vectors reported as unlinked. By our reading of the code, sweeps had fallen behind, the
 table was replaced, and the old table's backlog stayed in the count for the whole migration, so the
 throttle never saw progress. That backlog now counts in proportion to the rows left to copy. A unit
-test covers the count; the long run has not been repeated. Sweeps still have no backpressure of
+test covers the count, and a run of 10 M operations has since finished (026). Sweeps still have no backpressure of
 their own, and sustained full-speed writes can delay the end of a migration.

@@ -113,4 +113,5 @@ runs were repeated with the same workload and checker.
 | Seeded faults | `86e8e63` | 12 seeds, 1,200 faults | no violation |
 | Simulation | `a27df52` | 35,000 seeds | one deadlock (015) |
 | Simulation | `2ffbc82` | seeds 115,000 to 124,999, which include that one | no violation |
+| Simulation | `86e8e63` | 20,000 new seeds | no violation |
 | Real power loss, default settings | `2ffbc82` | 9 of one node and 9 of all five, in 200 s; 19,916 acknowledged writes | no violation |
