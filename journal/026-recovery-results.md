@@ -195,6 +195,12 @@ With `2ffbc82`, one run of 10 M operations finished, with about 5 GB on each dis
 10.1 s and 4.3 GB. The run is invalid: query p99 was 67 ms, and full speed took over 60 s. Memory
 was 3.4 times the raw vectors.
 
+With `86e8e63`, one run of 12 M operations finished too, and served after 10.6 s and 6.3 GB, more than
+twice the live data. It is invalid, with a query p99 of 104 ms. The returning node's memory was 4.4
+times the raw vectors and peaked at 6.9 times. Shrinking now waits for the link backlog, so we
+suspect that the index keeps growing for as long as full-speed writes outrun its sweeps. Sweeps need
+backpressure or more threads before the 40 M run.
+
 ## Other findings
 
 - At `9c45255`, a warm restart 10 s after the bulk load took 5.8 s, of which 4.7 s were replay: the
