@@ -214,10 +214,19 @@ backpressure or more threads before the 40 M run.
 - **Open: time to full speed** misses its limit (3 times the time to serve, or 5 s) in many runs. An
   idle replica used one extra core for 20 s or more after it returned.
 
+## Alternating with `baseline` on an idle machine
+
+`5bb5948` against the tag, seed 11, on a separate 32-core machine; the table is in
+`docs/benchmarks.md`. The gain is 1.4 to 2.0 times, far less than the other machines showed:
+`baseline` restarts there in 1.1 s instead of 5 to 6 s. The likely reason is that this machine keeps
+its memory from the host, so the first touch of a page is cheap. Qdrant was not run there and may be
+faster there too. All runs were valid, with a query p99 of at most 42 ms, which suggests that the
+invalid runs above came from shared cores or disks. Full speed after a warm restart took 14 to 16 s
+(`baseline`: 16 to 39 s), and 2 to 4 s after `empty-disk` and `backlog`.
+
 ## Not run
 
 - `backlog` and `snapshot` alternating with Qdrant, and any alternating run with 188 tenants.
-- Three valid runs of `empty-disk` and of `backlog` with one tenant under load.
-- Runs that alternate with `baseline`.
+- Runs that alternate with `baseline` for `snapshot`, and with 188 tenants.
 - The whole 40 M backlog.
 - 3.1 M x 768-d, and two generations of 40 GB.
