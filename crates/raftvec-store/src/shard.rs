@@ -165,6 +165,11 @@ impl Shard {
         })
     }
 
+    /// Like [`read`](Self::read) for each of `requests`, in order.
+    pub fn read_batch(&self, requests: &[&ReadRequest]) -> Vec<Result<ReadResponse>> {
+        requests.iter().map(|request| self.read(request)).collect()
+    }
+
     /// Returns whether the tenant has been declared or written on this shard. From then on, its
     /// layout never changes. The empty name is always known.
     pub fn has_tenant(&self, name: &str) -> bool {
