@@ -93,10 +93,17 @@ impl Compare {
     }
 
     fn list_candidates(&self) -> Result<Vec<Candidate>> {
-        let mut systems: Vec<Box<dyn System>> = vec![Box::new(Raftvec(find_raftvec_binary()?))];
+        let interface = self.options.interface;
+        let mut systems: Vec<Box<dyn System>> = vec![Box::new(Raftvec {
+            binary: find_raftvec_binary()?,
+            interface,
+        })];
         for path in &self.raftvec_binary {
             ensure!(path.is_file(), "--raftvec-binary={path:?} is not a file");
-            systems.push(Box::new(Raftvec(path.clone())));
+            systems.push(Box::new(Raftvec {
+                binary: path.clone(),
+                interface,
+            }));
         }
         systems.extend(self.qdrant.create_system(&self.options)?);
         let candidates = systems.into_iter().map(|system| Candidate {

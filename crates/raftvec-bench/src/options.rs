@@ -5,13 +5,22 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use raftvec_client::GrpcConfig;
-use raftvec_harness::{Dataset, LoadRates};
+use raftvec_harness::{Dataset, Distribution, LoadRates, VectorFile};
 use raftvec_server::{CA_CERTIFICATE_FILE, read_api_key, read_credential_file};
 use serde::Serialize;
 use tonic::transport::{Certificate, ClientTlsConfig};
 
 use crate::system::System;
+
+/// The API that raftvec's queries and writes use.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Interface {
+    Grpc,
+    Http,
+}
 
 /// The options of every scenario.
 #[derive(Clone, clap::Args, Serialize)]
@@ -25,6 +34,21 @@ pub struct CommonOptions {
     /// Values in each vector
     #[arg(long, default_value_t = 128)]
     pub dimension: usize,
+    /// Embedding generations; every row has a vector of each
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=2))]
+    pub generations: u64,
+    /// Give items string ids and payloads with two indexed fields, on which a third of the queries filter
+    #[arg(long)]
+    pub payloads: bool,
+    /// Use isotropic Gaussian vectors
+    #[arg(long)]
+    pub isotropic: bool,
+    /// Use the rows of this float32 .npy matrix as vectors
+    #[arg(long, value_name = "FILE", conflicts_with = "isotropic")]
+    pub vectors_file: Option<PathBuf>,
+    /// The API for queries and writes to a local raftvec cluster
+    #[arg(long, value_enum, default_value_t = Interface::Grpc)]
+    pub interface: Interface,
     /// Seed of the data, the queries and the writes
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -43,18 +67,39 @@ impl CommonOptions {
     }
 
     pub fn create_dataset(&self) -> Result<Dataset> {
-        Dataset::new(self.seed, self.rows, self.tenants, self.dimension, 1)
+        let mut dataset = Dataset::new(
+            self.seed,
+            self.rows,
+            self.tenants,
+            self.dimension,
+            self.generations,
+        )?;
+        dataset.has_payloads = self.payloads;
+        if let Some(path) = &self.vectors_file {
+            dataset.distribution =
+                Distribution::File(VectorFile::load(path, &dataset.corpus, self.dimension)?);
+        } else if self.isotropic {
+            dataset.distribution = Distribution::Isotropic;
+        }
+        Ok(dataset)
     }
 
     /// Returns the arguments that select the same dataset and phase length.
-    pub fn list_arguments(&self) -> [String; 5] {
-        [
+    pub fn list_arguments(&self) -> Vec<String> {
+        let mut arguments = vec![
             format!("--rows={}", self.rows),
             format!("--tenants={}", self.tenants),
             format!("--dimension={}", self.dimension),
             format!("--seed={}", self.seed),
             format!("--phase-s={}", self.phase_s),
-        ]
+            format!("--generations={}", self.generations),
+            format!("--interface={:?}", self.interface).to_lowercase(),
+        ];
+        arguments.extend(self.payloads.then(|| "--payloads".to_owned()));
+        arguments.extend(self.isotropic.then(|| "--isotropic".to_owned()));
+        let vectors_file = self.vectors_file.as_ref();
+        arguments.extend(vectors_file.map(|path| format!("--vectors-file={}", path.display())));
+        arguments
     }
 }
 

@@ -1,9 +1,11 @@
 //! The `search` scenario.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
-use raftvec_harness::{LatencySummary, LoadRates, OpenLoop, Workload};
+use anyhow::{Result, ensure};
+use raftvec_harness::{LatencySummary, LoadRates, OpenLoop, QueryMix, Workload};
 use serde::Serialize;
 
 use crate::closed_loop::run_closed_loop;
@@ -20,8 +22,49 @@ pub struct Search {
     /// Upserts and deletes per second beside the queries
     #[arg(long, default_value_t = 0)]
     write_rate: u32,
+    /// Send this many queries per second on a schedule, instead of saturating the servers
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    query_rate: Option<u32>,
+    /// Share of the queries that carry a session token
+    #[arg(long, default_value_t = QueryMix::default().token_percent, value_parser = clap::value_parser!(u8).range(..=100))]
+    token_percent: u8,
+    /// Neighbors of every query [default: 10, or 40 for the filtered queries of --payloads]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    k: Option<u16>,
+    /// Filter every query to this fraction of the rows
+    #[arg(long, value_name = "FRACTION", requires = "payloads", value_parser = parse_selectivity)]
+    selectivity: Option<f64>,
     #[command(flatten)]
     cluster: ClusterSelection,
+}
+
+fn parse_selectivity(text: &str) -> Result<f64> {
+    let fraction = text.parse()?;
+    ensure!(
+        (0.001..=1.0).contains(&fraction),
+        "it must be between 0.001 and 1"
+    );
+    Ok(fraction)
+}
+
+impl Search {
+    /// Returns the time from before the first query until after the last response.
+    async fn send_queries(&self, workload: &Arc<Workload>, duration: Duration) -> Range<Duration> {
+        let Some(queries_per_s) = self.query_rate else {
+            return run_closed_loop(workload, self.concurrency, duration, send_query).await;
+        };
+        let started_at = workload.get_time();
+        let load = OpenLoop::start(
+            workload,
+            LoadRates {
+                queries_per_s,
+                operations_per_s: 0,
+            },
+        );
+        tokio::time::sleep(duration).await;
+        load.stop().await;
+        started_at..workload.get_time()
+    }
 }
 
 /// The CPU figures cover all server processes, and are absent with `--addresses`.
@@ -49,8 +92,13 @@ impl Scenario for Search {
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<SearchFigures> {
         let (workload, duration) = (&testbed.workload, testbed.phase_duration);
+        workload.set_query_mix(QueryMix {
+            token_percent: self.token_percent,
+            k: self.k.map(usize::from),
+            selectivity: self.selectivity,
+        });
         testbed.log_step("warming up");
-        run_closed_loop(workload, self.concurrency, duration / 5, send_query).await;
+        self.send_queries(workload, duration / 5).await;
         // The first queries start a calibration, which would last into the measurement if it had
         // to share the cores with further queries.
         testbed.wait_until_idle().await?;
@@ -59,16 +107,17 @@ impl Scenario for Search {
             operations_per_s: self.write_rate,
         };
         let writes = OpenLoop::start(workload, rates);
-        run_closed_loop(workload, self.concurrency, duration / 5, send_query).await;
+        self.send_queries(workload, duration / 5).await;
 
         testbed.log_step("measuring queries");
         let initial_cpu_s = testbed.get_cpu_seconds()?;
-        let window = run_closed_loop(workload, self.concurrency, duration, send_query).await;
+        let window = self.send_queries(workload, duration).await;
         let cpu_s = testbed
             .get_cpu_seconds()?
             .zip(initial_cpu_s)
             .map(|(end, start)| end - start);
         writes.stop().await;
+        workload.set_query_mix(QueryMix::default());
 
         let queries = workload.summarize_queries(&window);
         let answered_count = queries.get_success_count() as f64;

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use async_trait::async_trait;
 use raftvec_client::GrpcConfig;
-use raftvec_harness::{Database, Dataset, LocalCluster, LocalNode, RaftvecDatabase};
+use raftvec_harness::{Database, Dataset, HttpDatabase, LocalCluster, LocalNode, RaftvecDatabase};
+
+use crate::options::Interface;
 
 /// A server binary, and how to form a cluster of it.
 #[async_trait(?Send)]
@@ -34,12 +36,15 @@ pub trait RowCache {
 }
 
 /// A `raftvec` binary with default settings.
-pub struct Raftvec(pub PathBuf);
+pub struct Raftvec {
+    pub binary: PathBuf,
+    pub interface: Interface,
+}
 
 #[async_trait(?Send)]
 impl System for Raftvec {
     fn get_binary(&self) -> PathBuf {
-        self.0.clone()
+        self.binary.clone()
     }
 
     async fn start_cluster(
@@ -51,6 +56,9 @@ impl System for Raftvec {
         cluster.initialize().await?;
         let addresses = cluster.list_grpc_addresses();
         let database = RaftvecDatabase::create(&addresses, &GrpcConfig::default(), dataset).await?;
-        Ok(Box::new(database))
+        Ok(match self.interface {
+            Interface::Grpc => Box::new(database),
+            Interface::Http => Box::new(HttpDatabase::new(database)?),
+        })
     }
 }

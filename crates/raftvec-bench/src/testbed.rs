@@ -160,7 +160,10 @@ pub fn run_scenario(scenario: &impl Scenario) -> Result<()> {
     }
     let system = match selection.qdrant.create_system(options)? {
         Some(qdrant) => qdrant,
-        None => Box::new(Raftvec(find_raftvec_binary()?)),
+        None => Box::new(Raftvec {
+            binary: find_raftvec_binary()?,
+            interface: options.interface,
+        }),
     };
     runtime.block_on(async {
         let mut deployment = Deployment::start(system.as_ref(), &node_cores, options).await?;

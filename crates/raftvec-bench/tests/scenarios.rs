@@ -117,6 +117,19 @@ fn search_is_correct_beside_writes() {
     assert_positive(&report, &["queries_per_cpu_s", "queries_per_s"]);
 }
 
+#[test]
+fn search_checks_filters_and_payloads_of_two_generations_over_each_interface() {
+    for interface in ["grpc", "http"] {
+        let report = run_scenario(&format!(
+            "search --tenants 3 --payloads --generations 2 --interface {interface} --query-rate 200 --write-rate 400"
+        ));
+        assert!(
+            report["check"]["recall"]["filtered"]["mean"].as_f64() >= Some(0.95),
+            "{report}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn ingest_uses_given_addresses_and_deletes_its_collection() {
     let cluster = LocalCluster::start(ClusterOptions::new(find_raftvec_binary().unwrap(), 1))

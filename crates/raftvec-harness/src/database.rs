@@ -4,13 +4,17 @@ use anyhow::Result;
 use async_trait::async_trait;
 use raftvec_synthetic::Neighbor;
 
-/// An item without a payload.
+use crate::{Payload, QueryParameters};
+
+/// An item.
 #[derive(Clone, Debug)]
 pub struct Row {
     /// Unique within a tenant.
     pub id: u64,
     /// One for each generation of the dataset, in that order.
     pub vectors: Vec<Vec<f32>>,
+    /// Present if the dataset has payloads.
+    pub payload: Option<Payload>,
 }
 
 /// Why a write was not acknowledged.
@@ -22,7 +26,7 @@ pub struct WriteError {
     pub message: String,
 }
 
-/// A query for the [`crate::NEIGHBOR_COUNT`] nearest rows by cosine.
+/// A query for the nearest rows by cosine.
 #[derive(Clone, Debug)]
 pub struct QueryRequest {
     /// Index of the tenant.
@@ -31,11 +35,22 @@ pub struct QueryRequest {
     pub generation_index: usize,
     /// Of unit length.
     pub vector: Vec<f32>,
+    /// The number of neighbors, the filter and the projection.
+    pub parameters: QueryParameters,
     /// With the token, the answer must reflect the session's acknowledged writes. Without, it
     /// must reflect all acknowledged writes.
     pub uses_token: bool,
     /// The only replica that may answer. `None` leaves the choice to the client.
     pub replica_index: Option<usize>,
+}
+
+/// The response to a query.
+#[derive(Clone, Debug, Default)]
+pub struct Answer {
+    /// Nearest first.
+    pub hits: Vec<Neighbor>,
+    /// The [`crate::hash_payload`] of each returned payload.
+    pub payload_hashes: Vec<u32>,
 }
 
 /// What a replica reports about itself.
@@ -64,8 +79,8 @@ pub trait Database: Send + Sync {
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError>;
     /// Deletes the rows with `ids`.
     async fn delete_rows(&self, tenant: u32, ids: &[u64]) -> Result<(), WriteError>;
-    /// Returns the hits, nearest first.
-    async fn find_neighbors(&self, request: QueryRequest) -> Result<Vec<Neighbor>>;
+    /// Answers a query.
+    async fn find_neighbors(&self, request: QueryRequest) -> Result<Answer>;
     /// Returns one replica's live rows among `ids`, with all of the session's writes applied.
     async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>>;
     /// Counts one replica's live rows, with all of the session's writes applied.

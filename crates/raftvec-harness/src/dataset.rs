@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use raftvec_api::limits::MAX_DIMENSION;
-use raftvec_synthetic::{Corpus, Model, Passage};
+use raftvec_synthetic::{Corpus, Latent, Model, Passage};
 
-use crate::Row;
+use crate::{Payload, Row, VectorFile};
 
 /// An embedding generation.
 pub struct Generation {
@@ -12,6 +12,16 @@ pub struct Generation {
     pub name: String,
     /// Produces the vectors.
     pub model: Model,
+}
+
+/// Where the vectors come from.
+pub enum Distribution {
+    /// The models' projections of the corpus.
+    Topics,
+    /// Independent Gaussian values, which have no structure that an index could use.
+    Isotropic,
+    /// The same rows of a file for every generation.
+    File(VectorFile),
 }
 
 /// Determines every vector of a run.
@@ -22,6 +32,10 @@ pub struct Dataset {
     pub corpus: Corpus,
     /// Every row has a vector of each.
     pub generations: Vec<Generation>,
+    /// [`Distribution::Topics`] by default.
+    pub distribution: Distribution,
+    /// Whether items have string ids and payloads. False by default.
+    pub has_payloads: bool,
 }
 
 /// Determines the tenant and the vector of a query.
@@ -58,6 +72,8 @@ impl Dataset {
             seed,
             corpus: Corpus::new(seed, row_count, tenant_count),
             generations: generations.collect(),
+            distribution: Distribution::Topics,
+            has_payloads: false,
         })
     }
 
@@ -71,21 +87,22 @@ impl Dataset {
     }
 
     pub(crate) fn generate_row(&self, passage: Passage) -> Row {
-        let latent = self.corpus.generate_passage(passage);
-        let vectors = self
-            .generations
-            .iter()
-            .map(|generation| generation.model.embed(&latent));
+        let (source, latent) = (
+            QuerySource::Passage(passage),
+            self.corpus.generate_passage(passage),
+        );
+        let vectors =
+            (0..self.generations.len()).map(|index| self.embed_latent(source, &latent, index));
         Row {
             id: passage.id,
             vectors: vectors.collect(),
+            payload: self.has_payloads.then(|| Payload::new(passage)),
         }
     }
 
     pub(crate) fn embed_passage(&self, passage: Passage, generation_index: usize) -> Vec<f32> {
-        self.generations[generation_index]
-            .model
-            .embed(&self.corpus.generate_passage(passage))
+        self.embed_query(QuerySource::Passage(passage), generation_index)
+            .1
     }
 
     /// Returns the tenant and the vector of a query.
@@ -100,9 +117,21 @@ impl Dataset {
                 (passage.tenant, self.corpus.generate_passage(passage))
             }
         };
-        (
-            tenant,
-            self.generations[generation_index].model.embed(&latent),
-        )
+        (tenant, self.embed_latent(source, &latent, generation_index))
+    }
+
+    fn embed_latent(
+        &self,
+        source: QuerySource,
+        latent: &Latent,
+        generation_index: usize,
+    ) -> Vec<f32> {
+        let model = &self.generations[generation_index].model;
+        match (&self.distribution, source) {
+            (Distribution::Topics, _) => model.embed(latent),
+            (Distribution::Isotropic, _) => model.sample_isotropic(latent),
+            (Distribution::File(file), QuerySource::Sample(index)) => file.get_query(index),
+            (Distribution::File(file), QuerySource::Passage(passage)) => file.get_passage(passage),
+        }
     }
 }

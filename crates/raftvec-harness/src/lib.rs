@@ -8,29 +8,37 @@ mod check;
 mod database;
 mod dataset;
 mod full_speed;
+mod http_database;
 mod local;
 mod open_loop;
+mod payload;
+mod query_mix;
 mod raftvec_database;
 mod record;
 mod recovery;
+mod vector_file;
 mod wait;
 mod workload;
 mod write_stream;
 
 pub use check::{Recall, Verdict, check_run};
-pub use database::{Database, QueryRequest, ReplicaState, Row, WriteError};
-pub use dataset::{Dataset, Generation};
+pub use database::{Answer, Database, QueryRequest, ReplicaState, Row, WriteError};
+pub use dataset::{Dataset, Distribution, Generation};
+pub use http_database::HttpDatabase;
 pub use local::{
     ClusterOptions, DiskCopy, LocalCluster, LocalNode, MemoryUsage, find_raftvec_binary,
     list_allowed_cores, pin_current_thread,
 };
 pub use open_loop::{LoadRates, OpenLoop};
+pub use payload::{BUCKET_FIELD, LANGUAGE_FIELD, Payload, RowFilter, TEXT_FIELD, hash_payload};
+pub use query_mix::{QueryMix, QueryParameters};
 pub use raftvec_database::RaftvecDatabase;
 pub use record::LatencySummary;
 pub use recovery::{MAX_QUERY_P99_MS, Recovery, RecoveryPlan, measure_recovery};
+pub use vector_file::VectorFile;
 pub use wait::wait_until;
 pub use workload::{QueryPlan, Workload};
 pub use write_stream::{WRITE_BATCH_SIZE, WriteBatch};
 
-/// The number of neighbors that every query asks for.
+/// The number of neighbors that a query asks for by default.
 pub const NEIGHBOR_COUNT: usize = 10;

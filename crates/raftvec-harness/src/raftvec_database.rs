@@ -9,16 +9,20 @@ use raftvec_api::read_request::Operation as ReadOperation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::write_request::Operation as WriteOperation;
 use raftvec_api::{
-    CollectionSpec, Count, GenerationSpec, Get, IdList, Item, Metric, Node, Projection, Query,
-    ReadRequest, SessionToken, Target, Upsert, Vector, WriteRequest,
+    CollectionSpec, Count, Filter, GenerationSpec, Get, IdList, Item, ItemId, Metric, Node,
+    Projection, Query, ReadRequest, SessionToken, Target, Upsert, Vector, WriteRequest, item_id,
 };
 use raftvec_client::{Client, GrpcConfig, RequestOptions};
 use raftvec_synthetic::Neighbor;
 
-use crate::{Database, Dataset, NEIGHBOR_COUNT, QueryRequest, ReplicaState, Row, WriteError};
+use crate::{
+    Answer, BUCKET_FIELD, Database, Dataset, LANGUAGE_FIELD, QueryRequest, ReplicaState, Row,
+    RowFilter, WriteError, hash_payload,
+};
 
 /// One task on each side drives a connection, so a single one cannot saturate a node's cores.
 const CONNECTIONS_PER_NODE: usize = 4;
+const STRING_ID_PREFIX: &str = "help-center/passage-";
 
 /// A session on a raftvec collection.
 pub struct RaftvecDatabase {
@@ -30,6 +34,7 @@ struct Collection {
     spec: CollectionSpec,
     clients: Vec<Client>,
     replica_nodes: Vec<Node>,
+    has_string_ids: bool,
 }
 
 impl RaftvecDatabase {
@@ -64,6 +69,7 @@ impl RaftvecDatabase {
                 spec,
                 clients,
                 replica_nodes,
+                has_string_ids: dataset.has_payloads,
             }),
             token: Mutex::new(SessionToken::new(created.uuid, 0, 0)),
         })
@@ -73,7 +79,34 @@ impl RaftvecDatabase {
         &self.collection.clients[rand::random_range(..CONNECTIONS_PER_NODE)]
     }
 
-    fn build_target(&self, tenant: u32) -> Target {
+    pub(crate) fn copy_session(&self) -> Self {
+        Self {
+            collection: self.collection.clone(),
+            token: Mutex::new(self.get_token()),
+        }
+    }
+
+    pub(crate) fn get_token(&self) -> SessionToken {
+        self.token.lock().clone()
+    }
+
+    pub(crate) fn get_replica_node(&self, replica_index: usize) -> &Node {
+        &self.collection.replica_nodes[replica_index]
+    }
+
+    pub(crate) fn get_generation_name(&self, generation_index: usize) -> &str {
+        &self.collection.spec.generations[generation_index].name
+    }
+
+    pub(crate) fn encode_id(&self, id: u64) -> ItemId {
+        if self.collection.has_string_ids {
+            format!("{STRING_ID_PREFIX}{id}").into()
+        } else {
+            id.into()
+        }
+    }
+
+    pub(crate) fn build_target(&self, tenant: u32) -> Target {
         let spec = &self.collection.spec;
         Target {
             collection: spec.name.clone(),
@@ -86,7 +119,7 @@ impl RaftvecDatabase {
         }
     }
 
-    fn merge_token(&self, token: Option<SessionToken>) {
+    pub(crate) fn merge_token(&self, token: Option<SessionToken>) {
         self.token.lock().merge(&token.unwrap_or_default());
     }
 
@@ -117,7 +150,7 @@ impl RaftvecDatabase {
     ) -> Result<ReadResult> {
         let request = ReadRequest {
             target: Some(self.build_target(tenant)),
-            tokens: Vec::from_iter(uses_token.then(|| self.token.lock().clone())),
+            tokens: Vec::from_iter(uses_token.then(|| self.get_token())),
             max_staleness_ms: None,
             operation: Some(operation),
         };
@@ -134,7 +167,10 @@ impl RaftvecDatabase {
         let generations = self.collection.spec.generations.iter();
         let vectors = generations.filter_map(|generation| item.find_vector(&generation.name));
         Ok(Row {
-            id: get_numeric_id(item)?,
+            id: decode_id(item.id.as_ref())?,
+            payload: (!item.payload.is_empty())
+                .then(|| serde_json::from_slice(&item.payload))
+                .transpose()?,
             vectors: vectors.map(Vector::to_floats).collect(),
         })
     }
@@ -155,9 +191,21 @@ fn build_collection_spec(dataset: &Dataset) -> CollectionSpec {
     }
 }
 
-fn get_numeric_id(item: &Item) -> Result<u64> {
-    let number = item.id.as_ref().and_then(|id| id.as_number());
-    number.with_context(|| format!("id={:?} is not a number", item.id))
+pub(crate) fn decode_id(id: Option<&ItemId>) -> Result<u64> {
+    let number = id.and_then(|id| match id.kind.as_ref()? {
+        item_id::Kind::Number(number) => Some(*number),
+        item_id::Kind::Text(text) => text.strip_prefix(STRING_ID_PREFIX)?.parse().ok(),
+    });
+    number.with_context(|| format!("id={id:?} was never written"))
+}
+
+fn encode_filter(filter: RowFilter) -> Filter {
+    let buckets = u64::from(filter.first_bucket)..=u64::from(filter.last_bucket);
+    let range = Filter::range(BUCKET_FIELD, buckets);
+    match filter.language {
+        Some(language) => Filter::and([range, Filter::match_any(LANGUAGE_FIELD, [language])]),
+        None => range,
+    }
 }
 
 #[async_trait]
@@ -167,17 +215,18 @@ impl Database for RaftvecDatabase {
     }
 
     fn fork_session(&self) -> Box<dyn Database> {
-        Box::new(Self {
-            collection: self.collection.clone(),
-            token: Mutex::new(self.token.lock().clone()),
-        })
+        Box::new(self.copy_session())
     }
 
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError> {
         let convert_row = |row: Row| {
             let vectors = self.collection.spec.generations.iter().zip(&row.vectors);
             Item {
-                id: Some(row.id.into()),
+                id: Some(self.encode_id(row.id)),
+                payload: row
+                    .payload
+                    .map(|payload| payload.to_json().into())
+                    .unwrap_or_default(),
                 vectors: vectors
                     .map(|(generation, values)| Vector::new(&generation.name, values))
                     .collect(),
@@ -190,16 +239,22 @@ impl Database for RaftvecDatabase {
     }
 
     async fn delete_rows(&self, tenant: u32, ids: &[u64]) -> Result<(), WriteError> {
-        let ids = ids.iter().map(|&id| id.into()).collect();
+        let ids = ids.iter().map(|&id| self.encode_id(id)).collect();
         self.send_write(tenant, WriteOperation::Delete(IdList { ids }))
             .await
     }
 
-    async fn find_neighbors(&self, request: QueryRequest) -> Result<Vec<Neighbor>> {
+    async fn find_neighbors(&self, request: QueryRequest) -> Result<Answer> {
+        let parameters = request.parameters;
         let generation = &self.collection.spec.generations[request.generation_index];
         let query = ReadOperation::Query(Query {
             vector: Some(Vector::new(&generation.name, &request.vector)),
-            k: NEIGHBOR_COUNT as u32,
+            k: parameters.k as u32,
+            filter: parameters.filter.map(encode_filter),
+            projection: parameters.returns_payloads.then_some(Projection {
+                payload: true,
+                vectors: false,
+            }),
             ..Query::default()
         });
         let response = self.send_read(
@@ -211,19 +266,24 @@ impl Database for RaftvecDatabase {
         let ReadResult::Query(result) = response.await? else {
             bail!("the response to a query is not a query result");
         };
-        let neighbors = result.hits.into_iter().map(|hit| {
-            let id = get_numeric_id(&hit.item.unwrap_or_default())?;
-            Ok(Neighbor {
-                id,
+        let mut answer = Answer::default();
+        answer.hits.reserve_exact(result.hits.len());
+        for hit in result.hits {
+            let item = hit.item.unwrap_or_default();
+            answer.hits.push(Neighbor {
+                id: decode_id(item.id.as_ref())?,
                 score: hit.score,
-            })
-        });
-        neighbors.collect()
+            });
+            if !item.payload.is_empty() {
+                answer.payload_hashes.push(hash_payload(&item.payload));
+            }
+        }
+        Ok(answer)
     }
 
     async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {
         let get = ReadOperation::Get(Get {
-            ids: ids.iter().map(|&id| id.into()).collect(),
+            ids: ids.iter().map(|&id| self.encode_id(id)).collect(),
             projection: Some(Projection {
                 payload: false,
                 vectors: true,

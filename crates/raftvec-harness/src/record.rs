@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use raftvec_synthetic::Neighbor;
 use serde::Serialize;
 
-use crate::{QueryPlan, WriteBatch, WriteError};
+use crate::{Answer, QueryPlan, WriteBatch, WriteError};
 
 /// The least latency that a failed request counts as.
 const FAILURE_LATENCY: Duration = Duration::from_secs(10);
+const QUERY_CHUNK_SIZE: usize = 4_096;
 
 pub struct WriteRecord {
     pub batch: WriteBatch,
@@ -25,18 +25,38 @@ pub struct QueryRecord {
     /// The answer must reflect the writes acknowledged before the start, and was received before
     /// the end.
     pub interval: Range<Duration>,
-    pub result: Result<Vec<Neighbor>, String>,
+    pub result: Result<Answer, String>,
 }
 
 #[derive(Default)]
 pub struct Record {
     pub writes: Vec<WriteRecord>,
-    pub queries: Vec<QueryRecord>,
+    /// Growing a single vector of millions of queries would pause the load generator.
+    query_chunks: Vec<Vec<QueryRecord>>,
 }
 
 impl Record {
+    pub fn push_query(&mut self, query: QueryRecord) {
+        match self.query_chunks.last_mut() {
+            Some(chunk) if chunk.len() < QUERY_CHUNK_SIZE => chunk.push(query),
+            _ => {
+                let mut chunk = Vec::with_capacity(QUERY_CHUNK_SIZE);
+                chunk.push(query);
+                self.query_chunks.push(chunk);
+            }
+        }
+    }
+
+    pub fn iter_queries(&self) -> impl Iterator<Item = &QueryRecord> {
+        self.query_chunks.iter().flatten()
+    }
+
+    pub fn take_queries(&mut self) -> Vec<QueryRecord> {
+        self.query_chunks.drain(..).flatten().collect()
+    }
+
     pub fn summarize_queries(&self, windows: &[Range<Duration>]) -> LatencySummary {
-        summarize_queries(self.queries.iter(), windows)
+        summarize_queries(self.iter_queries(), windows)
     }
 
     pub fn summarize_writes(&self, windows: &[Range<Duration>]) -> LatencySummary {

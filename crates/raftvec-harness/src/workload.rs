@@ -9,28 +9,28 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use raftvec_synthetic::Passage;
 
 use crate::dataset::QuerySource;
 use crate::record::{QueryRecord, Record, WriteRecord, summarize_queries};
 use crate::write_stream::{INITIAL_REVISION, WriteStream};
 use crate::{
-    Database, Dataset, LatencySummary, QueryRequest, ReplicaState, WriteBatch, wait_until,
+    Database, Dataset, LatencySummary, QueryMix, QueryParameters, QueryRequest, ReplicaState,
+    WriteBatch, wait_until,
 };
 
 const BULK_BATCH_BYTES: usize = 512 << 10;
 const BULK_CONCURRENCY: usize = 8;
 const BULK_RETRY_TIMEOUT: Duration = Duration::from_mins(2);
 const INDEXING_TIMEOUT: Duration = Duration::from_hours(2);
-/// One query in this many carries no token.
-const TOKENLESS_QUERY_PERIOD: u64 = 5;
 
 /// A query that has yet to be sent.
 #[derive(Clone, Copy, Debug)]
 pub struct QueryPlan {
     pub(crate) source: QuerySource,
     pub(crate) generation_index: usize,
+    pub(crate) parameters: QueryParameters,
     pub(crate) uses_token: bool,
     pub(crate) replica_index: Option<usize>,
     /// `None` for a probe, whose answer is checked but whose latency does not count.
@@ -47,6 +47,7 @@ pub struct Workload {
     created_at: Instant,
     write_stream: Mutex<WriteStream>,
     next_query_index: AtomicU64,
+    query_mix: RwLock<QueryMix>,
     /// A passage that the last acknowledged write replaced or deleted.
     last_superseded: Mutex<Option<Passage>>,
 }
@@ -61,6 +62,7 @@ impl Workload {
             record: Mutex::default(),
             created_at: Instant::now(),
             next_query_index: AtomicU64::new(0),
+            query_mix: RwLock::default(),
             last_superseded: Mutex::default(),
         })
     }
@@ -189,13 +191,20 @@ impl Workload {
             .generate_single_upsert(&self.dataset.corpus)
     }
 
+    /// Changes the distribution of the queries that are planned from now on.
+    pub fn set_query_mix(&self, mix: QueryMix) {
+        *self.query_mix.write() = mix;
+    }
+
     /// Returns a query with a vector that no earlier query had.
     pub fn plan_query(&self, scheduled_at: Duration) -> QueryPlan {
         let index = self.next_query_index.fetch_add(1, Ordering::Relaxed);
+        let mix = *self.query_mix.read();
         QueryPlan {
             source: QuerySource::Sample(index),
             generation_index: index as usize % self.dataset.generations.len(),
-            uses_token: !index.is_multiple_of(TOKENLESS_QUERY_PERIOD),
+            parameters: mix.select_parameters(index, self.dataset.has_payloads),
+            uses_token: mix.uses_token(index),
             replica_index: None,
             scheduled_at: Some(scheduled_at),
         }
@@ -264,19 +273,20 @@ impl Workload {
             tenant,
             generation_index: plan.generation_index,
             vector,
+            parameters: plan.parameters,
             uses_token: plan.uses_token,
             replica_index: plan.replica_index,
         };
         let result = session.find_neighbors(request).await;
         let interval = token_time..self.get_time();
         let (result, outcome) = match result {
-            Ok(mut hits) => {
-                hits.shrink_to_fit();
-                (Ok(hits), Ok(()))
+            Ok(mut answer) => {
+                answer.hits.shrink_to_fit();
+                (Ok(answer), Ok(()))
             }
             Err(error) => (Err(format!("{error:#}")), Err(error)),
         };
-        self.record.lock().queries.push(QueryRecord {
+        self.record.lock().push_query(QueryRecord {
             plan,
             tenant,
             interval,
@@ -296,7 +306,7 @@ impl Workload {
     pub fn summarize_token_queries(&self, window: &Range<Duration>) -> LatencySummary {
         let record = self.record.lock();
         summarize_queries(
-            record.queries.iter().filter(|query| query.plan.uses_token),
+            record.iter_queries().filter(|query| query.plan.uses_token),
             slice::from_ref(window),
         )
     }

@@ -7,10 +7,10 @@ use anyhow::Result;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use raftvec_harness::{
-    Database, Dataset, NEIGHBOR_COUNT, QueryRequest, ReplicaState, Row, Verdict, Workload,
-    WriteError, check_run,
+    Answer, Database, Dataset, QueryRequest, ReplicaState, Row, Verdict, Workload, WriteError,
+    check_run, hash_payload,
 };
-use raftvec_synthetic::{Neighbor, find_neighbors};
+use raftvec_synthetic::find_neighbors;
 
 const ROW_COUNT: u64 = 500;
 
@@ -24,6 +24,8 @@ enum Defect {
     RepeatsHit,
     ReturnsTooFewHits,
     MissesNearestRow,
+    IgnoresFilter,
+    OmitsPayload,
 }
 
 /// One replica with one tenant.
@@ -62,7 +64,11 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
-    async fn find_neighbors(&self, request: QueryRequest) -> Result<Vec<Neighbor>> {
+    async fn find_neighbors(&self, request: QueryRequest) -> Result<Answer> {
+        let parameters = request.parameters;
+        let filter = parameters
+            .filter
+            .filter(|_| self.defect != Some(Defect::IgnoresFilter));
         let generation_index = match self.defect {
             Some(Defect::SearchesOtherGeneration) => 1 - request.generation_index,
             _ => request.generation_index,
@@ -70,16 +76,31 @@ impl Database for MemoryDatabase {
         let rows = self.rows.lock();
         let vectors = rows
             .values()
+            .filter(|row| {
+                filter
+                    .zip(row.payload.as_ref())
+                    .is_none_or(|(filter, payload)| {
+                        filter.matches_fields(payload.bucket, &payload.language)
+                    })
+            })
             .map(|row| (row.id, &row.vectors[generation_index]));
-        let mut hits = find_neighbors(&request.vector, NEIGHBOR_COUNT + 1, vectors);
+        let mut hits = find_neighbors(&request.vector, parameters.k + 1, vectors);
         match self.defect {
             Some(Defect::RepeatsHit) => hits[1] = hits[0],
-            Some(Defect::ReturnsTooFewHits) => hits.truncate(NEIGHBOR_COUNT - 1),
+            Some(Defect::ReturnsTooFewHits) => hits.truncate(parameters.k - 1),
             Some(Defect::MissesNearestRow) => hits.rotate_left(1),
             _ => {}
         }
-        hits.truncate(NEIGHBOR_COUNT);
-        Ok(hits)
+        hits.truncate(parameters.k);
+        let payloads = hits.iter().filter_map(|hit| rows[&hit.id].payload.as_ref());
+        let payload_hashes = payloads
+            .filter(|_| parameters.returns_payloads && self.defect != Some(Defect::OmitsPayload))
+            .map(|payload| hash_payload(&payload.to_json()))
+            .collect();
+        Ok(Answer {
+            hits,
+            payload_hashes,
+        })
     }
 
     async fn get_rows(&self, _replica_index: usize, _tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {
@@ -111,13 +132,16 @@ impl Database for MemoryDatabase {
     }
 }
 
-async fn check_database(defect: Option<Defect>) -> Verdict {
+async fn check_database(defect: Option<Defect>, has_payloads: bool) -> Verdict {
     let database = MemoryDatabase {
         rows: Arc::default(),
         defect,
     };
     let workload = Workload::new(
-        Dataset::new(1, ROW_COUNT, 1, 32, 2).unwrap(),
+        Dataset {
+            has_payloads,
+            ..Dataset::new(1, ROW_COUNT, 1, 32, 2).unwrap()
+        },
         Box::new(database),
     );
     workload.load_rows(|_| {}).await.unwrap();
@@ -138,10 +162,12 @@ async fn check_database(defect: Option<Defect>) -> Verdict {
 
 #[tokio::test]
 async fn exact_database_passes_with_full_recall() {
-    let verdict = check_database(None).await;
-    assert!(verdict.list_failed_conditions().is_empty(), "{verdict:?}");
-    assert_eq!(verdict.checked_answer_count, 100);
-    assert_eq!(verdict.recall["small_tenants"].mean, 1.0);
+    for has_payloads in [false, true] {
+        let verdict = check_database(None, has_payloads).await;
+        assert!(verdict.list_failed_conditions().is_empty(), "{verdict:?}");
+        assert_eq!(verdict.checked_answer_count, 100);
+        assert_eq!(verdict.recall["small_tenants"].mean, 1.0);
+    }
 }
 
 #[tokio::test]
@@ -156,8 +182,11 @@ async fn each_defect_is_reported() {
         (Defect::RepeatsHit, "returned twice"),
         (Defect::ReturnsTooFewHits, "has 9 hits"),
         (Defect::MissesNearestRow, "recall: small_tenants has 0.9000"),
+        (Defect::IgnoresFilter, "does not match the filter"),
+        (Defect::OmitsPayload, "another payload"),
     ] {
-        let verdict = check_database(Some(defect)).await;
+        let has_payloads = matches!(defect, Defect::IgnoresFilter | Defect::OmitsPayload);
+        let verdict = check_database(Some(defect), has_payloads).await;
         let messages = [verdict.list_failed_conditions(), verdict.first_violations].concat();
         assert!(
             messages.iter().any(|message| message.contains(expected)),

@@ -13,7 +13,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 pub use corpus::{Corpus, Passage};
-pub use model::Model;
+pub use model::{Model, normalize_vector};
 pub use neighbors::{Candidates, Neighbor, compute_score, find_neighbors, find_neighbors_in_batch};
 
 const LATENT_DIMENSION: usize = 128;
@@ -28,6 +28,7 @@ enum Stream {
     Topics,
     Passage,
     Query,
+    Isotropic,
 }
 
 fn create_rng(stream: Stream, key: &[u64]) -> Xoshiro256PlusPlus {

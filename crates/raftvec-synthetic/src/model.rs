@@ -29,15 +29,33 @@ impl Model {
 
     /// Returns the unit-length vector of `latent`.
     pub fn embed(&self, latent: &Latent) -> Vec<f32> {
-        let mut vector: Vec<f32> = self
-            .axes
-            .iter()
-            .map(|axis| compute_score(axis, latent))
-            .collect();
-        let scale = compute_score(&vector, &vector).sqrt().recip();
-        vector.iter_mut().for_each(|value| *value *= scale);
-        vector
+        normalize_vector(
+            self.axes
+                .iter()
+                .map(|axis| compute_score(axis, latent))
+                .collect(),
+        )
     }
+
+    /// Returns a uniformly random unit-length vector, the same for the same `latent`.
+    pub fn sample_isotropic(&self, latent: &Latent) -> Vec<f32> {
+        let key =
+            [self.axes[0][0], latent[0], latent[1], latent[2]].map(|value| value.to_bits().into());
+        let mut rng = create_rng(Stream::Isotropic, &key);
+        normalize_vector(
+            self.axes
+                .iter()
+                .map(|_| rng.sample(StandardNormal))
+                .collect(),
+        )
+    }
+}
+
+/// Scales a nonzero vector to unit length.
+pub fn normalize_vector(mut vector: Vec<f32>) -> Vec<f32> {
+    let scale = compute_score(&vector, &vector).sqrt().recip();
+    vector.iter_mut().for_each(|value| *value *= scale);
+    vector
 }
 
 #[cfg(test)]

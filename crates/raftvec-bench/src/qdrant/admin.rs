@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use raftvec_harness::{Dataset, LocalNode, wait_until};
+use raftvec_harness::{BUCKET_FIELD, Dataset, LANGUAGE_FIELD, LocalNode, wait_until};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -80,11 +80,18 @@ impl Admin {
         });
         self.call_collection(BOOTSTRAP_NODE, Method::PUT, "", Some(collection))
             .await?;
+        let mut fields = Vec::new();
         if is_multi_tenant {
-            let index = json!({
-                "field_name": TENANT_FIELD,
-                "field_schema": {"type": "keyword", "is_tenant": true},
-            });
+            fields.push((TENANT_FIELD, json!({"type": "keyword", "is_tenant": true})));
+        }
+        if dataset.has_payloads {
+            fields.extend([
+                (BUCKET_FIELD, json!("integer")),
+                (LANGUAGE_FIELD, json!("keyword")),
+            ]);
+        }
+        for (name, schema) in fields {
+            let index = json!({"field_name": name, "field_schema": schema});
             self.call_collection(BOOTSTRAP_NODE, Method::PUT, "/index?wait=true", Some(index))
                 .await?;
         }

@@ -24,10 +24,18 @@ impl ShardCache {
             tenants,
             dimension,
             seed,
+            payloads,
+            isotropic,
+            vectors_file,
             ..
         } = options;
+        let source = match vectors_file.as_deref().and_then(Path::file_stem) {
+            Some(name) => name.to_string_lossy(),
+            None if *isotropic => "isotropic".into(),
+            None => "topics".into(),
+        };
         Self(directory.join(format!(
-            "rows-{rows}-tenants-{tenants}-dimension-{dimension}-seed-{seed}.snapshot"
+            "{source}-payloads-{payloads}-rows-{rows}-tenants-{tenants}-dimension-{dimension}-seed-{seed}.snapshot"
         )))
     }
 }

@@ -17,13 +17,15 @@ use qdrant_client::qdrant::{
     UpsertPoints, vector_output,
 };
 use raftvec_harness::{
-    Database, Dataset, LocalNode, NEIGHBOR_COUNT, QueryRequest, ReplicaState, Row, WriteError,
+    Answer, Database, Dataset, LocalNode, QueryRequest, ReplicaState, Row, RowFilter, WriteError,
+    hash_payload,
 };
 use raftvec_synthetic::Neighbor;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Response, Status};
 
 use super::admin::{Admin, BOOTSTRAP_NODE};
+use super::payload::{decode_payload, encode_filter, encode_payload};
 use super::{COLLECTION_NAME, TENANT_FIELD};
 
 const CONNECTIONS_PER_NODE: usize = 4;
@@ -123,9 +125,11 @@ impl QdrantDatabase {
         }
     }
 
-    fn build_filter(&self, tenant: u32) -> Option<Filter> {
-        self.is_multi_tenant
-            .then(|| Filter::must([Condition::matches(TENANT_FIELD, tenant.to_string())]))
+    fn build_filter(&self, tenant: u32, filter: Option<RowFilter>) -> Option<Filter> {
+        let match_tenant = || Condition::matches(TENANT_FIELD, tenant.to_string());
+        let mut conditions = Vec::from_iter(self.is_multi_tenant.then(match_tenant));
+        conditions.extend(filter.into_iter().flat_map(encode_filter));
+        (!conditions.is_empty()).then(|| Filter::must(conditions))
     }
 }
 
@@ -178,7 +182,10 @@ impl Database for QdrantDatabase {
                 .then(|| (TENANT_FIELD.to_owned(), tenant.to_string().into()));
             PointStruct {
                 id: Some(encode_id(tenant, row.id)),
-                payload: field.into_iter().collect(),
+                payload: field
+                    .into_iter()
+                    .chain(row.payload.into_iter().flat_map(encode_payload))
+                    .collect(),
                 vectors: row.vectors.into_iter().next().map(Into::into),
             }
         };
@@ -208,12 +215,13 @@ impl Database for QdrantDatabase {
     }
 
     #[expect(deprecated, reason = "Qdrant 1.18 serves Search faster than Query")]
-    async fn find_neighbors(&self, query: QueryRequest) -> Result<Vec<Neighbor>> {
+    async fn find_neighbors(&self, query: QueryRequest) -> Result<Answer> {
         let request = &SearchPoints {
             collection_name: COLLECTION_NAME.to_owned(),
             vector: query.vector,
-            filter: self.build_filter(query.tenant),
-            limit: NEIGHBOR_COUNT as u64,
+            filter: self.build_filter(query.tenant, query.parameters.filter),
+            limit: query.parameters.k as u64,
+            with_payload: Some(query.parameters.returns_payloads.into()),
             params: Some(SearchParams {
                 hnsw_ef: Some(self.search_ef),
                 quantization: Some(QuantizationSearchParams {
@@ -228,13 +236,18 @@ impl Database for QdrantDatabase {
         let response = self.send_request(query.replica_index, |mut client| async move {
             client.search(request.clone()).await
         });
-        let neighbors = response.await?.result.into_iter().map(|point| {
-            Ok(Neighbor {
+        let mut answer = Answer::default();
+        for point in response.await?.result {
+            answer.hits.push(Neighbor {
                 id: decode_id(point.id)?,
                 score: point.score,
-            })
-        });
-        neighbors.collect()
+            });
+            let payload = decode_payload(&point.payload);
+            answer
+                .payload_hashes
+                .extend(payload.map(|payload| hash_payload(&payload.to_json())));
+        }
+        Ok(answer)
     }
 
     async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {
@@ -264,7 +277,7 @@ impl Database for QdrantDatabase {
     async fn count_rows(&self, replica_index: usize, tenant: u32) -> Result<u64> {
         let request = &CountPoints {
             collection_name: COLLECTION_NAME.to_owned(),
-            filter: self.build_filter(tenant),
+            filter: self.build_filter(tenant, None),
             exact: Some(true),
             ..CountPoints::default()
         };

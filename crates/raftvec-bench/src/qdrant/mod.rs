@@ -3,18 +3,19 @@
 mod admin;
 mod cache;
 mod database;
+mod payload;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use raftvec_harness::{Database, Dataset, LocalCluster, LocalNode};
 
 use self::admin::Admin;
 use self::cache::ShardCache;
 use self::database::QdrantDatabase;
-use crate::options::{CommonOptions, QdrantOptions};
+use crate::options::{CommonOptions, Interface, QdrantOptions};
 use crate::system::{RowCache, System};
 
 const COLLECTION_NAME: &str = "synthetic";
@@ -29,6 +30,10 @@ pub struct Qdrant {
 
 impl Qdrant {
     pub fn new(binary: &Path, options: &QdrantOptions, common: &CommonOptions) -> Result<Self> {
+        ensure!(
+            common.generations == 1 && common.interface != Interface::Http,
+            "--qdrant-binary supports neither --generations 2 nor --interface http"
+        );
         let cache_directory = options.qdrant_cache_dir.as_deref();
         Ok(Self {
             binary: binary

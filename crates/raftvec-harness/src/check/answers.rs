@@ -4,18 +4,18 @@
 //! the database compared. The check needs no version number from the database.
 
 use anyhow::{Result, ensure};
-use raftvec_synthetic::{Neighbor, compute_score};
+use raftvec_synthetic::{Neighbor, Passage, compute_score};
 use rayon::prelude::*;
 
 use super::{Evidence, FLOAT_TOLERANCE};
-use crate::NEIGHBOR_COUNT;
 use crate::record::QueryRecord;
+use crate::{Answer, Payload, hash_payload};
 
 /// Describes each incorrect answer.
 pub fn find_incorrect_answers(evidence: &Evidence) -> Vec<String> {
     let violations = evidence.queries.par_iter().filter_map(|query| {
-        let hits = query.result.as_ref().ok()?;
-        let error = check_answer(evidence, query, hits).err()?;
+        let answer = query.result.as_ref().ok()?;
+        let error = check_answer(evidence, query, answer).err()?;
         Some(format!(
             "{error} (tenant={}, interval={:?}, {:?})",
             query.tenant, query.interval, query.plan
@@ -24,7 +24,8 @@ pub fn find_incorrect_answers(evidence: &Evidence) -> Vec<String> {
     violations.collect()
 }
 
-fn check_answer(evidence: &Evidence, query: &QueryRecord, hits: &[Neighbor]) -> Result<()> {
+fn check_answer(evidence: &Evidence, query: &QueryRecord, answer: &Answer) -> Result<()> {
+    let (hits, parameters) = (&answer.hits, query.plan.parameters);
     ensure!(
         is_hit_count_possible(evidence, query, hits.len()),
         "the answer has {} hits",
@@ -44,33 +45,51 @@ fn check_answer(evidence: &Evidence, query: &QueryRecord, hits: &[Neighbor]) -> 
             "id={id} is returned twice"
         );
         let versions = evidence.versions.get_row_versions(tenant, id);
-        let possible_scores: Vec<f32> = versions
+        let mut passages: Vec<_> = versions
             .filter(|version| version.is_possible(&query.interval))
             .filter_map(|version| version.get_passage(tenant))
-            .map(|passage| evidence.dataset.embed_passage(passage, generation_index))
-            .map(|row_vector| compute_score(&vector, &row_vector))
             .collect();
+        ensure!(!passages.is_empty(), "id={id} is returned but is not live");
+        passages.retain(|&passage| parameters.allows_passage(passage));
         ensure!(
-            !possible_scores.is_empty(),
-            "id={id} is returned but is not live"
+            !passages.is_empty(),
+            "id={id} is returned but does not match the filter"
         );
+        let score_passage = |&passage: &_| {
+            compute_score(
+                &vector,
+                &evidence.dataset.embed_passage(passage, generation_index),
+            )
+        };
+        let passage = passages.iter().find(|passage| {
+            (score_passage(passage) - score).abs() <= FLOAT_TOLERANCE
+                && is_payload_of(answer, index, query, **passage)
+        });
         ensure!(
-            possible_scores
-                .iter()
-                .any(|expected| (expected - score).abs() <= FLOAT_TOLERANCE),
-            "id={id} is returned with score={score}, but its current vector gives {possible_scores:?}"
+            passage.is_some(),
+            "id={id} is returned with another payload, or with score={score} although its current vector gives {:?}",
+            Vec::from_iter(passages.iter().map(score_passage))
         );
     }
     Ok(())
 }
 
-/// An answer may be short only if no more rows were certainly live.
+fn is_payload_of(answer: &Answer, hit_index: usize, query: &QueryRecord, passage: Passage) -> bool {
+    let expected = (query.plan.parameters.returns_payloads)
+        .then(|| hash_payload(&Payload::new(passage).to_json()));
+    answer.payload_hashes.get(hit_index).copied() == expected
+}
+
+/// An answer may be short only if no more matching rows were certainly live.
 fn is_hit_count_possible(evidence: &Evidence, query: &QueryRecord, hit_count: usize) -> bool {
-    if hit_count >= NEIGHBOR_COUNT {
-        return hit_count == NEIGHBOR_COUNT;
+    let parameters = query.plan.parameters;
+    if hit_count >= parameters.k {
+        return hit_count == parameters.k;
     }
     let versions = evidence.versions.get_tenant_versions(query.tenant).iter();
-    let mut live = versions
-        .filter(|version| version.revision.is_some() && version.is_certain(&query.interval));
-    live.nth(hit_count).is_none()
+    let mut matches = versions
+        .filter(|version| version.is_certain(&query.interval))
+        .filter_map(|version| version.get_passage(query.tenant))
+        .filter(|&passage| parameters.allows_passage(passage));
+    matches.nth(hit_count).is_none()
 }

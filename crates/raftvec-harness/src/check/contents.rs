@@ -135,7 +135,9 @@ impl<'a> ContentCheck<'a> {
         let mut expected_rows = passages
             .flatten()
             .map(|passage| self.evidence.dataset.generate_row(passage));
-        let is_current = expected_rows.any(|expected| has_equal_vectors(stored, &expected));
+        let is_current = expected_rows.any(|expected| {
+            stored.payload == expected.payload && has_equal_vectors(stored, &expected)
+        });
         (!is_current).then_some("holds a deleted, stale or damaged version of")
     }
 }

@@ -75,8 +75,12 @@ struct Evidence<'a> {
 ///
 /// It occupies all cores, so no load may be running. A later call checks only the later answers.
 pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<Verdict> {
-    let record = std::mem::take(&mut *workload.record.lock());
-    let (dataset, queries, now) = (&workload.dataset, &record.queries, workload.get_time());
+    let mut record = std::mem::take(&mut *workload.record.lock());
+    let (dataset, queries, now) = (
+        &workload.dataset,
+        &record.take_queries(),
+        workload.get_time(),
+    );
     let first_read_time = queries
         .iter()
         .map(|query| query.interval.start)

@@ -9,7 +9,7 @@ use super::Evidence;
 use super::versions::Version;
 use crate::dataset::QuerySource;
 use crate::record::QueryRecord;
-use crate::{Dataset, NEIGHBOR_COUNT, Recovery};
+use crate::{Dataset, Recovery};
 
 /// Queries sampled from each group. The standard error of their mean recall is about 0.003.
 const SAMPLE_SIZE: usize = 600;
@@ -26,7 +26,7 @@ pub struct Recall {
     pub query_count: usize,
 }
 
-/// Measures recall for each tenant size and each returning replica.
+/// Measures recall for each tenant size, the filtered queries and each returning replica.
 pub fn measure_recall(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<String, Recall> {
     let mut groups = group_queries(evidence, recoveries);
     let mut batches = BTreeMap::<_, BTreeSet<usize>>::new();
@@ -72,6 +72,9 @@ fn group_queries(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<Strin
             _ => "large_tenants",
         };
         groups.entry(size_class.to_owned()).or_default().push(index);
+        if query.plan.parameters.filter.is_some() {
+            groups.entry("filtered".to_owned()).or_default().push(index);
+        }
         let recovery = recoveries.iter().find(|recovery| {
             query.plan.replica_index == Some(recovery.node_index)
                 && recovery.window.contains(&query.interval.start)
@@ -109,16 +112,18 @@ fn compute_recalls(evidence: &Evidence, queries: &[&QueryRecord]) -> Vec<f64> {
             .1
     };
     let vectors: Vec<_> = queries.iter().map(embed_query).collect();
-    let exact_results = find_neighbors_in_batch(&vectors, NEIGHBOR_COUNT, &candidates);
-    let results = queries.iter().zip(exact_results);
-    results
-        .map(|(query, exact)| compute_recall(query.result.as_deref().unwrap_or_default(), &exact))
-        .collect()
+    let max_k = queries.iter().map(|query| query.plan.parameters.k).max();
+    let exact_results = find_neighbors_in_batch(&vectors, max_k.unwrap_or(0), &candidates);
+    let results = queries.iter().zip(exact_results).map(|(query, exact)| {
+        let hits = query.result.as_ref().map_or(&[][..], |answer| &answer.hits);
+        compute_recall(hits, &exact, query.plan.parameters.k)
+    });
+    results.collect()
 }
 
 /// `exact` covers the rows that the query had to see. A row that was being written counts only if
 /// it was returned, so the true neighbors are the best of `exact` and `hits` together.
-fn compute_recall(hits: &[Neighbor], exact: &[Neighbor]) -> f64 {
+fn compute_recall(hits: &[Neighbor], exact: &[Neighbor], k: usize) -> f64 {
     let missed = exact
         .iter()
         .filter(|neighbor| hits.iter().all(|hit| hit.id != neighbor.id));
@@ -127,7 +132,7 @@ fn compute_recall(hits: &[Neighbor], exact: &[Neighbor]) -> f64 {
         .collect();
     ranking.extend(hits.iter().map(|hit| (hit.score, true)));
     ranking.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
-    ranking.truncate(NEIGHBOR_COUNT);
+    ranking.truncate(k);
     let missed_count = ranking
         .iter()
         .filter(|(_, is_returned)| !is_returned)
@@ -155,8 +160,8 @@ impl Candidates for CertainRows<'_> {
 
     fn get_visible_id(&self, row_index: usize, query_index: usize) -> Option<u64> {
         let (passage, version) = self.rows[row_index];
-        version
-            .is_certain(&self.queries[query_index].interval)
+        let query = self.queries[query_index];
+        (version.is_certain(&query.interval) && query.plan.parameters.allows_passage(passage))
             .then_some(passage.id)
     }
 }
@@ -177,10 +182,10 @@ mod tests {
     #[test]
     fn recall_counts_missed_rows_but_not_concurrent_ones() {
         let exact = build_neighbors(1..11);
-        assert_eq!(compute_recall(&exact, &exact), 1.0);
-        assert_eq!(compute_recall(&build_neighbors(0..10), &exact), 1.0);
-        assert_eq!(compute_recall(&build_neighbors(3..13), &exact), 0.8);
-        assert_eq!(compute_recall(&build_neighbors(1..6), &exact), 0.5);
-        assert_eq!(compute_recall(&[], &[]), 1.0);
+        assert_eq!(compute_recall(&exact, &exact, 10), 1.0);
+        assert_eq!(compute_recall(&build_neighbors(0..10), &exact, 10), 1.0);
+        assert_eq!(compute_recall(&build_neighbors(3..13), &exact, 10), 0.8);
+        assert_eq!(compute_recall(&build_neighbors(1..6), &exact, 10), 0.5);
+        assert_eq!(compute_recall(&[], &[], 10), 1.0);
     }
 }
