@@ -24,6 +24,13 @@ const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
 #[derive(Clone, Default)]
 pub(crate) struct Pin(Arc<()>);
 
+impl Pin {
+    /// Replaces the pin that holders clone. Its previous grace period must have ended.
+    pub fn start_grace_period(&mut self) -> GracePeriod {
+        GracePeriod(Arc::downgrade(&std::mem::take(self).0))
+    }
+}
+
 /// Ends when the pins created since the start of the previous grace period have been dropped.
 pub(crate) struct GracePeriod(Weak<()>);
 
@@ -63,6 +70,8 @@ pub(crate) struct TableState {
     /// Dead slots that are not counted in `removed_rows`: being swept, or found dead by a load.
     pub deleted_count: usize,
     pub pin: Pin,
+    /// Held by captures, which live for seconds but add no edges, so a repair need not wait for them.
+    pub capture_pin: Pin,
     pub append_count: u64,
     pub has_graph: bool,
     pub link_queue: VecDeque<u32>,
@@ -106,11 +115,6 @@ impl TableState {
             .calibrations
             .find_due_source(self.change_count, &self.workload);
         source.filter(|_| self.is_graph_usable())
-    }
-
-    /// The previous grace period must have ended.
-    pub fn start_grace_period(&mut self) -> GracePeriod {
-        GracePeriod(Arc::downgrade(&std::mem::take(&mut self.pin).0))
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::RowSource;
 use crate::file::copy_loaded_block;
-use crate::maintenance::{Jobs, Progress, link_batch};
+use crate::maintenance::{Maintenance, Progress};
 use crate::table::Table;
 
 /// Every row of the tenant is in at least one of these.
@@ -24,9 +24,8 @@ impl Tables {
     }
 }
 
-/// The lock order is `jobs`, `state`, then a table's state.
 pub(crate) struct Tenant {
-    jobs: Mutex<Jobs>,
+    maintenance: Maintenance,
     state: Mutex<TenantState>,
     /// Whether the tenant is in the index's maintenance queue.
     pub is_scheduled: AtomicBool,
@@ -80,7 +79,7 @@ impl Tenant {
         };
         state.publish_unlinked_count();
         Self {
-            jobs: Mutex::default(),
+            maintenance: Maintenance::default(),
             state: Mutex::new(state),
             is_scheduled: AtomicBool::new(false),
         }
@@ -128,11 +127,13 @@ impl Tenant {
         let _previous = self.state.lock().tables.previous.take();
     }
 
-    /// Returns whether rows wait to be linked, or loaded blocks to be copied.
+    /// Returns whether rows wait to be linked or swept, or loaded blocks to be copied.
     pub fn has_parallel_work(&self) -> bool {
         let state = self.state.lock();
-        state.published_unlinked_count > 0
-            || state.tables.current.state.lock().in_place_view.is_some()
+        !state.is_removed
+            && (state.published_unlinked_count > 0
+                || self.maintenance.has_sweep_tasks()
+                || state.tables.current.state.lock().in_place_view.is_some())
     }
 
     pub fn run_maintenance(&self, rows: &impl RowSource) -> Progress {
@@ -146,12 +147,8 @@ impl Tenant {
         {
             return Progress::Advanced;
         }
-        let job_progress = self
-            .jobs
-            .try_lock()
-            .map_or(Progress::Blocked, |mut jobs| jobs.run_steps(self, rows));
-        let link_progress = link_batch(&self.get_tables().current);
+        let progress = self.maintenance.run_steps(self, rows);
         self.state.lock().publish_unlinked_count();
-        job_progress.max(link_progress)
+        progress
     }
 }

@@ -2,12 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::NodeId;
+
+/// The pending work of a follower that has been silent for this long is ignored.
+const WORK_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A follower's need for the log.
 #[derive(Clone, Copy)]
@@ -21,6 +25,7 @@ pub(crate) struct LogPin {
 pub(crate) struct Followers {
     pins: Mutex<BTreeMap<NodeId, LogPin>>,
     full_disks: Mutex<BTreeSet<NodeId>>,
+    pending_work_counts: Mutex<BTreeMap<NodeId, (u64, Instant)>>,
     first_retained_index: AtomicU64,
     /// Notified when any peer announces that its Raft has started.
     pub start_announcements: Notify,
@@ -84,6 +89,17 @@ impl Followers {
         } else {
             full_disks.remove(&node_id);
         }
+    }
+
+    pub fn set_pending_work_count(&self, node_id: NodeId, count: u64) {
+        let report = (count, Instant::now());
+        self.pending_work_counts.lock().insert(node_id, report);
+    }
+
+    pub fn get_max_pending_work_count(&self) -> u64 {
+        let mut reports = self.pending_work_counts.lock();
+        reports.retain(|_, (_, received_at)| received_at.elapsed() < WORK_REPORT_TIMEOUT);
+        reports.values().map(|&(count, _)| count).max().unwrap_or(0)
     }
 
     pub fn list_full_disks(&self) -> BTreeSet<NodeId> {

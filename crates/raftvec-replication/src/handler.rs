@@ -178,6 +178,7 @@ impl Instance {
                 .await?
                 .map_err(AppendRefusal::from),
             is_disk_full: disk_space.is_full(),
+            pending_work_count: self.group.state_machine.get_pending_work_count(),
         })
     }
 

@@ -76,6 +76,8 @@ impl From<RaftRequest> for Request {
 pub(crate) struct AppendResponse {
     pub result: Result<Option<LogId>, AppendRefusal>,
     pub is_disk_full: bool,
+    /// [`crate::StateMachine::get_pending_work_count`] of the follower.
+    pub pending_work_count: u64,
 }
 
 /// The serializable form of [`AppendError`].

@@ -28,6 +28,12 @@ pub trait StateMachine: Send + Sync + 'static {
         RecoveryWork::default()
     }
 
+    /// Returns the number of queued units of derived work, in constant time. Followers report it to
+    /// their leader.
+    fn get_pending_work_count(&self) -> u64 {
+        0
+    }
+
     /// Returns recent pairs of a log index and the digest of the state at it, in ascending order.
     fn get_digests(&self) -> Vec<(u64, u64)> {
         Vec::new()

@@ -14,6 +14,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DELAY: Duration = Duration::from_secs(2);
 /// After this long without a write, the next one measures the backlog anew.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_secs(10);
+/// A follower's backlog never lowers the write rate below one vector per this interval.
+const MAX_FOLLOWER_DELAY_PER_VECTOR: Duration = Duration::from_micros(200);
 
 /// The vectors that a write adds.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +30,8 @@ pub struct VectorLoad {
 pub struct LinkThrottle {
     threshold: Mutex<Option<Threshold>>,
     queue: WaitQueue,
+    /// When the last write that waits for a follower is admitted at the latest.
+    follower_deadline: parking_lot::Mutex<Instant>,
 }
 
 impl Default for LinkThrottle {
@@ -35,6 +39,7 @@ impl Default for LinkThrottle {
         Self {
             threshold: Mutex::default(),
             queue: WaitQueue::new(MAX_DELAY),
+            follower_deadline: Instant::now().into(),
         }
     }
 }
@@ -45,15 +50,50 @@ struct Threshold {
 }
 
 impl LinkThrottle {
-    /// Waits until `load` may be written, or refuses it after [`MAX_DELAY`].
+    /// Waits until `load` may be written. Refuses it if the local backlog delays it by [`MAX_DELAY`].
     pub async fn admit_write(
         &self,
         load: VectorLoad,
         get_unlinked_count: impl Fn() -> u64,
+        get_follower_unlinked_count: impl Fn() -> u64,
     ) -> Result<()> {
         let Some(limit) = UNLINKED_VALUE_LIMIT.checked_div(load.max_dimension) else {
             return Ok(());
         };
+        if get_unlinked_count() + load.vector_count > limit / 2 {
+            self.wait_for_linking(load, limit, get_unlinked_count)
+                .await?;
+        }
+        let is_follower_behind = || get_follower_unlinked_count() > limit;
+        if is_follower_behind() {
+            self.wait_for_followers(load, is_follower_behind).await;
+        }
+        Ok(())
+    }
+
+    /// A slow follower delays writes but never causes a refusal, because a majority does not need it.
+    async fn wait_for_followers(&self, load: VectorLoad, is_follower_behind: impl Fn() -> bool) {
+        let deadline = {
+            let (mut deadline, now) = (self.follower_deadline.lock(), Instant::now());
+            let delay = MAX_FOLLOWER_DELAY_PER_VECTOR.mul_f64(load.vector_count as f64);
+            *deadline = (now.max(*deadline) + delay).min(now + MAX_DELAY);
+            *deadline
+        };
+        while Instant::now() + POLL_INTERVAL <= deadline {
+            sleep(POLL_INTERVAL).await;
+            if !is_follower_behind() {
+                *self.follower_deadline.lock() = Instant::now();
+                return;
+            }
+        }
+    }
+
+    async fn wait_for_linking(
+        &self,
+        load: VectorLoad,
+        limit: u64,
+        get_unlinked_count: impl Fn() -> u64,
+    ) -> Result<()> {
         let admission = async {
             let mut state = self.threshold.lock().await;
             state.take_if(|threshold| threshold.used_at.elapsed() > IDLE_RESET_INTERVAL);
@@ -106,7 +146,7 @@ mod tests {
                 .saturating_sub(start.elapsed().as_millis() as u64 * 10)
         };
         while start.elapsed() < Duration::from_secs(20) {
-            throttle.admit_write(LOAD, get_backlog).await.unwrap();
+            throttle.admit_write(LOAD, get_backlog, || 0).await.unwrap();
             written_count.set(written_count.get() + LOAD.vector_count);
         }
         (written_count.get(), get_backlog())
@@ -128,16 +168,37 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn writes_follow_a_slow_follower_down_to_the_minimum_rate() {
+        for (links_per_ms, expected_count) in [(10, 200_000), (0, 100_000)] {
+            let (throttle, start) = (LinkThrottle::default(), Instant::now());
+            let mut written_count = 0;
+            while start.elapsed() < Duration::from_secs(20) {
+                let get_backlog =
+                    || LIMIT + written_count - start.elapsed().as_millis() as u64 * links_per_ms;
+                throttle.admit_write(LOAD, || 0, get_backlog).await.unwrap();
+                written_count += LOAD.vector_count;
+            }
+            assert!(
+                written_count.abs_diff(expected_count) <= 2 * LOAD.vector_count,
+                "written_count={written_count}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn stalled_linking_refuses_vectors_but_not_deletes() {
         let throttle = LinkThrottle::default();
-        throttle.admit_write(LOAD, || LIMIT).await.unwrap();
+        throttle.admit_write(LOAD, || LIMIT, || 0).await.unwrap();
         for _ in 0..10 {
-            let error = throttle.admit_write(LOAD, || LIMIT + 1).await.unwrap_err();
+            let error = throttle
+                .admit_write(LOAD, || LIMIT + 1, || 0)
+                .await
+                .unwrap_err();
             assert_eq!(error.code(), ErrorCode::Overloaded);
         }
         assert_eq!(
             throttle
-                .admit_write(VectorLoad::default(), || LIMIT + 1)
+                .admit_write(VectorLoad::default(), || LIMIT + 1, || 0)
                 .await,
             Ok(())
         );

@@ -54,6 +54,10 @@ impl StateMachine for ShardMachine {
         }
     }
 
+    fn get_pending_work_count(&self) -> u64 {
+        self.shard.get_unlinked_count()
+    }
+
     fn get_digests(&self) -> Vec<(u64, u64)> {
         self.shard.get_digests()
     }

@@ -73,9 +73,11 @@ impl ShardService {
         let machine = &shard.machine;
         machine
             .link_throttle
-            .admit_write(measure_vector_load(&request), || {
-                machine.get_unlinked_count()
-            })
+            .admit_write(
+                measure_vector_load(&request),
+                || machine.get_unlinked_count(),
+                || shard.replica.get_follower_pending_work_count(),
+            )
             .await?;
         propose_command(&shard, shard_command::Kind::Write(request)).await
     }

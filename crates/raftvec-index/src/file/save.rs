@@ -95,7 +95,7 @@ impl IndexCapture {
             tables.extend(tenant_tables.iter().map(|table| CapturedTable {
                 tenant,
                 table: table.clone(),
-                _pin: table.state.lock().pin.clone(),
+                _pin: table.state.lock().capture_pin.clone(),
             }));
         }
         Self {

@@ -1,5 +1,6 @@
 //! Replacement of edges whose targets are deleted.
 
+use super::adjacency::iter_targets;
 use super::prune::PRUNED_DEGREE;
 use super::{Candidate, Edge, Graph, MAX_DEGREE, SlotSet};
 use crate::kernels::find_equal_words;
@@ -9,13 +10,13 @@ const CANDIDATES_PER_LOST_EDGE: usize = 8;
 
 impl Graph<'_> {
     /// Replaces the edges from `owner` into `deleted` with edges to the deleted nodes' neighbors.
-    /// Returns the number of edges that were lost.
-    pub fn repair_node(&self, owner: u32, deleted: &SlotSet) -> usize {
-        // Without the lock, a concurrent pruning could move an edge past this check.
-        let list = self.adjacency.lock_list(owner);
-        if !list.iter().any(|edge| deleted.contains(edge.get_target())) {
-            return 0;
+    pub fn repair_node(&self, owner: u32, deleted: &SlotSet) {
+        // This check needs no lock, because an edge keeps its word until it is removed.
+        let mut targets = iter_targets(owner, self.adjacency.iter_words(owner));
+        if !targets.any(|target| deleted.contains(target)) {
+            return;
         }
+        let list = self.adjacency.lock_list(owner);
         let mut edges = list.to_vec();
         let lost: Vec<Edge> = edges
             .extract_if(.., |edge| deleted.contains(edge.get_target()))
@@ -46,7 +47,6 @@ impl Graph<'_> {
             self.add_replacements(&mut edges, &candidates, target_degree);
         }
         list.set_edges(&edges);
-        lost.len()
     }
 
     /// Prefers candidates that no existing edge leads toward, then the nearest.

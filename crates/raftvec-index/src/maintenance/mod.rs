@@ -1,23 +1,32 @@
 //! Background work on one tenant, in steps of a few milliseconds.
 //!
-//! Any number of threads link rows at once. The other jobs run on one thread at a time. Each is
-//! triggered by a count of changes or queries in proportion to its own cost, which bounds its
-//! share of the CPU without a clock.
+//! Any number of threads link rows and sweep at once. The other jobs run on one thread at a time.
+//! Each is triggered by a count of changes or queries in proportion to its own cost, which bounds
+//! its share of the CPU without a clock.
 
 mod linking;
 mod measurement;
 mod migration;
 mod reachability;
 mod sweep;
+mod sweep_task;
 
-pub(crate) use linking::link_batch;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use linking::link_batch;
 use measurement::Measurement;
 use migration::Migration;
+use parking_lot::Mutex;
 use reachability::ReachabilityCheck;
-use sweep::Sweep;
+use sweep::{Sweep, SweepStep};
 
 use crate::RowSource;
 use crate::tenant::Tenant;
+
+/// A sweep that is behind the writes runs this many steps per batch of linked rows. Under overload
+/// it is therefore the link backlog that grows, which throttles writers, and not the dead slots.
+/// Linking never stops, because throttled writers wait for it.
+const MAX_SWEEP_STEP_COUNT: usize = 4;
 
 /// The result of a step. Of several results, the greatest describes them all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,29 +38,90 @@ pub(crate) enum Progress {
     Finished,
 }
 
-/// The jobs in progress on a tenant's current table. Boxed, because most tenants have none.
+/// A tenant's jobs in progress. Boxed, because most tenants have none.
+///
+/// The lock order is `jobs`, `sweep`, the tenant's state, then a table's state.
 #[derive(Default)]
-pub(crate) struct Jobs {
+pub(crate) struct Maintenance {
+    jobs: Mutex<SerialJobs>,
+    /// The tenant's current table is replaced only while this is locked and `None`.
+    sweep: Mutex<Option<Box<Sweep>>>,
+    /// Whether the last step of the sweep yielded a task.
+    has_sweep_tasks: AtomicBool,
+}
+
+impl Maintenance {
+    /// Returns whether further threads could take part in the sweep.
+    pub fn has_sweep_tasks(&self) -> bool {
+        self.has_sweep_tasks.load(Ordering::Relaxed)
+    }
+
+    /// Advances every job that is in progress or due.
+    pub fn run_steps(&self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
+        let mut progress = self.run_serial_steps(tenant, rows);
+        for _ in 0..MAX_SWEEP_STEP_COUNT {
+            let sweep_progress = self.run_sweep_step(tenant);
+            progress = progress.max(sweep_progress);
+            if sweep_progress != Progress::Advanced {
+                break;
+            }
+        }
+        progress.max(link_batch(&tenant.get_tables().current))
+    }
+
+    fn run_serial_steps(&self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
+        let Some(mut jobs) = self.jobs.try_lock() else {
+            return Progress::Blocked;
+        };
+        // A sweep holds removed rows that a migration would otherwise wait for indefinitely.
+        if let Some(sweep) = self.sweep.try_lock()
+            && sweep.is_none()
+            && jobs.migration.start_if_due(tenant, rows)
+        {
+            *jobs = SerialJobs::default();
+        }
+        jobs.run_steps(tenant, rows)
+    }
+
+    fn run_sweep_step(&self, tenant: &Tenant) -> Progress {
+        let Some(mut sweep) = self.sweep.try_lock() else {
+            return Progress::Blocked;
+        };
+        let table = tenant.get_tables().current;
+        let mut task = None;
+        let progress = run_job(
+            &mut sweep,
+            || Sweep::start_if_due(&table),
+            |job| match job.run_step(&table) {
+                SweepStep::Done(progress) => progress,
+                SweepStep::Task(next_task) => {
+                    task = Some(next_task);
+                    Progress::Advanced
+                }
+            },
+        );
+        self.has_sweep_tasks
+            .store(task.is_some(), Ordering::Relaxed);
+        drop(sweep);
+        if let Some(task) = task {
+            task.update_graph(&table);
+        }
+        progress
+    }
+}
+
+/// The jobs on a tenant's current table that one thread runs at a time.
+#[derive(Default)]
+struct SerialJobs {
     migration: Migration,
-    sweep: Option<Box<Sweep>>,
     reachability_check: Option<Box<ReachabilityCheck>>,
     measurement: Option<Box<Measurement>>,
 }
 
-impl Jobs {
-    /// Runs one step of every job that is in progress or due.
-    pub fn run_steps(&mut self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
-        // A sweep holds removed rows that a migration would otherwise wait for indefinitely.
-        if self.sweep.is_none() && self.migration.start_if_due(tenant, rows) {
-            *self = Self::default();
-        }
+impl SerialJobs {
+    fn run_steps(&mut self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
         let table = &*tenant.get_tables().current;
         let migration = self.migration.run_step(tenant, rows);
-        let sweep = run_job(
-            &mut self.sweep,
-            || Sweep::start_if_due(table),
-            |job| job.run_step(table),
-        );
         let reachability_check = run_job(
             &mut self.reachability_check,
             || ReachabilityCheck::start_if_due(table),
@@ -62,10 +132,7 @@ impl Jobs {
             || Measurement::start_if_due(table),
             |job| job.run_step(table, rows),
         );
-        migration
-            .max(sweep)
-            .max(reachability_check)
-            .max(measurement)
+        migration.max(reachability_check).max(measurement)
     }
 }
 

@@ -8,12 +8,17 @@ use std::ops::Range;
 
 use super::linking::add_entry_point;
 use super::{LIST_COST, Progress, SEARCH_COST, process_within_budget};
-use crate::table::Table;
+use crate::table::{Table, TableState};
 
 /// All nodes with at most this many incoming edges are checked.
 const MAX_CHECKED_IN_DEGREE: u8 = 4;
 /// Of the other nodes, one in this many is checked.
 const SAMPLING_INTERVAL: u32 = 32;
+/// A check is due when the changes since the last one reach the node count divided by this, and it
+/// advances by this many slots per change. Its cost per write is then constant, also after a load.
+const SLOTS_PER_CHANGE: u64 = 3;
+/// A check is this many slots ahead of the changes, so that a small one runs without a pause.
+const PACING_LEAD_SLOT_COUNT: u64 = 1 << 16;
 
 pub(super) struct ReachabilityCheck {
     in_degrees: Vec<u8>,
@@ -22,13 +27,10 @@ pub(super) struct ReachabilityCheck {
 }
 
 impl ReachabilityCheck {
-    /// A check is due when the changes since the last one reach a third of the graph.
     pub fn start_if_due(table: &Table) -> Option<Self> {
         let mut state = table.state.lock();
-        let change_count = state
-            .change_count
-            .saturating_sub(state.checked_change_count);
-        if !state.is_graph_usable() || change_count <= state.get_live_count() as u64 / 3 {
+        let slot_budget = get_slot_budget(&state);
+        if !state.is_graph_usable() || slot_budget <= state.get_live_count() as u64 {
             return None;
         }
         state.checked_change_count = state.change_count;
@@ -40,7 +42,11 @@ impl ReachabilityCheck {
     }
 
     pub fn run_step(&mut self, table: &Table) -> Progress {
-        if self.count_in_degrees(table) && self.check_nodes(table) {
+        let slot_budget = get_slot_budget(&table.state.lock());
+        if u64::from(self.unchecked_slots.start) > slot_budget + PACING_LEAD_SLOT_COUNT {
+            // The next write schedules the tenant again.
+            Progress::Idle
+        } else if self.count_in_degrees(table) && self.check_nodes(table) {
             Progress::Finished
         } else {
             Progress::Advanced
@@ -75,4 +81,12 @@ impl ReachabilityCheck {
             SEARCH_COST
         })
     }
+}
+
+/// Returns the number of slots that the changes since the start of the last check pay for.
+fn get_slot_budget(state: &TableState) -> u64 {
+    let change_count = state
+        .change_count
+        .saturating_sub(state.checked_change_count);
+    change_count.saturating_mul(SLOTS_PER_CHANGE)
 }

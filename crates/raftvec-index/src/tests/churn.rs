@@ -170,3 +170,27 @@ fn shrinking_a_table_does_not_keep_its_link_backlog_for_the_whole_migration() {
     }
     assert_eq!(tenant.get_tables().current.state.lock().slot_count, 14_000);
 }
+
+/// As on a follower that is slower than its leader.
+#[test]
+fn slots_are_bounded_when_replacements_outrun_linking() {
+    const ROW_COUNT: u64 = 40_000;
+    const ROWS_PER_STEP: u64 = 128;
+    let mut generator = Generator::new(8, 1);
+    let vectors = generator.sample_clustered(ROW_COUNT as usize);
+    let mut fixture = Fixture::build(Metric::Euclidean, vectors);
+    for step in 0..5 * ROW_COUNT / ROWS_PER_STEP {
+        fixture.remove_rows(step * ROWS_PER_STEP..(step + 1) * ROWS_PER_STEP);
+        fixture.append_vectors(generator.sample_clustered(ROWS_PER_STEP as usize));
+        fixture.run_maintenance();
+        let tables = fixture.index.get_tenant(TENANT).unwrap().get_tables();
+        let slot_count = u64::from(tables.current.state.lock().slot_count);
+        assert!(
+            tables.previous.is_none() && slot_count < ROW_COUNT * 12 / 10,
+            "slot_count={slot_count}"
+        );
+    }
+    fixture.finish_maintenance();
+    fixture.assert_graph_is_connected();
+    fixture.assert_recall(&generator.sample_clustered(100), 10, None);
+}

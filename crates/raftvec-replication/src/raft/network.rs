@@ -134,8 +134,10 @@ impl PeerClient {
         let AppendResponse {
             result,
             is_disk_full,
+            pending_work_count,
         } = response?;
         followers.set_disk_full(self.target, is_disk_full);
+        followers.set_pending_work_count(self.target, pending_work_count);
         if let Ok(matching) = &result {
             self.is_catching_up
                 .fetch_and(*matching < leader_commit, Ordering::Relaxed);
