@@ -80,6 +80,7 @@ impl ErrorCode {
             Self::Unavailable | Self::NotLeader => Code::Unavailable,
             Self::Overloaded | Self::DiskFull => Code::ResourceExhausted,
             Self::Unauthenticated => Code::Unauthenticated,
+            Self::PermissionDenied => Code::PermissionDenied,
             Self::StaleTopology | Self::StaleLayout | Self::ClientExpired => Code::Aborted,
         }
     }

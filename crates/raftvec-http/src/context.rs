@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{Error, Result, WriteId, WriteResponse, write_request};
+use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -52,10 +53,11 @@ struct QueryParameters {
     max_staleness_ms: Option<u64>,
 }
 
-/// One HTTP request.
+/// One HTTP request. Routes reach the cluster only through its methods, which check the API key.
 pub(crate) struct Context {
     pub path: PathParameters,
     state: Arc<RouterState>,
+    caller: Caller,
     session: Session,
     header_tenant: Option<String>,
     write_id: Option<WriteId>,
@@ -69,6 +71,8 @@ impl FromRequest<Arc<RouterState>> for Context {
     async fn from_request(request: Request, state: &Arc<RouterState>) -> Result<Self, HttpError> {
         let start_time = Instant::now();
         let (mut parts, body) = request.into_parts();
+        let caller = Caller::from_extensions(&parts.extensions)?;
+        caller.count_request()?;
         let Path(path) = Path::<PathParameters>::from_request_parts(&mut parts, state)
             .await
             .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
@@ -85,6 +89,7 @@ impl FromRequest<Arc<RouterState>> for Context {
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             write_id: derive_write_id(&parts, &body)?,
             state: state.clone(),
+            caller,
             path,
             body,
             start_time,
@@ -93,8 +98,10 @@ impl FromRequest<Arc<RouterState>> for Context {
 }
 
 impl Context {
-    pub fn get_client(&self) -> &Client {
-        &self.state.client
+    /// Returns the client, for a call of the `Admin` service that takes `action`.
+    pub fn get_client(&self, action: Action) -> Result<&Client> {
+        self.caller.check_action(action)?;
+        Ok(&self.state.client)
     }
 
     pub fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
@@ -117,17 +124,24 @@ impl Context {
             })?
     }
 
-    /// Returns the request's session for the tenant that `shard_key` or the header names.
-    pub fn get_session(&self, shard_key: Option<ShardKey>) -> Result<Session> {
-        let tenant = match (shard_key, &self.header_tenant) {
+    /// Returns the tenant that `shard_key`, the header or else the API key names.
+    fn resolve_tenant(&self, shard_key: Option<ShardKey>) -> Result<String> {
+        match (shard_key, &self.header_tenant) {
             (Some(ShardKey(tenant)), Some(header_tenant)) if tenant != *header_tenant => {
-                return Err(Error::invalid_argument(format!(
+                Err(Error::invalid_argument(format!(
                     "shard_key is {tenant:?}, but {TENANT_HEADER} is {header_tenant:?}"
-                )));
+                )))
             }
-            (Some(ShardKey(tenant)), _) => tenant,
-            (None, header_tenant) => header_tenant.clone().unwrap_or_default(),
-        };
+            (Some(ShardKey(tenant)), _) => Ok(tenant),
+            (None, Some(header_tenant)) => Ok(header_tenant.clone()),
+            (None, None) => Ok(self.caller.get_only_tenant()?.unwrap_or_default()),
+        }
+    }
+
+    /// Returns the session for the request's reads. Writes go through [`Self::write`].
+    pub fn get_session(&self, shard_key: Option<ShardKey>) -> Result<Session> {
+        let tenant = self.resolve_tenant(shard_key)?;
+        self.caller.check_action(Action::Read(&tenant))?;
         Ok(self.session.with_tenant(tenant))
     }
 
@@ -137,9 +151,13 @@ impl Context {
         shard_key: Option<ShardKey>,
         operation: write_request::Operation,
     ) -> Result<WriteResponse> {
-        self.get_session(shard_key)?
-            .write(operation, self.write_id.clone())
-            .await
+        let tenant = self.resolve_tenant(shard_key)?;
+        self.caller
+            .check_action(Action::Write(&tenant, &operation))?;
+        let mut write_id = self.write_id.clone();
+        self.caller.scope_write_id(&tenant, &mut write_id)?;
+        let session = self.session.with_tenant(tenant);
+        session.write(operation, write_id).await
     }
 
     /// Wraps `result` in Qdrant's envelope, and attaches the session token.

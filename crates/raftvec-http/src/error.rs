@@ -27,6 +27,7 @@ fn get_status_code(code: ErrorCode) -> StatusCode {
         OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         InvalidArgument => StatusCode::BAD_REQUEST,
         Unauthenticated => StatusCode::UNAUTHORIZED,
+        PermissionDenied => StatusCode::FORBIDDEN,
         NotFound => StatusCode::NOT_FOUND,
         AlreadyExists | FailedPrecondition | GenerationIncomplete => StatusCode::CONFLICT,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,

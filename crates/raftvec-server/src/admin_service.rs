@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use raftvec_api as api;
 use raftvec_api::admin_server::Admin;
+use raftvec_auth::{Action, Caller};
 use tonic::{Request, Response};
 
 use crate::ClusterNode;
@@ -27,12 +28,19 @@ pub async fn read_topology(
     Ok(Arc::unwrap_or_clone(topology))
 }
 
+/// Returns the request's message if its sender may take `action`.
+fn authorize_request<T>(request: Request<T>, action: Action) -> api::Result<T> {
+    Caller::from_extensions(request.extensions())?.authorize(action)?;
+    Ok(request.into_inner())
+}
+
 #[async_trait]
 impl Admin for AdminService {
     async fn init_cluster(
         &self,
-        _: Request<api::InitClusterRequest>,
+        request: Request<api::InitClusterRequest>,
     ) -> GrpcResult<api::InitClusterResponse> {
+        authorize_request(request, Action::Administer)?;
         Ok(self.cluster.init_cluster().await?.into())
     }
 
@@ -40,22 +48,23 @@ impl Admin for AdminService {
         &self,
         request: Request<api::GetTopologyRequest>,
     ) -> GrpcResult<api::Topology> {
-        Ok(read_topology(&self.cluster, request.into_inner())
-            .await?
-            .into())
+        let request = authorize_request(request, Action::ReadTopology)?;
+        Ok(read_topology(&self.cluster, request).await?.into())
     }
 
     async fn get_cluster_status(
         &self,
-        _: Request<api::GetClusterStatusRequest>,
+        request: Request<api::GetClusterStatusRequest>,
     ) -> GrpcResult<api::ClusterStatus> {
+        authorize_request(request, Action::Monitor)?;
         Ok(self.cluster.get_cluster_status().await?.into())
     }
 
     async fn get_node_status(
         &self,
-        _: Request<api::GetNodeStatusRequest>,
+        request: Request<api::GetNodeStatusRequest>,
     ) -> GrpcResult<api::NodeStatus> {
+        authorize_request(request, Action::Monitor)?;
         Ok(self.cluster.get_node_status().into())
     }
 
@@ -63,28 +72,23 @@ impl Admin for AdminService {
         &self,
         request: Request<api::CollectionSpec>,
     ) -> GrpcResult<api::Collection> {
-        Ok(self
-            .cluster
-            .create_collection(request.into_inner())
-            .await?
-            .into())
+        let request = authorize_request(request, Action::Administer)?;
+        Ok(self.cluster.create_collection(request).await?.into())
     }
 
     async fn delete_collection(
         &self,
         request: Request<api::DeleteCollectionRequest>,
     ) -> GrpcResult<api::DeleteCollectionResponse> {
-        Ok(self
-            .cluster
-            .delete_collection(request.into_inner())
-            .await?
-            .into())
+        let request = authorize_request(request, Action::Administer)?;
+        Ok(self.cluster.delete_collection(request).await?.into())
     }
 
     async fn save_snapshots(
         &self,
-        _: Request<api::SaveSnapshotsRequest>,
+        request: Request<api::SaveSnapshotsRequest>,
     ) -> GrpcResult<api::NodeStatus> {
+        authorize_request(request, Action::Administer)?;
         Ok(self.cluster.save_snapshots().await?.into())
     }
 
@@ -92,24 +96,23 @@ impl Admin for AdminService {
         &self,
         request: Request<api::DrainNodeRequest>,
     ) -> GrpcResult<api::DrainNodeResponse> {
-        Ok(self.cluster.drain_node(request.into_inner()).await?.into())
+        let request = authorize_request(request, Action::Administer)?;
+        Ok(self.cluster.drain_node(request).await?.into())
     }
 
     async fn remove_node(
         &self,
         request: Request<api::RemoveNodeRequest>,
     ) -> GrpcResult<api::RemoveNodeResponse> {
-        Ok(self.cluster.remove_node(request.into_inner()).await?.into())
+        let request = authorize_request(request, Action::Administer)?;
+        Ok(self.cluster.remove_node(request).await?.into())
     }
 
     async fn force_rejoin(
         &self,
         request: Request<api::ForceRejoinRequest>,
     ) -> GrpcResult<api::ForceRejoinResponse> {
-        Ok(self
-            .cluster
-            .force_rejoin(request.into_inner())
-            .await?
-            .into())
+        let request = authorize_request(request, Action::Administer)?;
+        Ok(self.cluster.force_rejoin(request).await?.into())
     }
 }

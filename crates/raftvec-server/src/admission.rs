@@ -6,14 +6,12 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
-use raftvec_api::{API_KEY_HEADER, Error, ErrorCode, Result};
+use raftvec_api::{Error, Result};
 use raftvec_http::HttpError;
-use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Requests that one port holds at a time.
@@ -33,12 +31,19 @@ pub enum Protocol {
     Http,
 }
 
-/// Makes every route of `router` require `api_key`, if there is one, and bounds the number and
-/// total size of its requests in progress.
-pub fn add_admission_layer(router: Router, protocol: Protocol, api_key: Option<String>) -> Router {
+impl Protocol {
+    pub fn format_error(self, error: Error) -> Response {
+        match self {
+            Self::Grpc => tonic::Status::from(error).into_http(),
+            Self::Http => HttpError(error).into_response(),
+        }
+    }
+}
+
+/// Bounds the number and total size of the requests in progress on `router`.
+pub fn add_admission_layer(router: Router, protocol: Protocol) -> Router {
     let admission = Admission {
         protocol,
-        api_key,
         request_permits: Semaphore::new(MAX_REQUEST_COUNT),
         byte_permits: Semaphore::new(BODY_BUDGET_BYTES),
     };
@@ -47,7 +52,6 @@ pub fn add_admission_layer(router: Router, protocol: Protocol, api_key: Option<S
 
 struct Admission {
     protocol: Protocol,
-    api_key: Option<String>,
     request_permits: Semaphore,
     byte_permits: Semaphore,
 }
@@ -60,15 +64,11 @@ async fn admit_request(
     admission
         .run_request(request, next)
         .await
-        .unwrap_or_else(|error| match admission.protocol {
-            Protocol::Grpc => tonic::Status::from(error).into_http(),
-            Protocol::Http => HttpError(error).into_response(),
-        })
+        .unwrap_or_else(|error| admission.protocol.format_error(error))
 }
 
 impl Admission {
     async fn run_request(&self, request: Request, next: Next) -> Result<Response> {
-        self.check_api_key(request.headers())?;
         let _request_permit = self.request_permits.try_acquire().map_err(|_| {
             Error::overloaded(format!(
                 "the node has {MAX_REQUEST_COUNT} requests in progress"
@@ -81,28 +81,6 @@ impl Admission {
                 Error::unavailable(format!("request body took more than {BODY_TIMEOUT:?}"))
             })??;
         Ok(next.run(Request::from_parts(head, body)).await)
-    }
-
-    fn check_api_key(&self, headers: &HeaderMap) -> Result<()> {
-        let Some(expected_key) = &self.api_key else {
-            return Ok(());
-        };
-        let get_bearer_token = || {
-            headers
-                .get(header::AUTHORIZATION)?
-                .as_bytes()
-                .strip_prefix(b"Bearer ")
-        };
-        let message = match headers
-            .get(API_KEY_HEADER)
-            .map(|key| key.as_bytes())
-            .or_else(get_bearer_token)
-        {
-            Some(key) if key.ct_eq(expected_key.as_bytes()).into() => return Ok(()),
-            Some(_) => "the API key is not valid",
-            None => "the api-key header is missing",
-        };
-        Err(Error::new(ErrorCode::Unauthenticated, message))
     }
 
     /// Buffers `body`, charging each chunk to the budget as it arrives.
@@ -158,7 +136,7 @@ mod tests {
         let routes = Router::new()
             .route("/pending", post(std::future::pending::<()>))
             .route("/ready", post(async || ()));
-        let router = add_admission_layer(routes, Protocol::Http, None);
+        let router = add_admission_layer(routes, Protocol::Http);
         let bytes = Bytes::from(vec![0; MAX_MESSAGE_BYTES + 1]);
         let send_request = |path: &str, byte_count: usize| {
             let request = Request::post(path).body(Body::from(bytes.slice(..byte_count)));

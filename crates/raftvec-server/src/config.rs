@@ -38,7 +38,7 @@ pub struct NodeConfig {
     /// Directory with ca.pem, node.pem and node.key, as `raftvec certs` writes it
     #[arg(long, value_name = "DIR")]
     pub tls_dir: Option<PathBuf>,
-    /// File with the API key that clients must send
+    /// File with the API keys that clients may send; it is reloaded when it changes
     #[arg(long, value_name = "FILE")]
     pub api_key_file: Option<PathBuf>,
     /// HTTP address that others use to reach this node [default: --http-addr]

@@ -1,13 +1,16 @@
-//! The node's TLS identity and API key.
+//! The node's TLS identity and API keys.
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use axum_server::tls_rustls::RustlsConfig;
+use raftvec_auth::KeyStore;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
 use crate::NodeConfig;
+use crate::key_file::watch_key_file;
 
 /// File in `--tls-dir` with the certificate of the cluster's certificate authority.
 pub const CA_CERTIFICATE_FILE: &str = "ca.pem";
@@ -18,7 +21,7 @@ pub const NODE_KEY_FILE: &str = "node.key";
 
 pub(crate) struct Credentials {
     pub tls: Option<TlsIdentity>,
-    pub api_key: Option<String>,
+    pub api_keys: Option<Arc<KeyStore>>,
 }
 
 impl Credentials {
@@ -29,10 +32,10 @@ impl Credentials {
                 .as_deref()
                 .map(TlsIdentity::load)
                 .transpose()?,
-            api_key: config
+            api_keys: config
                 .api_key_file
                 .as_deref()
-                .map(read_api_key)
+                .map(watch_key_file)
                 .transpose()?,
         })
     }
@@ -40,7 +43,7 @@ impl Credentials {
     /// Refuses an address that other machines can reach, unless all traffic is authenticated.
     pub fn check_listen_address(&self, flag: &str, address: SocketAddr) -> anyhow::Result<()> {
         ensure!(
-            address.ip().is_loopback() || (self.tls.is_some() && self.api_key.is_some()),
+            address.ip().is_loopback() || (self.tls.is_some() && self.api_keys.is_some()),
             "{flag} {address} is not a loopback address, so --tls-dir and --api-key-file are \
              required; `raftvec certs` creates both"
         );
@@ -95,7 +98,7 @@ pub fn read_credential_file(path: &Path) -> anyhow::Result<String> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-/// Reads the API key in `path`, ignoring the white space around it.
+/// Reads a client's API key from `path`, ignoring the white space around it.
 pub fn read_api_key(path: &Path) -> anyhow::Result<String> {
     let text = read_credential_file(path)?;
     let api_key = text.trim();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use raftvec_api::data_server::Data;
 use raftvec_api::{ReadRequest, ReadResponse, Target, WriteRequest, WriteResponse};
+use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
 
@@ -27,7 +28,9 @@ impl Data for DataService {
         &self,
         request: Request<WriteRequest>,
     ) -> Result<Response<WriteResponse>, Status> {
-        let request = request.into_inner();
+        let caller = Caller::from_extensions(request.extensions())?;
+        let mut request = request.into_inner();
+        caller.authorize_write(&mut request)?;
         Ok(Response::new(if has_route(&request.target) {
             request.validate()?;
             self.shards.write(request).await?
@@ -39,6 +42,7 @@ impl Data for DataService {
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<ReadResponse>, Status> {
+        Caller::from_extensions(request.extensions())?.authorize_read(request.get_ref())?;
         let request = request.into_inner();
         Ok(Response::new(if has_route(&request.target) {
             request.validate()?;

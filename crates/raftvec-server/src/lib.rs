@@ -2,11 +2,13 @@
 
 mod admin_service;
 mod admission;
+mod authentication;
 mod config;
 mod connector;
 mod credentials;
 mod data_service;
 mod index_workers;
+mod key_file;
 mod leader_tasks;
 mod link_throttle;
 mod listeners;

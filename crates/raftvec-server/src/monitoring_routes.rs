@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{Extensions, StatusCode, header};
 use axum::routing::get;
+use raftvec_auth::{Action, Caller};
+use raftvec_http::HttpError;
 
 use crate::ClusterNode;
 use crate::metrics::{RequestMetrics, encode_metrics};
@@ -29,11 +31,12 @@ async fn report_readiness(State(cluster): State<ClusterNode>) -> (StatusCode, &'
 }
 
 pub fn build_metrics_route(cluster: ClusterNode, metrics: Arc<RequestMetrics>) -> Router {
-    let report_metrics = async move || {
-        (
+    let report_metrics = async move |extensions: Extensions| {
+        Caller::from_extensions(&extensions)?.authorize(Action::Monitor)?;
+        Ok::<_, HttpError>((
             [(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)],
             encode_metrics(&metrics, &cluster.list_replicas()),
-        )
+        ))
     };
     Router::new().route("/metrics", get(report_metrics))
 }

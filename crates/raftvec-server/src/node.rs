@@ -10,6 +10,7 @@ use futures::future::OptionFuture;
 use raftvec_api::admin_server::AdminServer;
 use raftvec_api::data_server::DataServer;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_auth::KeyStore;
 use raftvec_client::{Client, GrpcConfig, GrpcConnector, build_channel};
 use raftvec_cluster::{ClusterConfig, NodeResources};
 use raftvec_log::{LogConfig, LogError, LogStore};
@@ -22,6 +23,7 @@ use tonic::service::Routes;
 
 use crate::admin_service::AdminService;
 use crate::admission::{Protocol, add_admission_layer};
+use crate::authentication::add_authentication_layer;
 use crate::connector::ForwardingConnector;
 use crate::credentials::{Credentials, TlsIdentity};
 use crate::data_service::DataService;
@@ -184,8 +186,8 @@ impl Node {
             .await
             .transpose()
             .context("the certificate or key in --tls-dir is invalid")?;
-        let http_routes = self.build_http_routes(credentials.api_key.clone());
-        let grpc_routes = self.build_grpc_routes(credentials.api_key.clone());
+        let http_routes = self.build_http_routes(credentials.api_keys.clone());
+        let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone());
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.
         let peer_routes = Routes::from(self.build_grpc_routes(None))
@@ -216,17 +218,18 @@ impl Node {
         Ok(servers)
     }
 
-    fn build_grpc_routes(&self, api_key: Option<String>) -> Router {
+    fn build_grpc_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {
         let data_server =
             DataServer::new(self.data_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let admin_server = AdminServer::new(AdminService {
             cluster: self.cluster.clone(),
         });
         let routes = Routes::new(data_server).add_service(admin_server);
-        add_admission_layer(routes.into_axum_router(), Protocol::Grpc, api_key)
+        let routes = add_admission_layer(routes.into_axum_router(), Protocol::Grpc);
+        add_authentication_layer(routes, Protocol::Grpc, keys)
     }
 
-    fn build_http_routes(&self, api_key: Option<String>) -> Router {
+    fn build_http_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {
         let cluster = self.cluster.clone();
         let routes = raftvec_http::build_router(self.data_service.router.clone(), move || {
             cluster.get_node_id()
@@ -235,7 +238,8 @@ impl Node {
             self.cluster.clone(),
             self.metrics.clone(),
         ));
-        add_admission_layer(routes, Protocol::Http, api_key)
+        let routes = add_admission_layer(routes, Protocol::Http);
+        add_authentication_layer(routes, Protocol::Http, keys)
             .merge(build_probe_routes(self.cluster.clone()))
     }
 }

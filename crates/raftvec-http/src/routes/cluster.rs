@@ -1,6 +1,7 @@
 //! Cluster administration.
 
 use raftvec_api::{DrainNodeRequest, ForceRejoinRequest, RemoveNodeRequest};
+use raftvec_auth::Action;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -8,7 +9,10 @@ use crate::context::Context;
 use crate::error::HttpResult;
 
 pub async fn init_cluster(context: Context) -> HttpResult {
-    let response = context.get_client().init_cluster().await?;
+    let response = context
+        .get_client(Action::Administer)?
+        .init_cluster()
+        .await?;
     let topology = response.topology.unwrap_or_default();
     Ok(context.build_response(json!({
         "cluster_id": topology.cluster_id,
@@ -18,7 +22,17 @@ pub async fn init_cluster(context: Context) -> HttpResult {
 }
 
 pub async fn get_status(context: Context) -> HttpResult {
-    Ok(context.build_response(context.get_client().get_cluster_status().await?))
+    Ok(context.build_response(
+        context
+            .get_client(Action::Monitor)?
+            .get_cluster_status()
+            .await?,
+    ))
+}
+
+pub async fn get_topology(context: Context) -> HttpResult {
+    let client = context.get_client(Action::ReadTopology)?;
+    Ok(context.build_response(json!({"nodes": client.refresh_topology().await?.nodes})))
 }
 
 #[derive(Default, Deserialize)]
@@ -34,7 +48,7 @@ pub async fn drain_node(context: Context) -> HttpResult {
         cancel,
     };
     let replica_count = context
-        .get_client()
+        .get_client(Action::Administer)?
         .drain_node(request)
         .await?
         .remaining_replica_count;
@@ -45,7 +59,10 @@ pub async fn remove_node(context: Context) -> HttpResult {
     let request = RemoveNodeRequest {
         name: context.path.name.clone(),
     };
-    context.get_client().remove_node(request).await?;
+    context
+        .get_client(Action::Administer)?
+        .remove_node(request)
+        .await?;
     Ok(context.build_response(true))
 }
 
@@ -68,6 +85,9 @@ pub async fn force_rejoin(context: Context) -> HttpResult {
         shard_index,
         accept_data_loss,
     };
-    let response = context.get_client().force_rejoin(request).await?;
+    let response = context
+        .get_client(Action::Administer)?
+        .force_rejoin(request)
+        .await?;
     Ok(context.build_response(json!({"replica_count": response.replica_count})))
 }

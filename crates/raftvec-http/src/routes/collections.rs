@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use raftvec_api::{CollectionSpec, Describe, Description, Error, GenerationSpec, Result, Topology};
+use raftvec_auth::Action;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -56,6 +57,7 @@ fn parse_generations(vectors: Value) -> Result<Vec<GenerationSpec>> {
 }
 
 pub async fn create_collection(context: Context) -> HttpResult {
+    let client = context.get_client(Action::Administer)?;
     let body: CreateBody = context.parse_body()?;
     let spec = CollectionSpec {
         name: context.path.collection.clone(),
@@ -70,20 +72,23 @@ pub async fn create_collection(context: Context) -> HttpResult {
             Error::already_exists(format!("collection {:?} already exists", spec.name)).into(),
         );
     }
-    context.get_client().create_collection(spec).await?;
+    client.create_collection(spec).await?;
     Ok(context.build_response(true))
 }
 
 pub async fn delete_collection(context: Context) -> HttpResult {
     let existed = context
-        .get_client()
+        .get_client(Action::Administer)?
         .delete_collection(&context.path.collection)
         .await?;
     Ok(context.build_response(existed))
 }
 
 pub async fn list_collections(context: Context) -> HttpResult {
-    let topology = context.get_client().refresh_topology().await?;
+    let topology = context
+        .get_client(Action::ReadTopology)?
+        .refresh_topology()
+        .await?;
     let collections: Value = iter_specs(&topology)
         .map(|spec| json!({"name": spec.name}))
         .collect();
@@ -172,7 +177,10 @@ fn iter_specs(topology: &Topology) -> impl Iterator<Item = &CollectionSpec> {
 }
 
 async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
-    let topology = context.get_client().refresh_topology().await?;
+    let topology = context
+        .get_client(Action::ReadTopology)?
+        .refresh_topology()
+        .await?;
     Ok(iter_specs(&topology)
         .find(|spec| spec.name == context.path.collection)
         .cloned())

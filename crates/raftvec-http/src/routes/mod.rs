@@ -38,6 +38,7 @@ pub fn build_router(
             build_extension_routes(),
         )
         .nest("/raftvec/cluster", build_cluster_routes())
+        .route("/raftvec/topology", get(cluster::get_topology))
         .fallback(refuse_route)
         .method_not_allowed_fallback(async |method, uri| {
             (

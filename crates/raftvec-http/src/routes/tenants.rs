@@ -1,7 +1,7 @@
 //! Tenants, which Qdrant calls shard keys.
 
 use raftvec_api::write_request::Operation;
-use raftvec_api::{DeleteTenant, Describe, Error, Result, TenantStatus};
+use raftvec_api::{DeclareTenant, DeleteTenant, Describe, Error, Result, TenantStatus};
 use raftvec_client::DECLARED_ITEMS_PER_SHARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,6 +23,13 @@ struct ShardKeyBody {
     placement: Unsupported,
 }
 
+fn build_declaration(expected_item_count: u64) -> Operation {
+    Operation::DeclareTenant(DeclareTenant {
+        expected_item_count,
+        shard_indexes: Vec::new(),
+    })
+}
+
 /// A tenant exists from its first write, so this stores nothing unless it asks for several shards.
 pub async fn create_shard_key(context: Context) -> HttpResult {
     let body: ShardKeyBody = context.parse_body()?;
@@ -34,11 +41,11 @@ pub async fn create_shard_key(context: Context) -> HttpResult {
         );
         return Err(Error::invalid_argument(message).into());
     }
-    let session = context.get_session(Some(body.shard_key))?;
     if let Some(shard_count @ 2..) = body.shards_number {
-        session
-            .declare_tenant(u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD)
-            .await?;
+        let declaration = build_declaration(u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD);
+        context.write(Some(body.shard_key), declaration).await?;
+    } else {
+        context.get_session(Some(body.shard_key))?;
     }
     Ok(context.build_response(true))
 }
@@ -64,8 +71,10 @@ pub async fn declare_tenant(context: Context) -> HttpResult {
     let DeclarationBody {
         expected_item_count,
     } = context.parse_body()?;
-    let session = context.get_session(Some(ShardKey(context.path.name.clone())))?;
-    let layout = session.declare_tenant(expected_item_count).await?;
+    let shard_key = ShardKey(context.path.name.clone());
+    let declaration = build_declaration(expected_item_count);
+    let response = context.write(Some(shard_key), declaration).await?;
+    let layout = response.layout.unwrap_or_default();
     Ok(context.build_response(json!({"shard_indexes": layout.shard_indexes})))
 }
 

@@ -1,0 +1,129 @@
+//! The authenticated sender of requests.
+
+use std::sync::Arc;
+
+use http::{Extensions, HeaderMap, header};
+use raftvec_api::limits::CLIENT_ID_BYTES;
+use raftvec_api::{
+    API_KEY_HEADER, Error, ErrorCode, ReadRequest, Result, Target, WriteId, WriteRequest,
+};
+
+use crate::key_store::{KeyHash, KeyState};
+use crate::{Action, KeyStore};
+
+/// The sender of a request or of a stream of requests. Each check looks its key up again, so a
+/// change to the keys also applies to open streams.
+#[derive(Clone)]
+pub struct Caller {
+    key: Option<(Arc<KeyStore>, KeyHash)>,
+}
+
+impl Caller {
+    /// A peer, or any client of a node that has no keys.
+    pub const UNRESTRICTED: Self = Self { key: None };
+
+    /// Identifies the sender by the `api-key` header, or else by a bearer token.
+    pub fn authenticate(keys: &Arc<KeyStore>, headers: &HeaderMap) -> Result<Self> {
+        let get_bearer_token = || {
+            let value = headers.get(header::AUTHORIZATION)?.as_bytes();
+            let (scheme, token) = value.split_first_chunk::<7>()?;
+            scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
+        };
+        let key = headers
+            .get(API_KEY_HEADER)
+            .map(|key| key.as_bytes())
+            .or_else(get_bearer_token)
+            .ok_or_else(|| {
+                Error::new(ErrorCode::Unauthenticated, "the api-key header is missing")
+            })?;
+        let hash = blake3::hash(key);
+        keys.inspect_key(&hash, |_| {
+            Ok(Self {
+                key: Some((keys.clone(), hash)),
+            })
+        })
+    }
+
+    /// Returns the caller that the node's authentication layer attached to a request.
+    pub fn from_extensions(extensions: &Extensions) -> Result<Self> {
+        extensions.get().cloned().ok_or_else(|| {
+            Error::new(
+                ErrorCode::Unauthenticated,
+                "the request was not authenticated",
+            )
+        })
+    }
+
+    /// Counts a request that takes one action against the rate limit, and checks that action.
+    pub fn authorize(&self, action: Action) -> Result<()> {
+        self.count_request()?;
+        self.check_action(action)
+    }
+
+    /// Authorizes one read, routed or not.
+    pub fn authorize_read(&self, request: &ReadRequest) -> Result<()> {
+        self.authorize(Action::Read(get_tenant(&request.target)))
+    }
+
+    /// Authorizes one write, routed or not, and [scopes](Self::scope_write_id) its id.
+    pub fn authorize_write(&self, request: &mut WriteRequest) -> Result<()> {
+        let tenant = get_tenant(&request.target);
+        let operation = request.operation.as_ref();
+        let operation = operation.ok_or_else(|| Error::invalid_argument("operation is missing"))?;
+        self.authorize(Action::Write(tenant, operation))?;
+        self.scope_write_id(tenant, &mut request.write_id)
+    }
+
+    /// Fails with `OVERLOADED` if the key has exceeded its request rate.
+    pub fn count_request(&self) -> Result<()> {
+        self.inspect_key(KeyState::count_request)
+    }
+
+    /// Fails with `PERMISSION_DENIED` unless the key permits `action`.
+    pub fn check_action(&self, action: Action) -> Result<()> {
+        self.inspect_key(|key| key.permissions.check_action(action))
+    }
+
+    /// Moves the id into a namespace of `tenant`, if the key is limited to tenants.
+    ///
+    /// A shard has one deduplication table for all tenants. With another tenant's client id, a
+    /// caller could otherwise read that tenant's recorded results, or have its next write
+    /// acknowledged as a duplicate and discarded.
+    pub fn scope_write_id(&self, tenant: &str, write_id: &mut Option<WriteId>) -> Result<()> {
+        // An id of another length is left for validation to refuse.
+        if let Some(WriteId { client_id, .. }) = write_id
+            && client_id.len() == CLIENT_ID_BYTES
+            && self.inspect_key(|key| Ok(key.permissions.tenants.is_some()))?
+        {
+            let mut hasher = blake3::Hasher::new();
+            let hash = hasher
+                .update(client_id)
+                .update(tenant.as_bytes())
+                .finalize();
+            *client_id = hash.as_bytes()[..CLIENT_ID_BYTES].to_vec().into();
+        }
+        Ok(())
+    }
+
+    /// Returns the tenant of a key that is limited to exactly one.
+    pub fn get_only_tenant(&self) -> Result<Option<String>> {
+        self.inspect_key(|key| {
+            let tenants = key.permissions.tenants.as_ref();
+            Ok(tenants
+                .filter(|tenants| tenants.len() == 1)
+                .and_then(|tenants| tenants.first().cloned()))
+        })
+    }
+
+    /// Returns the default value for an unrestricted caller.
+    fn inspect_key<T: Default>(&self, inspect: impl FnOnce(&KeyState) -> Result<T>) -> Result<T> {
+        match &self.key {
+            Some((keys, hash)) => keys.inspect_key(hash, inspect),
+            None => Ok(T::default()),
+        }
+    }
+}
+
+fn get_tenant(target: &Option<Target>) -> &str {
+    target.as_ref().map_or("", |target| &target.tenant)
+}
