@@ -9,11 +9,14 @@ use std::{io, process, thread};
 use super::lease::{Lease, LeaseState};
 use super::region::Region;
 
-const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Lets recovery finish first, and spares copying the files that are dropped after parsing.
 const RELOCATION_DELAY: Duration = Duration::from_secs(2);
-/// Limits relocation to 5% of one core, except while a writer waits.
-const IDLE_TIME_PER_COPY_TIME: u32 = 19;
+/// Limits relocation to 0.5% of one core, except while a writer waits. A lightly loaded replica uses
+/// only a few percent, and mapped rows are almost as fast as relocated ones.
+const IDLE_TIME_PER_COPY_TIME: u32 = 199;
+/// Keeps a pause of the process from being multiplied.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 struct Job {
     region: Weak<Region>,
@@ -73,8 +76,7 @@ fn run_jobs(receiver: &Receiver<Job>) {
                 sleep_until(resume_time);
                 let start = Instant::now();
                 job.run();
-                // The limit keeps a pause of the process from being multiplied.
-                let idle_time = (start.elapsed() * IDLE_TIME_PER_COPY_TIME).min(RELOCATION_DELAY);
+                let idle_time = (start.elapsed() * IDLE_TIME_PER_COPY_TIME).min(MAX_IDLE_TIME);
                 resume_time = Instant::now() + idle_time;
             }
             sleep_until(poll_time);
