@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use raftvec_replication::Replica;
+use raftvec_replication::{Replica, ReplicaPhase};
 use tokio_util::sync::CancellationToken;
 
 use crate::{ClusterNode, get_core_count};
@@ -44,7 +44,7 @@ fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex
 fn maintain_indexes(cluster: &ClusterNode) -> bool {
     let mut did_work = false;
     for replica in cluster.list_replicas() {
-        if !is_replaying(&replica.replica) {
+        if !is_recovering(&replica.replica) {
             did_work |= replica.machine.shard.run_index_maintenance();
         }
     }
@@ -52,9 +52,11 @@ fn maintain_indexes(cluster: &ClusterNode) -> bool {
 }
 
 /// Linking slows `apply`, and a recovering replica serves only once it has applied its backlog.
-fn is_replaying(replica: &Replica) -> bool {
+/// A download needs the cores too, and replaces the index.
+fn is_recovering(replica: &Replica) -> bool {
     !replica.is_serving() && {
         let status = replica.get_status();
-        status.applied_index < status.committed_index
+        status.phase == ReplicaPhase::FetchingSnapshot
+            || status.applied_index < status.committed_index
     }
 }
