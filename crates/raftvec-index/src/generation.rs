@@ -105,7 +105,14 @@ impl GenerationIndex {
     /// Call it once per row, before any [`RowSource`] reports the row as live. `vector` has the
     /// configured dimension.
     pub fn append(&self, tenant: u32, row: u64, vector: &[f32]) {
-        debug_assert_eq!(vector.len(), self.context.config.dimension);
+        self.append_rows(tenant, &[(row, vector)]);
+    }
+
+    /// Like [`append`](Self::append) for each of `rows`. It encodes them without a lock, and then
+    /// blocks the tenant's searches while it stores them, so `rows` should be short.
+    pub fn append_rows(&self, tenant: u32, rows: &[(u64, &[f32])]) {
+        let dimension = self.context.config.dimension;
+        debug_assert!(rows.iter().all(|(_, vector)| vector.len() == dimension));
         let tenant = self.get_tenant(tenant).unwrap_or_else(|| {
             let current = Arc::new(Table::new(self.context.clone(), Vec::new()));
             let created = Arc::new(Tenant::new(
@@ -121,7 +128,7 @@ impl GenerationIndex {
                 .or_insert(created)
                 .clone()
         });
-        tenant.append_row(row, vector);
+        tenant.append_rows(rows);
         self.schedule_tenant(&tenant);
     }
 
@@ -130,8 +137,13 @@ impl GenerationIndex {
     /// Call it once per row, when no running or future search uses a [`RowSource`] in which the
     /// row is live.
     pub fn remove(&self, tenant: u32, row: u64) {
+        self.remove_rows(tenant, &[row]);
+    }
+
+    /// Like [`remove`](Self::remove) for each of `rows`, under one lock.
+    pub fn remove_rows(&self, tenant: u32, rows: &[u64]) {
         if let Some(tenant) = self.get_tenant(tenant) {
-            tenant.remove_row(row);
+            tenant.remove_rows(rows);
             self.schedule_tenant(&tenant);
         }
     }

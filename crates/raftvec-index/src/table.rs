@@ -132,19 +132,34 @@ impl Table {
     }
 
     pub fn append_row(&self, row: u64, vector: &[f32]) {
-        let words = self.quantizer.encode_row(vector);
+        self.append_records(&self.encode_rows(&[(row, vector)]));
+    }
+
+    /// Returns each row with the words of its record.
+    pub fn encode_rows(&self, rows: &[(u64, &[f32])]) -> Vec<(u64, Vec<u32>)> {
+        let encode_row = |&(row, vector)| (row, self.quantizer.encode_row(vector));
+        rows.iter().map(encode_row).collect()
+    }
+
+    pub fn append_records(&self, records: &[(u64, Vec<u32>)]) {
         let mut state = self.state.lock();
+        for (row, words) in records {
+            self.append_record(&mut state, *row, Record(words));
+        }
+    }
+
+    fn append_record(&self, state: &mut TableState, row: u64, record: Record) {
         let slot = state
             .free_slots
             .pop()
-            .unwrap_or_else(|| self.add_slot(&mut state));
-        self.slots.fill_slot(slot, row, Record(&words));
+            .unwrap_or_else(|| self.add_slot(state));
+        self.slots.fill_slot(slot, row, record);
         state.filled_slots.insert(slot);
         state.append_count += 1;
         if state.has_graph {
             state.link_queue.push_back(slot);
         } else if state.get_live_count() >= self.context.cost_model.get_graph_threshold() {
-            self.enable_graph(&mut state);
+            self.enable_graph(state);
         }
     }
 

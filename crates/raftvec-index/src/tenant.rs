@@ -93,21 +93,28 @@ impl Tenant {
         self.state.lock().row_count
     }
 
-    pub fn append_row(&self, row: u64, vector: &[f32]) {
-        let mut state = self.state.lock();
-        state.tables.current.append_row(row, vector);
-        state.row_count += 1;
-        state.publish_unlinked_count();
+    pub fn append_rows(&self, rows: &[(u64, &[f32])]) {
+        loop {
+            let table = self.get_tables().current;
+            let records = table.encode_rows(rows);
+            let mut state = self.state.lock();
+            // A migration that has started meanwhile has another quantizer.
+            if Arc::ptr_eq(&table, &state.tables.current) {
+                table.append_records(&records);
+                state.row_count += rows.len() as u64;
+                return state.publish_unlinked_count();
+            }
+        }
     }
 
-    pub fn remove_row(&self, row: u64) {
+    pub fn remove_rows(&self, rows: &[u64]) {
         let mut state = self.state.lock();
         // The previous table comes first: once a sweep of the current table can consume the
         // removal, the migration must no longer copy the row.
         for table in state.tables.previous.iter().chain([&state.tables.current]) {
-            table.state.lock().removed_rows.insert(row);
+            table.state.lock().removed_rows.extend(rows);
         }
-        state.row_count = state.row_count.saturating_sub(1);
+        state.row_count = state.row_count.saturating_sub(rows.len() as u64);
     }
 
     /// Ends maintenance. Captures and running searches may still use the tables.

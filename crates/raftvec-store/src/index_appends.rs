@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use raftvec_index::GenerationIndex;
 
+/// One call holds the lock that the tenant's searches take.
+pub(crate) const MAX_ROWS_PER_INDEX_CALL: usize = 64;
+
 /// Rows that must reach their indexes before a view in which they are live is published.
 #[derive(Default)]
 pub(crate) struct IndexAppends(Vec<GenerationAppends>);
@@ -45,9 +48,11 @@ impl IndexAppends {
             values,
         } in self.0
         {
-            let vectors = values.chunks_exact(values.len() / rows.len());
-            for ((tenant_id, row_number), vector) in rows.into_iter().zip(vectors) {
-                index.append(tenant_id, row_number, vector);
+            let mut vectors = values.chunks_exact(values.len() / rows.len());
+            let runs = rows.chunk_by(|left, right| left.0 == right.0);
+            for batch in runs.flat_map(|run| run.chunks(MAX_ROWS_PER_INDEX_CALL)) {
+                let row_numbers = batch.iter().map(|&(_, row_number)| row_number);
+                index.append_rows(batch[0].0, &Vec::from_iter(row_numbers.zip(&mut vectors)));
             }
         }
     }

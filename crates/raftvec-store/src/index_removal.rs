@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, Weak};
 
+use crate::index_appends::MAX_ROWS_PER_INDEX_CALL;
 use crate::view::View;
 
 pub(crate) enum IndexRemoval {
@@ -18,19 +19,37 @@ pub(crate) enum IndexRemoval {
 }
 
 impl IndexRemoval {
-    fn apply_to_indexes(&self, view: &View) {
-        for generation in &view.generations {
-            match *self {
-                Self::Row {
-                    generation_id,
-                    tenant_id,
-                    row_number,
-                } if generation_id == generation.metadata.id => {
-                    generation.index.remove(tenant_id, row_number);
-                }
-                Self::Row { .. } => {}
-                Self::Tenant { tenant_id } => generation.index.remove_tenant(tenant_id),
+    /// Returns the tenant id, and the generation id unless the removal is from all generations.
+    fn get_target(&self) -> (u32, Option<u64>) {
+        match *self {
+            Self::Row {
+                tenant_id,
+                generation_id,
+                ..
+            } => (tenant_id, Some(generation_id)),
+            Self::Tenant { tenant_id } => (tenant_id, None),
+        }
+    }
+
+    fn get_row_number(&self) -> Option<u64> {
+        match *self {
+            Self::Row { row_number, .. } => Some(row_number),
+            Self::Tenant { .. } => None,
+        }
+    }
+}
+
+/// `removals` must not be empty, and must have one target.
+fn apply_removals(removals: &[IndexRemoval], view: &View) {
+    let (tenant_id, generation_id) = removals[0].get_target();
+    let row_numbers = Vec::from_iter(removals.iter().filter_map(IndexRemoval::get_row_number));
+    for generation in &view.generations {
+        match generation_id {
+            Some(id) if id == generation.metadata.id => {
+                generation.index.remove_rows(tenant_id, &row_numbers);
             }
+            Some(_) => {}
+            None => generation.index.remove_tenant(tenant_id),
         }
     }
 }
@@ -56,8 +75,9 @@ impl RemovalQueue {
         {
             // `strong_count` is a relaxed load. The fence orders the removals after the last read.
             fence(Ordering::Acquire);
-            for removal in removals {
-                removal.apply_to_indexes(current_view);
+            let runs = removals.chunk_by(|left, right| left.get_target() == right.get_target());
+            for batch in runs.flat_map(|run| run.chunks(MAX_ROWS_PER_INDEX_CALL)) {
+                apply_removals(batch, current_view);
             }
         }
     }

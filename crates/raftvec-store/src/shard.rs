@@ -31,6 +31,8 @@ const DIGEST_HISTORY_LENGTH: usize = 32;
 const MAX_ENTRIES_PER_VIEW: usize = 512;
 /// Entries pass between the threads of the pipeline in groups, which amortizes waking them.
 const ENTRIES_PER_GROUP: usize = 16;
+/// Quantizing a vector and touching its slot takes longer than applying its row.
+const INDEXER_COUNT: usize = 2;
 /// A smaller batch applies in about the time that it takes to start the threads.
 const MIN_PIPELINED_BYTES: usize = 256 << 10;
 /// Approximate CPU time to link one row into a graph.
@@ -99,37 +101,25 @@ impl Shard {
         let commands = entries.iter().flat_map(|(_, command)| command);
         let is_pipelined = entries.len() > ENTRIES_PER_GROUP
             && commands.map(Bytes::len).sum::<usize>() >= MIN_PIPELINED_BYTES;
-        // Only this thread changes the rows, so the pipeline does not affect the result.
-        std::thread::scope(|scope| {
+        let results = std::thread::scope(|scope| {
             let decoder = Worker::new(scope, "apply-decoder", is_pipelined);
-            let indexer = Worker::new(scope, "apply-indexer", is_pipelined);
+            let indexers =
+                std::array::from_fn(|_| Worker::new(scope, "apply-indexer", is_pipelined));
             let mut groups = decoder.map_ahead(entries.chunks(ENTRIES_PER_GROUP), decode_entries);
             let mut results = Vec::with_capacity(entries.len());
             while results.len() < entries.len() {
-                let mut state = self.state.write();
-                for group in groups
+                let view_groups = groups
                     .by_ref()
-                    .take(MAX_ENTRIES_PER_VIEW / ENTRIES_PER_GROUP)
-                {
-                    results.extend(
-                        group
-                            .iter()
-                            .map(|entry| self.apply_entry(&mut state, entry)),
-                    );
-                    let appends = std::mem::take(&mut state.index_appends);
-                    indexer.submit_task(|| appends.apply_to_indexes());
-                    decoder.submit_task(|| drop(group));
-                }
-                indexer.submit_task(|| ()).wait_for_value();
-                self.publish_and_retire_view(&mut state);
-                RwLockWriteGuard::unlock_fair(state);
-                indexer.submit_task(|| {
-                    let mut queue = self.removal_queue.lock();
-                    queue.remove_unreachable_rows(&self.published_view.load());
-                });
+                    .take(MAX_ENTRIES_PER_VIEW / ENTRIES_PER_GROUP);
+                self.apply_groups(view_groups, &indexers, &mut results);
             }
             results
-        })
+        });
+        // A pipeline leaves these to the next batch or to maintenance, so that it has no serial tail.
+        if !is_pipelined {
+            self.remove_unreachable_rows();
+        }
+        results
     }
 
     /// Evaluates a validated read at the last applied position, which the response's token names.
@@ -303,6 +293,40 @@ impl Shard {
             );
         }
         Ok((self.published_view.load(), locations))
+    }
+
+    /// Applies `groups` and publishes one view. Only the calling thread changes the rows, so the
+    /// pipeline does not affect the result.
+    fn apply_groups<'scope>(
+        &'scope self,
+        groups: impl Iterator<Item = Vec<DecodedEntry>>,
+        indexers: &[Worker<'scope>; INDEXER_COUNT],
+        results: &mut Vec<Bytes>,
+    ) {
+        indexers[INDEXER_COUNT - 1].submit_task(|| self.remove_unreachable_rows());
+        let mut state = self.state.write();
+        for (group, indexer) in groups.zip(indexers.iter().cycle()) {
+            results.extend(
+                group
+                    .iter()
+                    .map(|entry| self.apply_entry(&mut state, entry)),
+            );
+            let appends = std::mem::take(&mut state.index_appends);
+            indexer.submit_task(|| {
+                appends.apply_to_indexes();
+                drop(group);
+            });
+        }
+        for indexer in indexers {
+            indexer.submit_task(|| ()).wait_for_value();
+        }
+        self.publish_and_retire_view(&mut state);
+        RwLockWriteGuard::unlock_fair(state);
+    }
+
+    fn remove_unreachable_rows(&self) {
+        let mut queue = self.removal_queue.lock();
+        queue.remove_unreachable_rows(&self.published_view.load());
     }
 
     fn apply_entry(&self, state: &mut State, entry: &DecodedEntry) -> Bytes {

@@ -111,12 +111,14 @@ impl<R: Record> Table<R> {
         merged.seal();
         let replacement =
             (live.row_count > 0).then(|| TableSegment::new(merged, Liveness::default()));
+        let old_segments = self
+            .segments
+            .splice(segment_indexes.clone(), replacement)
+            .collect();
+        self.update_directory();
         Rewrite {
-            old_segments: self
-                .segments
-                .splice(segment_indexes.clone(), replacement)
-                .collect(),
             segment_indexes,
+            old_segments,
         }
     }
 }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 /// A set bit marks a dead row. Rows beyond the last word are live, so an append changes nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Liveness {
-    dead_words: Arc<Vec<u64>>,
+    dead_words: Arc<[u64]>,
 }
 
 impl Liveness {
+    #[inline]
     pub fn is_live(&self, offset: usize) -> bool {
         let word = self.dead_words.get(offset / 64);
         word.is_none_or(|word| word & (1 << (offset % 64)) == 0)
@@ -32,12 +33,16 @@ impl Liveness {
                 new_bits &= new_bits - 1;
             }
         }
-        (size_of_val(&*offsets) <= size_of_val(&**self.dead_words)).then_some(offsets)
+        (size_of_val(&*offsets) <= size_of_val(&*self.dead_words)).then_some(offsets)
     }
 
     pub fn mark_dead(&mut self, offset: usize) {
-        let words = Arc::make_mut(&mut self.dead_words);
-        words.resize(words.len().max(offset / 64 + 1), 0);
-        words[offset / 64] |= 1 << (offset % 64);
+        let word_index = offset / 64;
+        if word_index >= self.dead_words.len() {
+            let mut words = self.dead_words.to_vec();
+            words.resize((word_index + 1).next_power_of_two(), 0);
+            self.dead_words = words.into();
+        }
+        Arc::make_mut(&mut self.dead_words)[word_index] |= 1 << (offset % 64);
     }
 }

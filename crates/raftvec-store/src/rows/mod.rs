@@ -7,6 +7,7 @@ mod liveness;
 mod row_data;
 mod row_numbers;
 mod segment;
+mod segment_directory;
 mod segment_file;
 mod spare_columns;
 mod table;

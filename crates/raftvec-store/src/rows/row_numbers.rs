@@ -55,6 +55,7 @@ impl RowNumbers {
         self.count
     }
 
+    #[inline]
     pub fn get(&self, offset: usize) -> u64 {
         self.listed
             .get(offset)
@@ -66,6 +67,7 @@ impl RowNumbers {
         &self.listed
     }
 
+    #[inline]
     pub(super) fn find_offset(&self, row_number: u64) -> Option<usize> {
         let distance = row_number.checked_sub(self.first)?;
         if self.listed.is_empty() {
@@ -83,6 +85,7 @@ impl RowNumbers {
     }
 
     /// `row_number` must exceed all others.
+    #[inline]
     pub(super) fn push(&mut self, row_number: u64) {
         if self.count == 0 {
             self.first = row_number;

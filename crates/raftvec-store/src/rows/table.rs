@@ -5,6 +5,7 @@ use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
 use super::column::Column;
+use super::segment_directory::SegmentDirectory;
 use super::spare_columns::take_column;
 use super::{Liveness, ParseResult, Record, Segment, ensure};
 
@@ -92,6 +93,7 @@ impl<R: Record> TableSegment<R> {
 pub(crate) struct Table<R> {
     /// Not empty individually, and in ascending order of row numbers. Only the last may be unsealed.
     pub segments: Vec<TableSegment<R>>,
+    directory: SegmentDirectory,
     pub next_row_number: u64,
     pub live: RowTotals,
     /// Size of all rows, live and dead.
@@ -105,6 +107,7 @@ impl<R: Record> Table<R> {
     pub fn new(segment_bytes: usize) -> Self {
         Self {
             segments: Vec::new(),
+            directory: SegmentDirectory::default(),
             next_row_number: 0,
             live: RowTotals::default(),
             total_bytes: 0,
@@ -140,6 +143,7 @@ impl<R: Record> Table<R> {
                 .iter()
                 .map(|segment| segment.rows.get_total_bytes())
                 .sum(),
+            directory: build_directory(&segments),
             segments,
             next_row_number,
             segment_bytes,
@@ -160,11 +164,13 @@ impl<R: Record> Table<R> {
     }
 
     /// Returns `None` if the row is dead, compacted away or not yet appended.
+    #[inline]
     pub fn find_live_row(&self, row_number: u64) -> Option<Location> {
-        let segment_index = self
-            .segments
-            .partition_point(|segment| segment.first_row_number <= row_number)
-            .checked_sub(1)?;
+        let undecided = self.directory.find_undecided_segments(row_number);
+        let start_count = undecided.start
+            + self.segments[undecided]
+                .partition_point(|segment| segment.first_row_number <= row_number);
+        let segment_index = start_count.checked_sub(1)?;
         let segment = &self.segments[segment_index];
         let offset = segment.rows.row_numbers.find_offset(row_number)?;
         segment.liveness.is_live(offset).then_some(Location {
@@ -238,6 +244,12 @@ impl<R: Record> Table<R> {
             liveness: Liveness::default(),
             live: RowTotals::default(),
         });
+        self.update_directory();
+    }
+
+    /// Must follow every change to the list of segments.
+    pub(super) fn update_directory(&mut self) {
+        self.directory = build_directory(&self.segments);
     }
 
     fn allocate_successor(&self, previous: &Segment<R>) -> Segment<R> {
@@ -251,4 +263,9 @@ impl<R: Record> Table<R> {
             .min(R::MAX_SEGMENT_ROW_COUNT);
         Segment::with_capacity(row_count, take_column(row_count * length))
     }
+}
+
+fn build_directory<R>(segments: &[TableSegment<R>]) -> SegmentDirectory {
+    let first_row_numbers = segments.iter().map(|segment| segment.first_row_number);
+    SegmentDirectory::new(&Vec::from_iter(first_row_numbers))
 }
