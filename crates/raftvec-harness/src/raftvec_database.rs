@@ -285,7 +285,7 @@ impl Database for RaftvecDatabase {
         let get = ReadOperation::Get(Get {
             ids: ids.iter().map(|&id| self.encode_id(id)).collect(),
             projection: Some(Projection {
-                payload: false,
+                payload: true,
                 vectors: true,
             }),
         });

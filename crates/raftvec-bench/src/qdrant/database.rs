@@ -254,7 +254,7 @@ impl Database for QdrantDatabase {
         let request = &GetPoints {
             collection_name: COLLECTION_NAME.to_owned(),
             ids: encode_ids(tenant, ids),
-            with_payload: Some(false.into()),
+            with_payload: Some(true.into()),
             with_vectors: Some(true.into()),
             ..GetPoints::default()
         };
