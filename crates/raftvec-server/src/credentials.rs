@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use axum_server::tls_rustls::RustlsConfig;
 use raftvec_auth::KeyStore;
+use raftvec_transport::{PeerTls, TlsError};
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
 use crate::NodeConfig;
@@ -65,6 +66,10 @@ impl TlsIdentity {
             certificate: read_credential_file(&directory.join(NODE_CERTIFICATE_FILE))?,
             private_key: read_credential_file(&directory.join(NODE_KEY_FILE))?,
         })
+    }
+
+    pub fn build_peer_tls(&self) -> Result<PeerTls, TlsError> {
+        PeerTls::from_pem(&self.ca_certificate, &self.certificate, &self.private_key)
     }
 
     pub fn build_peer_client_config(&self) -> ClientTlsConfig {

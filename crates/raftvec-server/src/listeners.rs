@@ -10,7 +10,7 @@ use anyhow::Context;
 use axum::Router;
 use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
@@ -101,9 +101,16 @@ impl<S> Accept<TcpStream, S> for HttpAcceptor {
     }
 }
 
+/// Yields the connections of `listener` that leave the descriptor reserve, with `TCP_NODELAY` set.
+pub fn accept_connections(listener: TcpListener) -> impl Stream<Item = io::Result<TcpStream>> {
+    TcpIncoming::from(listener)
+        .with_nodelay(Some(true))
+        .try_filter(|stream| ready(has_descriptor_reserve(stream)))
+}
+
 /// Serves gRPC until `stop` is cancelled and the requests in progress have finished.
 pub async fn serve_grpc(
-    listener: TcpListener,
+    incoming: impl Stream<Item = io::Result<TcpStream>>,
     routes: Router,
     tls: Option<ServerTlsConfig>,
     stop: CancellationToken,
@@ -117,9 +124,6 @@ pub async fn serve_grpc(
     if let Some(tls) = tls {
         server = server.tls_config(tls)?;
     }
-    let incoming = TcpIncoming::from(listener)
-        .with_nodelay(Some(true))
-        .try_filter(|stream| ready(has_descriptor_reserve(stream)));
     Ok(server
         .add_routes(routes.into())
         .serve_with_incoming_shutdown(incoming, stop.cancelled())

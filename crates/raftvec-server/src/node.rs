@@ -11,12 +11,12 @@ use raftvec_api::admin_server::AdminServer;
 use raftvec_api::data_server::DataServer;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_auth::KeyStore;
-use raftvec_client::{Client, GrpcConfig, GrpcConnector, build_channel};
+use raftvec_client::{Client, GrpcConfig, GrpcConnector};
 use raftvec_cluster::{ClusterConfig, NodeResources};
 use raftvec_log::{LogConfig, LogError, LogStore};
 use raftvec_snapshot::OsFileSystem;
 use raftvec_transfer::BlockingExecutor;
-use raftvec_transport::{GrpcTransport, TransportError, create_peer_service};
+use raftvec_transport::{PeerServer, TcpConfig, TcpTransport};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -24,12 +24,13 @@ use tonic::service::Routes;
 use crate::admin_service::AdminService;
 use crate::admission::{Protocol, add_admission_layer};
 use crate::authentication::add_authentication_layer;
+use crate::bulk_runtime::BulkRuntime;
 use crate::connector::ForwardingConnector;
 use crate::credentials::{Credentials, TlsIdentity};
 use crate::data_service::DataService;
 use crate::index_workers::start_index_workers;
 use crate::leader_tasks::run_leader_tasks;
-use crate::listeners::{Listeners, serve_grpc, serve_http};
+use crate::listeners::{Listeners, accept_connections, serve_grpc, serve_http};
 use crate::metrics::RequestMetrics;
 use crate::monitoring_routes::{build_metrics_route, build_probe_routes};
 use crate::shard_machine::ShardMachine;
@@ -39,6 +40,7 @@ use crate::{ClusterNode, NodeConfig};
 /// Time that requests in progress get to finish when the node stops.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const INVALID_TLS_MESSAGE: &str = "the certificate or key in --tls-dir is invalid";
 
 /// Runs a node until `shutdown_signal` completes or the node fails.
 pub async fn run_node(
@@ -58,6 +60,13 @@ pub async fn run_node(
         // Nodes on one machine would otherwise all connect from 127.0.0.1.
         local_ip: Some(listeners.peer.local_addr()?.ip()).filter(|ip| ip.is_loopback()),
     };
+    let bulk_runtime = BulkRuntime::start().context("cannot start the transfer threads")?;
+    let peer_tls = credentials.tls.as_ref().map(TlsIdentity::build_peer_tls);
+    let tcp_config = TcpConfig {
+        tls: peer_tls.transpose().context(INVALID_TLS_MESSAGE)?,
+        local_ip: peer_config.local_ip,
+        bulk_runtime: bulk_runtime.handle.clone(),
+    };
     let log_config = config.build_log_config()?;
     let mut shutdown_signal = std::pin::pin!(shutdown_signal);
     let log_store = tokio::select! {
@@ -65,7 +74,8 @@ pub async fn run_node(
         () = &mut shutdown_signal => return Ok(()),
     };
     install_abort_hook();
-    let node = Node::start(cluster_config, peer_config, log_store.clone())?;
+    let transport = TcpTransport::new(tcp_config.clone());
+    let node = Node::start(cluster_config, peer_config, transport, log_store.clone())?;
 
     let stop = CancellationToken::new();
     let _stop_on_return = stop.drop_guard_ref();
@@ -74,7 +84,9 @@ pub async fn run_node(
         stop.clone()
             .run_until_cancelled_owned(run_leader_tasks(node.cluster.clone())),
     );
-    let mut servers = node.start_servers(listeners, &credentials, &stop).await?;
+    let mut servers = node
+        .start_servers(listeners, &credentials, tcp_config, &stop)
+        .await?;
     tracing::info!(
         name = config.name,
         http = config.http_addr,
@@ -141,14 +153,11 @@ impl Node {
     fn start(
         config: ClusterConfig,
         peer_config: GrpcConfig,
+        transport: TcpTransport,
         log_store: LogStore,
     ) -> anyhow::Result<Self> {
         let peer_address = config.peer_address.clone();
-        let peers = GrpcConnector::new(peer_config.clone())?;
-        let transport = GrpcTransport::new(move |address| {
-            build_channel(address, peer_config.tls.as_ref(), peer_config.local_ip)
-                .map_err(|error| TransportError::Unreachable(error.message))
-        });
+        let peers = GrpcConnector::new(peer_config)?;
         let resources = NodeResources {
             log_store,
             file_system: Arc::new(OsFileSystem),
@@ -179,22 +188,21 @@ impl Node {
         &self,
         listeners: Listeners,
         credentials: &Credentials,
+        tcp_config: TcpConfig,
         stop: &CancellationToken,
     ) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
         let tls = credentials.tls.as_ref();
         let http_tls = OptionFuture::from(tls.map(TlsIdentity::build_http_server_config))
             .await
             .transpose()
-            .context("the certificate or key in --tls-dir is invalid")?;
+            .context(INVALID_TLS_MESSAGE)?;
         let http_routes = self.build_http_routes(credentials.api_keys.clone());
         let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone());
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.
-        let peer_routes = Routes::from(self.build_grpc_routes(None))
-            .add_service(create_peer_service(|service| {
-                self.cluster.get_handler(service)
-            }))
-            .into_axum_router();
+        let peer_routes = self.build_grpc_routes(None);
+        let get_handler = |service| self.cluster.get_handler(service);
+        let peer_server = PeerServer::new(tcp_config, get_handler, stop.clone());
 
         let mut servers = JoinSet::new();
         servers.spawn(serve_http(
@@ -204,13 +212,13 @@ impl Node {
             stop.clone(),
         ));
         servers.spawn(serve_grpc(
-            listeners.grpc,
+            accept_connections(listeners.grpc),
             grpc_routes,
             tls.map(TlsIdentity::build_grpc_server_config),
             stop.clone(),
         ));
         servers.spawn(serve_grpc(
-            listeners.peer,
+            peer_server.intercept_connections(accept_connections(listeners.peer)),
             peer_routes,
             tls.map(TlsIdentity::build_peer_server_config),
             stop.clone(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use raftvec_snapshot::{Error, FileRef, PartialFile, Repository, Result};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -35,6 +36,7 @@ pub(crate) async fn download_files(
     clients: Vec<DonorClient>,
     queues: FileQueues,
     executor: BlockingExecutor,
+    bulk_runtime: Handle,
     progress: &Progress,
 ) -> Result<DownloadOutcome> {
     let lengths = queues.iter().flatten().map(|request| request.file.length);
@@ -43,6 +45,7 @@ pub(crate) async fn download_files(
         repository: repository.clone(),
         pool: DonorPool::new(clients),
         executor,
+        bulk_runtime,
         progress: progress.clone(),
         outcome: Mutex::default(),
         first_error: Mutex::default(),
@@ -59,6 +62,7 @@ struct Download {
     repository: Repository,
     pool: Arc<DonorPool>,
     executor: BlockingExecutor,
+    bulk_runtime: Handle,
     progress: Progress,
     outcome: Mutex<DownloadOutcome>,
     first_error: Mutex<Option<Error>>,
@@ -72,8 +76,17 @@ struct OpenFile {
 
 impl Download {
     async fn fetch_queue(self: &Arc<Self>, queue: Vec<FileRequest>) {
-        let block_permits = &Semaphore::new(MAX_CONCURRENT_BLOCKS);
-        let fetch_file = |request| self.run_unless_failed(self.fetch_file(request, block_permits));
+        let block_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BLOCKS));
+        let fetch_file = |request| {
+            let (download, block_permits) = (self.clone(), block_permits.clone());
+            // The blocking work of a task runs on the threads of its runtime.
+            let task = self.bulk_runtime.spawn(async move {
+                download
+                    .run_unless_failed(download.fetch_file(request, &block_permits))
+                    .await;
+            });
+            join_task(AbortOnDropHandle::new(task))
+        };
         stream::iter(queue)
             .for_each_concurrent(MAX_CONCURRENT_FILES, fetch_file)
             .await;
@@ -89,11 +102,7 @@ impl Download {
     }
 
     /// Leaves the file partial if a block is unavailable.
-    async fn fetch_file(
-        self: &Arc<Self>,
-        request: FileRequest,
-        block_permits: &Semaphore,
-    ) -> Result<()> {
+    async fn fetch_file(&self, request: FileRequest, block_permits: &Semaphore) -> Result<()> {
         let (repository, file) = (self.repository.clone(), request.file);
         if self.verify_local_copy(file).await {
             self.progress.add_local_bytes(file.length);
@@ -121,11 +130,7 @@ impl Download {
             .await
     }
 
-    async fn fetch_missing_blocks(
-        self: &Arc<Self>,
-        open_file: &Arc<OpenFile>,
-        block_permits: &Semaphore,
-    ) {
+    async fn fetch_missing_blocks(&self, open_file: &Arc<OpenFile>, block_permits: &Semaphore) {
         let file = open_file.request.file;
         let block_indexes = open_file.partial.list_missing_blocks();
         let missing_bytes: usize = block_indexes
@@ -137,14 +142,8 @@ impl Download {
 
         let fetch_block = |block_index| async move {
             let _permit = block_permits.acquire().await;
-            let (download, open_file) = (self.clone(), open_file.clone());
-            // One task per block spreads the copying of responses over the runtime's threads.
-            let task = tokio::spawn(async move {
-                download
-                    .run_unless_failed(download.fetch_block(&open_file, block_index))
-                    .await;
-            });
-            join_task(AbortOnDropHandle::new(task)).await;
+            self.run_unless_failed(self.fetch_block(open_file, block_index))
+                .await;
         };
         stream::iter(block_indexes)
             .for_each_concurrent(MAX_CONCURRENT_BLOCKS, fetch_block)

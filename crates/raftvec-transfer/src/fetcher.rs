@@ -101,8 +101,16 @@ impl Fetcher {
                 .run(move || target.begin_download(manifest))
                 .await?;
             let queues = plan_snapshot(&offer.manifest, &offers, donors.len());
-            let outcome =
-                download_files(repository, clients, queues, self.executor, progress).await?;
+            let runtime = self.transport.get_bulk_runtime();
+            let outcome = download_files(
+                repository,
+                clients,
+                queues,
+                self.executor,
+                runtime,
+                progress,
+            )
+            .await?;
             result = match repository.list_missing_files(&offer.manifest).first() {
                 Some(&file) => result.or(Err(TransferError::FileUnavailable { file })),
                 // The snapshot is usable, but fetching another donor's derived files is much
@@ -129,7 +137,16 @@ impl Fetcher {
     ) -> Result<(), TransferError> {
         let clients = self.create_clients(repository, donors);
         let queues = plan_files(files, donors.len());
-        download_files(repository, clients, queues, self.executor, progress).await?;
+        let runtime = self.transport.get_bulk_runtime();
+        download_files(
+            repository,
+            clients,
+            queues,
+            self.executor,
+            runtime,
+            progress,
+        )
+        .await?;
         match files.iter().find(|file| !repository.has_file(file)) {
             Some(&file) => Err(TransferError::FileUnavailable { file }),
             None => Ok(()),

@@ -1,20 +1,21 @@
 //! Request and response messaging between raftvec nodes.
 //!
-//! Replication and cluster code depend on [`Transport`] alone, so they run unchanged over gRPC
+//! Replication and cluster code depend on [`Transport`] alone, so they run unchanged over TCP
 //! and in memory.
 
-mod grpc;
 mod memory;
 mod message;
+mod tcp;
 
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::runtime::Handle;
 
-pub use grpc::{GrpcTransport, create_peer_service};
 pub use memory::MemoryNetwork;
 pub use message::{decode_message, encode_message};
+pub use tcp::{PeerServer, PeerTls, TcpConfig, TcpTransport, TlsError};
 
 /// Size limit of a request or a response.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -62,8 +63,8 @@ pub trait Transport: Send + Sync + 'static {
         timeout: Duration,
     ) -> Result<Bytes, TransportError>;
 
-    /// Like [`Transport::call`], but on other connections, so that a large message never delays a
-    /// heartbeat.
+    /// Like [`Transport::call`], but on other connections and at a lower CPU priority on both
+    /// nodes, so that a large response never delays a heartbeat or a query.
     async fn call_bulk(
         &self,
         address: &str,
@@ -72,6 +73,12 @@ pub trait Transport: Send + Sync + 'static {
         timeout: Duration,
     ) -> Result<Bytes, TransportError> {
         self.call(address, service, request, timeout).await
+    }
+
+    /// Returns the runtime that drives bulk calls. Work on their data belongs there too, where it
+    /// cannot delay the tasks that answer queries.
+    fn get_bulk_runtime(&self) -> Handle {
+        Handle::current()
     }
 }
 

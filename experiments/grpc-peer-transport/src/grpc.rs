@@ -1,4 +1,4 @@
-//! The transport between real nodes: one unary gRPC call for each request.
+//! A peer transport with one unary gRPC call for each request.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status};
 use self::generated::peer_client::PeerClient;
 use self::generated::peer_server::{Peer, PeerServer};
 use self::generated::{PeerRequest, PeerResponse};
-use crate::{Handler, MAX_MESSAGE_BYTES, Service, Transport, TransportError};
+use raftvec_transport::{Handler, MAX_MESSAGE_BYTES, Service, Transport, TransportError};
 
 #[allow(missing_docs)]
 mod generated {
