@@ -13,6 +13,7 @@ mod generated {
 mod item;
 pub mod limits;
 mod payload;
+mod payload_editor;
 mod predicate;
 pub mod sharding;
 mod token;
@@ -21,6 +22,7 @@ mod validation;
 pub use error::Result;
 pub use generated::*;
 pub use payload::{PayloadPath, PayloadValue};
+pub use payload_editor::PayloadEditor;
 pub use predicate::{FilterSubject, Predicate};
 
 /// Value of [`ShardCommand::format_version`] that this release writes.

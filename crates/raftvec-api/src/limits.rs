@@ -29,7 +29,13 @@ pub const MAX_GENERATION_COUNT: usize = 8;
 pub const MAX_FILTER_DEPTH: usize = 40;
 /// Conditions in a filter.
 pub const MAX_FILTER_CONDITION_COUNT: usize = 4_096;
-/// Size of a payload key in a filter.
+/// Size of a payload key in a filter, payload edit or payload index.
 pub const MAX_KEY_BYTES: usize = 1_024;
+/// Keys that one payload edit deletes.
+pub const MAX_DELETED_KEY_COUNT: usize = 256;
+/// Size of the payloads and vectors of the items that one payload edit selects on one shard.
+pub const MAX_EDITED_BYTES: usize = 512 << 20;
+/// Payload indexes that a collection has at one time.
+pub const MAX_PAYLOAD_INDEX_COUNT: usize = 64;
 /// Size of `WriteId.client_id`.
 pub const CLIENT_ID_BYTES: usize = 16;

@@ -43,25 +43,10 @@ pub struct PayloadPath {
 impl PayloadPath {
     /// Parses a key such as `author.name` or `tags[].label`.
     pub fn parse(key: &str) -> Result<Self> {
-        if key.len() > MAX_KEY_BYTES {
-            return Err(Error::invalid_argument(format!(
-                "filter key has {} bytes; the limit is {MAX_KEY_BYTES}",
-                key.len()
-            )));
-        }
-        let fields: Vec<_> = key
-            .split('.')
-            .map(|field| field.trim_end_matches("[]").to_owned())
-            .collect();
-        if fields
-            .iter()
-            .any(|field| field.is_empty() || field.contains(['[', ']', '"']))
-        {
-            return Err(Error::invalid_argument(format!(
-                "filter key {key:?} must be field names joined by dots, without quotes or array indexes"
-            )));
-        }
-        Ok(Self { fields })
+        let fields = split_key(key)?.map(|(field, _)| field.to_owned());
+        Ok(Self {
+            fields: fields.collect(),
+        })
     }
 
     /// Calls `visit` with each value at this path in `payload`, which is valid JSON or empty.
@@ -76,6 +61,27 @@ impl PayloadPath {
         // Payloads are validated before they enter the log, so there is no error to report.
         let _ = visitor.deserialize(&mut serde_json::Deserializer::from_slice(payload));
     }
+}
+
+/// Returns the field names of a dotted path, each with the number of `[]` that follow it.
+pub(crate) fn split_key(key: &str) -> Result<impl Iterator<Item = (&str, usize)>> {
+    if key.len() > MAX_KEY_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "payload key has {} bytes; the limit is {MAX_KEY_BYTES}",
+            key.len()
+        )));
+    }
+    let fields = key.split('.').map(|part| {
+        let field = part.trim_end_matches("[]");
+        (field, (part.len() - field.len()) / "[]".len())
+    });
+    let is_invalid = |(field, _): (&str, _)| field.is_empty() || field.contains(['[', ']', '"']);
+    if fields.clone().any(is_invalid) {
+        return Err(Error::invalid_argument(format!(
+            "payload key {key:?} must be field names joined by dots, without quotes or array indexes"
+        )));
+    }
+    Ok(fields)
 }
 
 /// Descends into a JSON value along the remaining `fields`.

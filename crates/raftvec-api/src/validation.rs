@@ -6,9 +6,11 @@ use prost::Message;
 
 use crate::limits::*;
 use crate::{
-    BackfillVector, CollectionSpec, DeclareTenant, Error, Filter, GenerationChange, GenerationSpec,
-    Item, ItemId, Metric, Predicate, ReadRequest, Result, Target, Vector, WriteId, WriteRequest,
-    generation_change, item_id, read_request, write_request,
+    BackfillVector, CollectionSpec, ConditionalUpsert, DeclareTenant, Error, Filter,
+    GenerationChange, GenerationSpec, Item, ItemId, ItemVectors, Metric, PayloadEdit,
+    PayloadEditor, PayloadFieldType, PayloadIndexChange, PayloadPath, Predicate, ReadRequest,
+    Result, Target, UpsertMode, Vector, WriteId, WriteRequest, generation_change, item_id,
+    payload_edit, payload_index_change, read_request, write_request,
 };
 
 impl WriteRequest {
@@ -31,6 +33,13 @@ impl WriteRequest {
             Operation::Backfill(backfill) => {
                 check_batch("vectors", &backfill.vectors, BackfillVector::validate)
             }
+            Operation::ConditionalUpsert(upsert) => upsert.validate(),
+            Operation::UpdateVectors(update) => {
+                check_filter(update.condition.as_ref())?;
+                check_batch("items", &update.items, ItemVectors::validate)
+            }
+            Operation::EditPayload(edit) => edit.validate(),
+            Operation::ChangePayloadIndex(change) => change.validate(&target.tenant),
             Operation::DeclareTenant(declaration) => declaration.validate(),
             Operation::DeleteTenant(_) => Ok(()),
             Operation::ChangeGeneration(change) => change.validate(&target.tenant),
@@ -101,13 +110,45 @@ impl GenerationSpec {
     fn validate(&self) -> Result<()> {
         check_name("generation", &self.name, 0)?;
         check_range("dimension", self.dimension as usize, 1..=MAX_DIMENSION)?;
-        match Metric::try_from(self.metric) {
-            Ok(_) => Ok(()),
-            Err(_) => Err(Error::invalid_argument(format!(
-                "metric {} is not defined",
-                self.metric
-            ))),
+        check_enum::<Metric>("metric", self.metric)
+    }
+}
+
+impl ConditionalUpsert {
+    fn validate(&self) -> Result<()> {
+        check_enum::<UpsertMode>("mode", self.mode)?;
+        check_filter(self.condition.as_ref())?;
+        check_batch("items", &self.items, Item::validate)
+    }
+}
+
+impl PayloadEdit {
+    fn validate(&self) -> Result<()> {
+        use payload_edit::Selection;
+        PayloadEditor::compile(require_field("change", &self.change)?)?;
+        match require_field("selection", &self.selection)? {
+            Selection::Ids(list) => check_batch("ids", &list.ids, ItemId::validate),
+            Selection::Filter(filter) => check_filter(Some(filter)),
         }
+    }
+}
+
+impl PayloadIndexChange {
+    fn validate(&self, tenant: &str) -> Result<()> {
+        use payload_index_change::Kind;
+        if !tenant.is_empty() {
+            return Err(Error::invalid_argument(format!(
+                "tenant {tenant:?} is set, but payload indexes apply to all tenants"
+            )));
+        }
+        let key = match require_field("payload index change", &self.kind)? {
+            Kind::Create(spec) => {
+                check_enum::<PayloadFieldType>("field_type", spec.field_type)?;
+                &spec.key
+            }
+            Kind::Drop(key) => key,
+        };
+        PayloadPath::parse(key).map(drop)
     }
 }
 
@@ -179,15 +220,15 @@ impl ItemId {
 impl Item {
     fn validate(&self) -> Result<()> {
         check_item(&self.id, || {
-            check_range(
-                "number of vectors",
-                self.vectors.len(),
-                0..=MAX_GENERATION_COUNT,
-            )?;
-            self.vectors.iter().try_for_each(Vector::validate)?;
-            check_distinct("generation", &self.vectors, |vector| &vector.generation)?;
+            check_vectors(&self.vectors, 0)?;
             check_payload(&self.payload)
         })
+    }
+}
+
+impl ItemVectors {
+    fn validate(&self) -> Result<()> {
+        check_item(&self.id, || check_vectors(&self.vectors, 1))
     }
 }
 
@@ -233,7 +274,7 @@ pub(crate) fn require_field<'a, T>(field: &str, value: &'a Option<T>) -> Result<
         .ok_or_else(|| Error::invalid_argument(format!("{field} is missing")))
 }
 
-fn check_range<T: PartialOrd + std::fmt::Display>(
+pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
     field: &str,
     value: T,
     range: RangeInclusive<T>,
@@ -246,6 +287,22 @@ fn check_range<T: PartialOrd + std::fmt::Display>(
         range.start(),
         range.end()
     )))
+}
+
+fn check_enum<E: TryFrom<i32>>(field: &str, value: i32) -> Result<()> {
+    E::try_from(value)
+        .map(drop)
+        .map_err(|_| Error::invalid_argument(format!("{field} {value} is not defined")))
+}
+
+fn check_vectors(vectors: &[Vector], min_count: usize) -> Result<()> {
+    check_range(
+        "number of vectors",
+        vectors.len(),
+        min_count..=MAX_GENERATION_COUNT,
+    )?;
+    vectors.iter().try_for_each(Vector::validate)?;
+    check_distinct("generation", vectors, |vector| &vector.generation)
 }
 
 fn check_name(field: &str, name: &str, min_bytes: usize) -> Result<()> {
@@ -304,15 +361,15 @@ fn check_filter(filter: Option<&Filter>) -> Result<()> {
     filter.map(Predicate::compile).transpose().map(drop)
 }
 
-fn check_payload(payload: &[u8]) -> Result<()> {
+pub(crate) fn check_payload_size(byte_count: usize) -> Result<()> {
+    check_range("payload size in bytes", byte_count, 0..=MAX_PAYLOAD_BYTES)
+}
+
+pub(crate) fn check_payload(payload: &[u8]) -> Result<()> {
     if payload.is_empty() {
         return Ok(());
     }
-    check_range(
-        "payload size in bytes",
-        payload.len(),
-        0..=MAX_PAYLOAD_BYTES,
-    )?;
+    check_payload_size(payload.len())?;
     match serde_json::from_slice::<serde_json::Map<_, _>>(payload) {
         Ok(_) => Ok(()),
         Err(error) => Err(Error::invalid_argument(format!(

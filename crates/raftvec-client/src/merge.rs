@@ -219,9 +219,14 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         .map(|part| (part.item_count, &part.generations[..]))
         .collect();
     let (item_count, generations) = merge_coverage(&coverage);
+    let mut payload_indexes = parts
+        .first()
+        .map_or_else(Vec::new, |part| part.payload_indexes.clone());
+    payload_indexes.retain(|spec| parts.iter().all(|part| part.payload_indexes.contains(spec)));
     Description {
         item_count,
         generations,
+        payload_indexes,
         tenants: tenants.collect(),
         declared_item_counts,
     }

@@ -6,8 +6,8 @@
 use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Describe, Description, Error, ErrorCode, GenerationSpec, GenerationStatus, ItemId, Result,
-    Vector,
+    ConditionalUpsert, Describe, Description, Error, ErrorCode, GenerationSpec, GenerationStatus,
+    ItemId, Result, UpdateVectors, Upsert, Vector,
 };
 
 use crate::merge::merge_descriptions;
@@ -17,14 +17,14 @@ use crate::routing::Route;
 /// Checks an operation that spans several shards.
 pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation) -> Result<()> {
     match operation {
-        Operation::Upsert(upsert) => {
-            let items = Vec::from_iter(
-                upsert
-                    .items
-                    .iter()
-                    .map(|item| (&item.id, &item.vectors[..])),
-            );
+        Operation::Upsert(Upsert { items })
+        | Operation::ConditionalUpsert(ConditionalUpsert { items, .. }) => {
+            let items = Vec::from_iter(items.iter().map(|item| (&item.id, &item.vectors[..])));
             check_batch(route, &items, true).await
+        }
+        Operation::UpdateVectors(UpdateVectors { items, .. }) => {
+            let items = Vec::from_iter(items.iter().map(|item| (&item.id, &item.vectors[..])));
+            check_batch(route, &items, false).await
         }
         Operation::Backfill(backfill) => {
             let items = Vec::from_iter(

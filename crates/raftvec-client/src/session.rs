@@ -7,10 +7,12 @@ use parking_lot::Mutex;
 use raftvec_api::read_request::Operation as ReadOperation;
 use raftvec_api::write_request::Operation as WriteOperation;
 use raftvec_api::{
-    Backfill, BackfillVector, Count, DeclareTenant, DeleteTenant, Describe, Description, Error,
-    Filter, GenerationChange, Get, IdList, Item, ItemId, ItemPage, Projection, Query, QueryResult,
-    ReadRequest, ReadResponse, Result, Scroll, SessionToken, Target, TenantLayout, Upsert, WriteId,
-    WriteRequest, WriteResponse, generation_change,
+    Backfill, BackfillVector, ConditionalUpsert, Count, DeclareTenant, DeleteTenant, Describe,
+    Description, Error, Filter, GenerationChange, Get, IdList, Item, ItemId, ItemPage, PayloadEdit,
+    PayloadFieldType, PayloadIndexChange, PayloadIndexSpec, Projection, Query, QueryResult,
+    ReadRequest, ReadResponse, Result, Scroll, SessionToken, Target, TenantLayout, UpdateVectors,
+    Upsert, WriteId, WriteRequest, WriteResponse, generation_change, payload_edit,
+    payload_index_change,
 };
 
 use crate::merge::{extract_count, extract_description, extract_page, extract_query_result};
@@ -126,6 +128,60 @@ impl Session {
     /// Attaches each vector if its item is still live at the given version.
     pub async fn backfill(&self, vectors: Vec<BackfillVector>) -> Result<WriteResponse> {
         self.write(WriteOperation::Backfill(Backfill { vectors }), None)
+            .await
+    }
+
+    /// Inserts or replaces the items that the condition and the mode select.
+    pub async fn upsert_conditionally(&self, upsert: ConditionalUpsert) -> Result<WriteResponse> {
+        self.write(WriteOperation::ConditionalUpsert(upsert), None)
+            .await
+    }
+
+    /// Attaches vectors to the live items that match the condition.
+    pub async fn update_vectors(&self, update: UpdateVectors) -> Result<WriteResponse> {
+        self.write(WriteOperation::UpdateVectors(update), None)
+            .await
+    }
+
+    /// Changes the payloads of the live items in `selection`.
+    pub async fn edit_payload(
+        &self,
+        selection: payload_edit::Selection,
+        change: payload_edit::Change,
+    ) -> Result<WriteResponse> {
+        let edit = PayloadEdit {
+            selection: Some(selection),
+            change: Some(change),
+        };
+        self.write(WriteOperation::EditPayload(edit), None).await
+    }
+
+    /// Keeps the payload values at `key` indexed, for all tenants. The session must have no tenant.
+    pub async fn create_payload_index(
+        &self,
+        key: impl Into<String>,
+        field_type: PayloadFieldType,
+    ) -> Result<WriteResponse> {
+        let spec = PayloadIndexSpec {
+            key: key.into(),
+            field_type: field_type.into(),
+        };
+        self.change_payload_index(payload_index_change::Kind::Create(spec))
+            .await
+    }
+
+    /// Reverses [`Self::create_payload_index`].
+    pub async fn drop_payload_index(&self, key: impl Into<String>) -> Result<WriteResponse> {
+        self.change_payload_index(payload_index_change::Kind::Drop(key.into()))
+            .await
+    }
+
+    async fn change_payload_index(
+        &self,
+        kind: payload_index_change::Kind,
+    ) -> Result<WriteResponse> {
+        let change = PayloadIndexChange { kind: Some(kind) };
+        self.write(WriteOperation::ChangePayloadIndex(change), None)
             .await
     }
 

@@ -4,11 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use raftvec_api::generation_change::Kind;
+use raftvec_api::payload_edit::Selection;
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Backfill, DeclareTenant, Describe, Error, ErrorCode, GenerationChange, IdList, Result, Upsert,
-    WriteId, WriteRequest, WriteResponse,
+    Backfill, ConditionalUpsert, DeclareTenant, Describe, Error, ErrorCode, GenerationChange,
+    IdList, PayloadEdit, Result, UpdateVectors, Upsert, WriteId, WriteRequest, WriteResponse,
 };
 use tokio::time::timeout_at;
 
@@ -30,8 +31,10 @@ pub(crate) struct Writer<'a> {
 
 impl Writer<'_> {
     pub async fn write(&self, operation: &Operation) -> Result<WriteResponse> {
-        self.route
-            .check_tenant(matches!(operation, Operation::ChangeGeneration(_)))?;
+        self.route.check_tenant(matches!(
+            operation,
+            Operation::ChangeGeneration(_) | Operation::ChangePayloadIndex(_)
+        ))?;
         if let Operation::DeclareTenant(declaration) = operation {
             return Box::pin(self.declare_tenant(declaration.clone())).await;
         }
@@ -64,6 +67,40 @@ impl Writer<'_> {
                 &backfill.vectors,
                 |entry| entry.id.as_ref(),
                 |vectors| Operation::Backfill(Backfill { vectors }),
+            ),
+            Operation::ConditionalUpsert(upsert) => route.split_by_id(
+                &upsert.items,
+                |item| item.id.as_ref(),
+                |items| {
+                    Operation::ConditionalUpsert(ConditionalUpsert {
+                        items,
+                        condition: upsert.condition.clone(),
+                        mode: upsert.mode,
+                    })
+                },
+            ),
+            Operation::UpdateVectors(update) => route.split_by_id(
+                &update.items,
+                |item| item.id.as_ref(),
+                |items| {
+                    Operation::UpdateVectors(UpdateVectors {
+                        items,
+                        condition: update.condition.clone(),
+                    })
+                },
+            ),
+            Operation::EditPayload(PayloadEdit {
+                selection: Some(Selection::Ids(list)),
+                change,
+            }) => route.split_by_id(
+                &list.ids,
+                |id| Some(id),
+                |ids| {
+                    Operation::EditPayload(PayloadEdit {
+                        selection: Some(Selection::Ids(IdList { ids })),
+                        change: change.clone(),
+                    })
+                },
             ),
             _ => route.broadcast(operation),
         }

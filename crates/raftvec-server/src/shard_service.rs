@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use prost::Message;
 use raftvec_api::{
-    Error, ErrorCode, ReadRequest, ReadResponse, Result, SHARD_COMMAND_FORMAT_VERSION,
-    ShardCommand, ShardCommandResult, Target, Vector, WriteRequest, WriteResponse,
-    generation_change, read_request, shard_command, shard_command_result, write_request,
+    ConditionalUpsert, Error, ErrorCode, ReadRequest, ReadResponse, Result,
+    SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, Target, Upsert, Vector,
+    WriteRequest, WriteResponse, generation_change, read_request, shard_command,
+    shard_command_result, write_request,
 };
 use raftvec_cluster::ShardMachine as _;
 use raftvec_mutation::Mutation;
@@ -199,8 +200,15 @@ fn measure_vector_load(request: &WriteRequest) -> VectorLoad {
         load.max_dimension = load.max_dimension.max(vector.dimension() as u64);
     };
     match &request.operation {
-        Some(Operation::Upsert(upsert)) => upsert
+        Some(Operation::UpdateVectors(update)) => update
             .items
+            .iter()
+            .flat_map(|item| &item.vectors)
+            .for_each(add_vector),
+        Some(
+            Operation::Upsert(Upsert { items })
+            | Operation::ConditionalUpsert(ConditionalUpsert { items, .. }),
+        ) => items
             .iter()
             .flat_map(|item| &item.vectors)
             .for_each(add_vector),

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    Describe, Description, Error, Filter, GenerationStatus, Hit, Item, ItemPage, Projection, Query,
-    QueryResult, Result, Scroll, TenantStatus, Vector,
+    Describe, Description, Error, Filter, GenerationStatus, Hit, Item, ItemPage, PayloadIndexSpec,
+    Projection, Query, QueryResult, Result, Scroll, TenantStatus, Vector,
 };
 use raftvec_index::{Neighbor, RowFilter, search_exact};
 
@@ -127,6 +127,12 @@ impl View {
         let mut description = Description {
             item_count: named_tenant.item_count,
             generations: self.describe_generations(&named_tenant),
+            payload_indexes: Vec::from_iter(self.indexed_keys.iter().map(|(key, &field_type)| {
+                PayloadIndexSpec {
+                    key: key.clone(),
+                    field_type,
+                }
+            })),
             ..Description::default()
         };
         let mut size = ResponseSize::default();

@@ -1,6 +1,7 @@
 //! Everything that a read sees, at one log position, and the checks that reads and writes share.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdSet;
@@ -22,11 +23,14 @@ use crate::tenant::{Coverage, Declaration, Tenant, TenantTable};
 pub(crate) enum Scope {
     /// The items of one tenant.
     Items,
-    /// The generations of one tenant, or of all if the target names none.
+    /// The generations and payload indexes of one tenant, or of all if the target names none.
     Generations,
     /// The layout of one tenant.
     Layout,
 }
+
+/// The keys that have a declared payload index, each with its `PayloadFieldType`.
+pub(crate) type IndexedKeys = Arc<BTreeMap<String, i32>>;
 
 /// The shard at `applied_index`. A clone shares all rows and is unaffected by later entries.
 #[derive(Clone)]
@@ -37,6 +41,7 @@ pub(crate) struct View {
     pub generations: Vec<Generation>,
     /// Names that can never be used again.
     pub dropped_generations: OrdSet<String>,
+    pub indexed_keys: IndexedKeys,
     pub tenants: TenantTable,
 }
 
@@ -48,6 +53,7 @@ impl View {
             items: Table::new(config.segment_bytes),
             generations: Vec::new(),
             dropped_generations: OrdSet::new(),
+            indexed_keys: IndexedKeys::default(),
             tenants: TenantTable::default(),
         };
         for spec in &config.spec.generations {

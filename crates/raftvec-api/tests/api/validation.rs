@@ -109,7 +109,7 @@ fn invalid_query_is_refused() {
     assert_invalid(validate_query(1_001, None), "k is 1001");
     assert_invalid(
         validate_query(1, Some(Filter::is_empty("a[0]"))),
-        "filter key \"a[0]\"",
+        "payload key \"a[0]\"",
     );
     assert_invalid(
         validate_query(1, Some(Filter::range("a", f64::NAN..))),

@@ -40,7 +40,7 @@ impl State {
 pub(super) struct ItemWriter<'a> {
     /// A copy of the tenant's record, which is stored when the operation ends.
     tenant: Tenant,
-    view: &'a mut View,
+    pub view: &'a mut View,
     id_map: &'a mut IdMap,
     index_appends: &'a mut IndexAppends,
     index_removals: &'a mut Vec<IndexRemoval>,
@@ -53,12 +53,7 @@ impl ItemWriter<'_> {
         let generation_count = self.view.generations.len();
         let mut vectors = vec![None; items.len() * generation_count];
         let ids = std::iter::zip(items, vectors.chunks_mut(generation_count))
-            .map(|(item, vectors)| {
-                let id = Id::from_message(item.id.as_ref())?;
-                self.arrange_vectors(item, vectors)
-                    .map_err(|error| add_id_context(error, id))?;
-                Ok(id)
-            })
+            .map(|(item, vectors)| self.check_item(item, vectors))
             .collect::<Result<Vec<_>>>()?;
         if !items.is_empty() {
             self.view.tenants.assign_id(&mut self.tenant)?;
@@ -76,24 +71,35 @@ impl ItemWriter<'_> {
     }
 
     pub fn delete_ids(&mut self, ids: &[ItemId]) -> Result<usize> {
+        let locations = self.find_items(ids)?;
+        Ok(self.delete_items(&locations))
+    }
+
+    pub fn delete_matches(&mut self, filter: &Filter) -> Result<usize> {
+        let locations = self.find_matches(filter)?;
+        Ok(self.delete_items(&locations))
+    }
+
+    /// Returns the distinct live items among `ids`, in ascending order of location.
+    pub fn find_items(&self, ids: &[ItemId]) -> Result<Vec<Location>> {
         let ids = ids.iter().map(|id| Id::from_message(Some(id)));
         let ids = ids.collect::<Result<Vec<_>>>()?;
         self.prefetch_items(&ids);
         let mut locations = Vec::from_iter(ids.into_iter().filter_map(|id| self.find_item(id)));
         locations.sort_unstable();
         locations.dedup();
-        Ok(self.delete_items(&locations))
+        Ok(locations)
     }
 
-    pub fn delete_matches(&mut self, filter: &Filter) -> Result<usize> {
+    /// Returns the live items that match `filter`, in an order that is the same on all replicas.
+    pub fn find_matches(&self, filter: &Filter) -> Result<Vec<Location>> {
         let is_match = self.view.compile_filter(Some(filter))?;
-        let locations: Vec<_> = self
+        Ok(self
             .view
             .items
             .scan_tenant(self.tenant.id)
             .filter(is_match)
-            .collect();
-        Ok(self.delete_items(&locations))
+            .collect())
     }
 
     pub fn delete_tenant(&mut self) -> usize {
@@ -130,7 +136,7 @@ impl ItemWriter<'_> {
                     || is_enabled(Mutation::AcceptStaleBackfill)
             };
             if let Some(location) = self.find_item(id).filter(is_current) {
-                let location = self.detach_vector(id, location, generation_index);
+                let location = self.detach_vectors(location, |index| index == generation_index);
                 self.attach_vector(location, generation_index, vector);
                 attached_count += 1;
             }
@@ -138,7 +144,18 @@ impl ItemWriter<'_> {
         Ok(attached_count)
     }
 
-    /// Checks the vectors of `item`, and puts each at the index of its generation in `vectors`.
+    /// Returns the id of `item`, and puts each vector at the index of its generation in `vectors`.
+    pub fn check_item<'v>(
+        &self,
+        item: &'v Item,
+        vectors: &mut [Option<&'v Vector>],
+    ) -> Result<Id<'v>> {
+        let id = Id::from_message(item.id.as_ref())?;
+        self.arrange_vectors(item, vectors)
+            .map_err(|error| add_id_context(error, id))?;
+        Ok(id)
+    }
+
     fn arrange_vectors<'v>(
         &self,
         item: &'v Item,
@@ -176,7 +193,7 @@ impl ItemWriter<'_> {
         }
     }
 
-    fn find_item(&self, id: Id<'_>) -> Option<Location> {
+    pub fn find_item(&self, id: Id<'_>) -> Option<Location> {
         self.id_map.find_item(
             &self.view.items,
             Key {
@@ -203,7 +220,7 @@ impl ItemWriter<'_> {
         location
     }
 
-    fn attach_vector(&mut self, item: Location, generation_index: usize, vector: &Vector) {
+    pub fn attach_vector(&mut self, item: Location, generation_index: usize, vector: &Vector) {
         let mut values = std::mem::take(&mut self.values);
         self.view.generations[generation_index].decode_vector(vector, &mut values);
         self.attach_values(item, generation_index, &values);
@@ -218,19 +235,40 @@ impl ItemWriter<'_> {
         self.tenant.coverages[generation_index].vector_count += 1;
     }
 
-    /// Returns the location of the item without a vector of one generation. An item row never
-    /// changes its vector row, so an item that has one is copied with its version and its other
-    /// vectors.
-    fn detach_vector(&mut self, id: Id<'_>, item: Location, generation_index: usize) -> Location {
-        if self.view.generations[generation_index]
-            .find_vector(&self.view.items, item)
-            .is_none()
-        {
+    /// Returns the location of the item without vectors of the generations whose indexes satisfy
+    /// `is_detached`. An item row never changes its vector rows, so an item that has such a vector
+    /// is copied with its version and its other vectors.
+    pub fn detach_vectors(
+        &mut self,
+        item: Location,
+        is_detached: impl Fn(usize) -> bool,
+    ) -> Location {
+        let items = &self.view.items;
+        let mut generations = self.view.generations.iter().enumerate();
+        if !generations.any(|(index, generation)| {
+            is_detached(index) && generation.find_vector(items, item).is_some()
+        }) {
             return item;
         }
+        let (version, payload) = (
+            items.get_record(item).version,
+            items.get_payload(item).to_vec(),
+        );
+        self.copy_item(item, version, &payload, |index| !is_detached(index))
+    }
+
+    /// Replaces an item with one that has its id, and its vectors of the generations whose indexes
+    /// satisfy `is_kept`.
+    pub fn copy_item(
+        &mut self,
+        item: Location,
+        version: u64,
+        payload: &[u8],
+        is_kept: impl Fn(usize) -> bool,
+    ) -> Location {
         let generations = self.view.generations.iter().enumerate();
-        let other_vectors: Vec<_> = generations
-            .filter(|(index, _)| *index != generation_index)
+        let kept_vectors: Vec<_> = generations
+            .filter(|(index, _)| is_kept(*index))
             .filter_map(|(index, generation)| {
                 Some((
                     index,
@@ -240,9 +278,16 @@ impl ItemWriter<'_> {
                 ))
             })
             .collect();
-        let payload = self.view.items.get_payload(item).to_vec();
-        let copy = self.replace_item(id, self.view.items.get_record(item).version, &payload);
-        for (index, values) in other_vectors {
+        let id_text;
+        let id = match self.view.items.get_key(item).id {
+            Id::Number(number) => Id::Number(number),
+            Id::Text(text) => {
+                id_text = text.to_vec();
+                Id::Text(&id_text)
+            }
+        };
+        let copy = self.replace_item(id, version, payload);
+        for (index, values) in kept_vectors {
             self.attach_values(copy, index, &values);
         }
         copy
@@ -279,6 +324,6 @@ impl ItemWriter<'_> {
     }
 }
 
-fn add_id_context(error: Error, id: Id<'_>) -> Error {
+pub(super) fn add_id_context(error: Error, id: Id<'_>) -> Error {
     error.add_context(format_args!("id {}", id.to_message()))
 }

@@ -1,8 +1,10 @@
 //! Applies log entries. Every operation finishes its checks before its first change, so a refused
 //! write changes nothing.
 
+mod edits;
 mod generations;
 mod items;
+mod payload_indexes;
 mod tenants;
 
 use std::sync::Arc;
@@ -115,7 +117,7 @@ impl State {
         let operation = require_field("operation", request.operation.as_ref())?;
         let scope = match operation {
             Operation::DeclareTenant(_) => Scope::Layout,
-            Operation::ChangeGeneration(_) => Scope::Generations,
+            Operation::ChangeGeneration(_) | Operation::ChangePayloadIndex(_) => Scope::Generations,
             _ => Scope::Items,
         };
         let tenant = self.view.check_target(request.target.as_ref(), scope)?;
@@ -132,6 +134,19 @@ impl State {
             }
             Operation::Backfill(backfill) => {
                 self.write_items(tenant, |writer| writer.backfill_vectors(&backfill.vectors))?
+            }
+            Operation::ConditionalUpsert(upsert) => {
+                self.write_items(tenant, |writer| writer.upsert_conditionally(upsert))?
+            }
+            Operation::UpdateVectors(update) => {
+                self.write_items(tenant, |writer| writer.update_vectors(update))?
+            }
+            Operation::EditPayload(edit) => {
+                self.write_items(tenant, |writer| writer.edit_payloads(edit))?
+            }
+            Operation::ChangePayloadIndex(change) => {
+                self.view.change_payload_index(change)?;
+                0
             }
             Operation::DeleteTenant(_) => {
                 self.write_items(tenant, |writer| Ok(writer.delete_tenant()))?

@@ -10,8 +10,9 @@ use crate::deduplication::ClientRecords;
 use crate::generation::GenerationMetadata;
 use crate::rows::{Liveness, ParseResult, ensure};
 use crate::tenant::TenantTable;
+use crate::view::IndexedKeys;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// The shard's part of a manifest.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +41,7 @@ pub(super) struct StoredState {
     pub generations: Vec<(GenerationMetadata, StoredTable)>,
     #[serde(deserialize_with = "crate::collections::deserialize_set")]
     pub dropped_generations: OrdSet<String>,
+    pub indexed_keys: IndexedKeys,
     pub tenants: TenantTable,
     pub clients: ClientRecords,
 }

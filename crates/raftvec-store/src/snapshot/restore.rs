@@ -85,6 +85,7 @@ impl SnapshotLoader<'_> {
                 .collect::<Result<_>>()?,
             items,
             dropped_generations: stored.dropped_generations.clone(),
+            indexed_keys: stored.indexed_keys.clone(),
             tenants: stored.tenants.clone(),
         };
         self.convert_result(check_tenants(&view))?;

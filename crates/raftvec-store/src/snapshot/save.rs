@@ -157,6 +157,7 @@ impl SnapshotWriter<'_> {
                 })
                 .collect::<Result<_>>()?,
             dropped_generations: view.dropped_generations,
+            indexed_keys: view.indexed_keys,
             tenants: view.tenants,
             clients,
         })

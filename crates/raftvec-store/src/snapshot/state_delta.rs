@@ -11,6 +11,7 @@ use crate::deduplication::ClientDelta;
 use crate::generation::GenerationMetadata;
 use crate::rows::{Liveness, ParseResult, ensure};
 use crate::tenant::TenantDelta;
+use crate::view::IndexedKeys;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StateDelta {
@@ -20,6 +21,7 @@ pub(super) struct StateDelta {
     generations: Vec<(GenerationMetadata, TableDelta)>,
     #[serde(deserialize_with = "crate::collections::deserialize_set")]
     dropped_generations: OrdSet<String>,
+    indexed_keys: IndexedKeys,
     tenants: TenantDelta,
     clients: ClientDelta,
 }
@@ -54,6 +56,7 @@ impl StateDelta {
             items: TableDelta::compute(&previous.items.segments, &current.items),
             generations: generations.collect(),
             dropped_generations: current.dropped_generations.clone(),
+            indexed_keys: current.indexed_keys.clone(),
             tenants: current.tenants.compute_delta(&previous.tenants),
             clients: current.clients.compute_delta(&previous.clients),
         }
@@ -74,6 +77,7 @@ impl StateDelta {
         state.applied_index = self.applied_index;
         state.items = self.items.apply_to(&state.items.segments)?;
         state.dropped_generations = self.dropped_generations;
+        state.indexed_keys = self.indexed_keys;
         state.tenants.apply_delta(self.tenants);
         state.clients.apply_delta(self.clients);
         Ok(state)

@@ -27,12 +27,18 @@ impl Scenario {
     fn new() -> Self {
         let mut reference = CheckedReplica::new(1, 4_096);
         let mut has_compacted = false;
+        let measure_rows = |replica: &Replica| {
+            (
+                replica.shard.get_statistics().row_bytes,
+                replica.get_description().generations.len(),
+            )
+        };
         for _ in 0..SNAPSHOT_COUNT * ENTRIES_PER_SNAPSHOT {
-            let before = reference.replica.shard.get_statistics();
+            let (old_bytes, old_generation_count) = measure_rows(&reference.replica);
             reference.apply_random_write();
-            let after = reference.replica.shard.get_statistics();
-            has_compacted |=
-                after.item_count > before.item_count && after.row_bytes < before.row_bytes;
+            // Only compaction and the drop of a generation free rows.
+            let (bytes, generation_count) = measure_rows(&reference.replica);
+            has_compacted |= bytes < old_bytes && generation_count == old_generation_count;
         }
         assert!(has_compacted);
         Self {

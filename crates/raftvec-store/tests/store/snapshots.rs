@@ -170,7 +170,7 @@ fn fixed_log_produces_fixed_files() {
     let state_file = replica.compute_state_files().pop().unwrap();
     assert_eq!(
         format!("{:032x}", state_file.hash),
-        "6127b4ab8028c0f793143e2c1eb7b0da"
+        "1c3fa927cbe6a05007a6bc8caae2ab15"
     );
 }
 

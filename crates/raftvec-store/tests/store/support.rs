@@ -103,6 +103,15 @@ pub fn change_generation(change: Change) -> Write {
     Write::ChangeGeneration(GenerationChange { kind: Some(change) })
 }
 
+pub fn create_payload_index(key: &str) -> Write {
+    Write::ChangePayloadIndex(PayloadIndexChange {
+        kind: Some(payload_index_change::Kind::Create(PayloadIndexSpec {
+            key: key.into(),
+            ..PayloadIndexSpec::default()
+        })),
+    })
+}
+
 pub fn create_query(vector: Vector) -> Query {
     Query {
         vector: Some(vector),

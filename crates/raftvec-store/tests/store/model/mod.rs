@@ -1,6 +1,7 @@
 //! Compares a shard with a reference model under seeded random operations, and with a second
 //! replica that batches the log differently and restarts at random points.
 
+mod payloads;
 mod reference;
 mod workload;
 
@@ -175,6 +176,12 @@ fn check_description(reader: &Reader, model: &Model, tenants: &[&ModelTenant]) {
         unlinked_count: 0,
     });
     assert_eq!(description.generations, Vec::from_iter(expected_statuses));
+    assert!(
+        description
+            .payload_indexes
+            .iter()
+            .eq(model.payload_indexes.values())
+    );
     let item_count: usize = tenants.iter().map(|tenant| tenant.items.len()).sum();
     assert_eq!(description.item_count, item_count as u64);
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde_json::{Map, Value};
+
 use crate::support::*;
 
 type Outcome = std::result::Result<u64, ErrorCode>;
@@ -18,6 +20,7 @@ pub struct Model {
     pub tenants: BTreeMap<&'static str, ModelTenant>,
     pub generations: Vec<String>,
     pub dropped_generations: BTreeSet<String>,
+    pub payload_indexes: BTreeMap<String, PayloadIndexSpec>,
 }
 
 struct Subject<'a>(&'a Item);
@@ -40,7 +43,30 @@ fn require_condition(condition: bool, code: ErrorCode) -> Outcome {
     if condition { Ok(0) } else { Err(code) }
 }
 
+/// Supports top-level keys only.
+fn edit_payload(payload: &[u8], change: &payload_edit::Change) -> Bytes {
+    let parse_fields = |bytes| serde_json::from_slice::<Map<_, _>>(bytes).unwrap_or_default();
+    let mut fields = parse_fields(payload);
+    match change {
+        payload_edit::Change::Overwrite(replacement) => return replacement.clone(),
+        payload_edit::Change::Set(set) => {
+            for (key, value) in parse_fields(&set.payload) {
+                fields.remove(&key);
+                fields.extend((!value.is_null()).then_some((key, value)));
+            }
+        }
+        payload_edit::Change::DeleteKeys(list) => fields.retain(|key, _| !list.keys.contains(key)),
+    }
+    fields.sort_keys();
+    Value::from(fields).to_string().into()
+}
+
 impl ModelTenant {
+    fn list_matching_ids(&self, filter: Option<&Filter>) -> BTreeSet<ItemId> {
+        let matches = self.list_matches(filter).into_iter();
+        matches.flat_map(|item| item.id).collect()
+    }
+
     pub fn list_matches(&self, filter: Option<&Filter>) -> Vec<Item> {
         let predicate = filter.map(|filter| Predicate::compile(filter).unwrap());
         let is_match = |item: &&Item| {
@@ -73,11 +99,13 @@ impl Model {
                 .collect(),
             generations: vec![generation.into()],
             dropped_generations: BTreeSet::new(),
+            payload_indexes: BTreeMap::new(),
         }
     }
 
     pub fn apply_write(&mut self, tenant: &str, operation: &Write, log_index: u64) -> Outcome {
         self.check_write(tenant, operation)?;
+        let before = self.tenants[tenant].clone();
         let (generations, items) = (
             &self.generations,
             &mut self.tenants.get_mut(tenant).unwrap().items,
@@ -88,6 +116,12 @@ impl Model {
                     .iter()
                     .position(|name| *name == vector.generation)
             });
+        };
+        let replace_vector = |item: &mut Item, vector: Vector| {
+            item.vectors
+                .retain(|other| other.generation != vector.generation);
+            item.vectors.push(vector);
+            sort_vectors(item);
         };
         let affected_count = match operation {
             Write::Upsert(upsert) => {
@@ -103,14 +137,60 @@ impl Model {
                     let item = items
                         .get_mut(entry.id.as_ref()?)
                         .filter(|item| item.version == entry.version)?;
-                    let vector = entry.vector.clone()?;
-                    item.vectors
-                        .retain(|other| other.generation != vector.generation);
-                    item.vectors.push(vector);
-                    sort_vectors(item);
+                    replace_vector(item, entry.vector.clone()?);
                     Some(())
                 };
                 backfill.vectors.iter().filter_map(attach_vector).count()
+            }
+            Write::ConditionalUpsert(upsert) => {
+                let matches = before.list_matching_ids(upsert.condition.as_ref());
+                let selected = upsert.items.iter().filter(|item| {
+                    let id = item.id.as_ref().unwrap();
+                    let is_new = !before.items.contains_key(id);
+                    match upsert.mode() {
+                        UpsertMode::InsertOrUpdate => is_new || matches.contains(id),
+                        UpsertMode::InsertOnly => is_new,
+                        UpsertMode::UpdateOnly => matches.contains(id),
+                    }
+                });
+                return self.apply_write(tenant, &upsert_items(selected.cloned()), log_index);
+            }
+            Write::UpdateVectors(update) => {
+                let mut ids = before.list_matching_ids(update.condition.as_ref());
+                ids.retain(|id| {
+                    update
+                        .items
+                        .iter()
+                        .any(|entry| entry.id.as_ref() == Some(id))
+                });
+                for entry in &update.items {
+                    let id = entry.id.as_ref().unwrap();
+                    for vector in entry.vectors.iter().filter(|_| ids.contains(id)) {
+                        replace_vector(items.get_mut(id).unwrap(), vector.clone());
+                    }
+                }
+                ids.len()
+            }
+            Write::EditPayload(edit) => {
+                let ids = before.list_matching_ids(Some(&match edit.selection.clone().unwrap() {
+                    payload_edit::Selection::Ids(list) => Filter::has_id(list.ids),
+                    payload_edit::Selection::Filter(filter) => filter,
+                }));
+                for id in &ids {
+                    let item = items.get_mut(id).unwrap();
+                    item.payload = edit_payload(&item.payload, edit.change.as_ref().unwrap());
+                    item.version = log_index;
+                }
+                ids.len()
+            }
+            Write::ChangePayloadIndex(change) => {
+                match change.kind.clone().unwrap() {
+                    payload_index_change::Kind::Create(spec) => {
+                        self.payload_indexes.insert(spec.key.clone(), spec)
+                    }
+                    payload_index_change::Kind::Drop(key) => self.payload_indexes.remove(&key),
+                };
+                0
             }
             Write::Delete(list) => list.ids.iter().filter_map(|id| items.remove(id)).count(),
             Write::DeleteByFilter(filter) => {
@@ -136,8 +216,17 @@ impl Model {
             )?;
             require_condition(vector.dimension() == DIMENSION, ErrorCode::InvalidArgument).map(drop)
         };
-        if let Write::Upsert(upsert) = operation {
-            for item in &upsert.items {
+        if let Write::UpdateVectors(update) = operation {
+            update
+                .items
+                .iter()
+                .flat_map(|entry| &entry.vectors)
+                .try_for_each(check_vector)?;
+        }
+        if let Write::Upsert(Upsert { items })
+        | Write::ConditionalUpsert(ConditionalUpsert { items, .. }) = operation
+        {
+            for item in items {
                 item.vectors.iter().try_for_each(check_vector)?;
                 let mut active = self.tenants[tenant].active_generations.iter();
                 require_condition(

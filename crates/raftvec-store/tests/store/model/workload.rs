@@ -2,6 +2,9 @@
 
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::payloads::{
+    draw_index_change, draw_payload, draw_payload_change, draw_payload_condition,
+};
 use super::reference::Model;
 use crate::support::*;
 
@@ -16,10 +19,14 @@ pub fn draw_id(random: &mut Random) -> ItemId {
 }
 
 pub fn draw_filter(random: &mut Random, model: &Model) -> Filter {
-    match random.random_range(0..3) {
-        0 => Filter::match_any("group", [random.random_range(0..4_i64)]),
-        1 => Filter::has_id((0..30).map(|_| draw_id(random))),
-        _ => !Filter::has_vector(model.generations.choose(random).unwrap()),
+    let operands = 0..random.random_range(1..4);
+    match random.random_range(0..12) {
+        0 => Filter::has_id((0..30).map(|_| draw_id(random))),
+        1 => !Filter::has_vector(model.generations.choose(random).unwrap()),
+        2 | 3 => Filter::and(operands.map(|_| draw_filter(random, model))),
+        4 => Filter::or(operands.map(|_| draw_filter(random, model))),
+        5 => !draw_filter(random, model),
+        _ => draw_payload_condition(random),
     }
 }
 
@@ -27,7 +34,7 @@ pub fn draw_filter(random: &mut Random, model: &Model) -> Filter {
 pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
     let tenant = *TENANT_NAMES.choose(random).unwrap();
     let batch = 0..random.random_range(0..25);
-    let operation = match random.random_range(0..100) {
+    let operation = match random.random_range(0..125) {
         0..45 => upsert_items(batch.map(|_| draw_item(random, model, tenant))),
         45..55 => Write::Delete(IdList {
             ids: batch.map(|_| draw_id(random)).collect(),
@@ -38,6 +45,28 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
         64..72 if tenant == TENANT_NAMES[2] => Write::DeleteTenant(DeleteTenant {}),
         59 => Write::DeleteTenant(DeleteTenant {}),
         60..80 => draw_backfill(random, model, tenant),
+        100..108 => Write::ConditionalUpsert(ConditionalUpsert {
+            items: batch.map(|_| draw_item(random, model, tenant)).collect(),
+            condition: random.random_bool(0.7).then(|| draw_filter(random, model)),
+            mode: random.random_range(0..3),
+        }),
+        108..114 => Write::UpdateVectors(UpdateVectors {
+            items: batch
+                .map(|_| draw_item(random, model, tenant))
+                .map(|Item { id, vectors, .. }| ItemVectors { id, vectors })
+                .filter(|entry| !entry.vectors.is_empty())
+                .collect(),
+            condition: random.random_bool(0.7).then(|| draw_filter(random, model)),
+        }),
+        114..122 => Write::EditPayload(PayloadEdit {
+            selection: Some(if random.random() {
+                payload_edit::Selection::Ids(batch.map(|_| draw_id(random)).collect())
+            } else {
+                payload_edit::Selection::Filter(draw_filter(random, model))
+            }),
+            change: Some(draw_payload_change(random)),
+        }),
+        122.. => draw_index_change(random),
         _ => {
             let (tenant, change) = draw_change(random, model, tenant);
             return (tenant, change_generation(change));
@@ -56,7 +85,7 @@ fn draw_item(random: &mut Random, model: &Model, tenant: &str) -> Item {
         (0, Some(vector)) => vector.values.truncate(4),
         (1, Some(vector)) => vector.generation = "unknown".into(),
         (2..40, _) => item.payload.clear(),
-        _ => {}
+        _ => item.payload = draw_payload(random),
     }
     item
 }

@@ -1,0 +1,180 @@
+//! Validates the change of a [`PayloadEdit`](crate::PayloadEdit) and applies it to payloads.
+//!
+//! Only the objects and arrays along the edited paths are parsed. All other values keep their
+//! text, so no number loses precision.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::limits::MAX_DELETED_KEY_COUNT;
+use crate::payload::split_key;
+use crate::payload_edit::Change;
+use crate::validation::{check_payload, check_payload_size, check_range};
+use crate::{Error, Result};
+
+type Fields = BTreeMap<String, Box<RawValue>>;
+
+/// A validated change to payloads.
+#[derive(Debug)]
+pub struct PayloadEditor(Action);
+
+#[derive(Debug)]
+enum Action {
+    Set(Vec<Step>, Fields),
+    Overwrite(Bytes),
+    Delete(DeletedPaths),
+}
+
+#[derive(Debug)]
+enum Step {
+    Field(String),
+    AllElements,
+}
+
+impl PayloadEditor {
+    /// Checks `change` against the limits and prepares it for application.
+    pub fn compile(change: &Change) -> Result<Self> {
+        Ok(Self(match change {
+            Change::Set(set) => {
+                check_payload(&set.payload)?;
+                let path = (!set.key.is_empty()).then(|| parse_path(&set.key));
+                let fields = parse_object(parse_payload(&set.payload)?);
+                Action::Set(
+                    path.transpose()?.unwrap_or_default(),
+                    fields.unwrap_or_default(),
+                )
+            }
+            Change::Overwrite(payload) => {
+                check_payload(payload)?;
+                Action::Overwrite(payload.clone())
+            }
+            Change::DeleteKeys(list) => {
+                check_range("number of keys", list.keys.len(), 0..=MAX_DELETED_KEY_COUNT)?;
+                let mut paths = DeletedPaths::default();
+                for key in &list.keys {
+                    paths.insert_path(parse_path(key)?);
+                }
+                Action::Delete(paths)
+            }
+        }))
+    }
+
+    /// Returns the edited `payload`. Fails if the result exceeds the limit on size or nesting.
+    pub fn edit_payload(&self, payload: &[u8]) -> Result<Bytes> {
+        let edited = match &self.0 {
+            Action::Overwrite(replacement) => return Ok(replacement.clone()),
+            Action::Set(path, fields) => set_fields(parse_payload(payload)?, path, fields)?,
+            Action::Delete(paths) => paths.delete_from(parse_payload(payload)?),
+        };
+        check_payload(edited.get().as_bytes())?;
+        Ok(Bytes::copy_from_slice(edited.get().as_bytes()))
+    }
+}
+
+fn parse_path(key: &str) -> Result<Vec<Step>> {
+    let mut path = Vec::new();
+    for (field, array_depth) in split_key(key)? {
+        path.push(Step::Field(field.to_owned()));
+        path.extend((0..array_depth).map(|_| Step::AllElements));
+    }
+    Ok(path)
+}
+
+fn parse_payload(payload: &[u8]) -> Result<&RawValue> {
+    serde_json::from_slice(if payload.is_empty() { b"{}" } else { payload })
+        .map_err(|error| Error::invalid_argument(format!("payload is not JSON: {error}")))
+}
+
+fn parse_object(value: &RawValue) -> Option<Fields> {
+    serde_json::from_str(value.get()).ok()
+}
+
+fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
+    serde_json::from_str(value.get()).ok()
+}
+
+fn serialize_value(value: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(value).expect("maps with string keys and lists of JSON values are serializable")
+}
+
+/// Merges `new_fields` into the objects at `path`. A value of the wrong type counts as empty.
+fn set_fields(value: &RawValue, path: &[Step], new_fields: &Fields) -> Result<Box<RawValue>> {
+    let mut fields = parse_object(value).unwrap_or_default();
+    match path {
+        [] => {
+            for (name, new_value) in new_fields {
+                if new_value.get() == RawValue::NULL.get() {
+                    fields.remove(name);
+                } else {
+                    fields.insert(name.clone(), new_value.clone());
+                }
+            }
+        }
+        [Step::Field(name), rest @ ..] => {
+            let inner = fields.entry(name.clone()).or_default();
+            *inner = set_fields(inner, rest, new_fields)?;
+        }
+        [Step::AllElements, rest @ ..] => return set_element_fields(value, rest, new_fields),
+    }
+    Ok(serialize_value(&fields))
+}
+
+/// Checks the size as it grows, because each element gets a copy of `new_fields`.
+fn set_element_fields(
+    array: &RawValue,
+    path: &[Step],
+    new_fields: &Fields,
+) -> Result<Box<RawValue>> {
+    let new_field_bytes = serialize_value(new_fields).get().len();
+    let elements = parse_array(array).unwrap_or_default();
+    check_payload_size(elements.len() * new_field_bytes)?;
+    let mut total_bytes = 0;
+    let edited = elements.into_iter().map(|element| {
+        let edited = set_fields(element, path, new_fields)?;
+        total_bytes += edited.get().len();
+        check_payload_size(total_bytes).map(|()| edited)
+    });
+    Ok(serialize_value(&edited.collect::<Result<Vec<_>>>()?))
+}
+
+/// A trie of paths, so that the time of a deletion does not depend on their number.
+#[derive(Debug, Default)]
+struct DeletedPaths {
+    is_path_end: bool,
+    fields: BTreeMap<String, Self>,
+    elements: Option<Box<Self>>,
+}
+
+impl DeletedPaths {
+    fn insert_path(&mut self, path: Vec<Step>) {
+        let end = path.into_iter().fold(self, |node, step| match step {
+            Step::Field(name) => node.fields.entry(name).or_default(),
+            Step::AllElements => node.elements.get_or_insert_default(),
+        });
+        end.is_path_end = true;
+    }
+
+    fn delete_from(&self, value: &RawValue) -> Box<RawValue> {
+        if let Some(mut fields) = parse_object(value) {
+            fields.retain(|name, inner| match self.fields.get(name) {
+                Some(paths) if paths.is_path_end => false,
+                Some(paths) => {
+                    *inner = paths.delete_from(inner);
+                    true
+                }
+                None => true,
+            });
+            return serialize_value(&fields);
+        }
+        let Some((paths, elements)) = self.elements.as_ref().zip(parse_array(value)) else {
+            return value.to_owned();
+        };
+        let kept = elements.into_iter().filter(|_| !paths.is_path_end);
+        serialize_value(&Vec::from_iter(
+            kept.map(|element| paths.delete_from(element)),
+        ))
+    }
+}

@@ -1,0 +1,59 @@
+use raftvec_api::limits::MAX_PAYLOAD_BYTES;
+use raftvec_api::payload_edit::Change;
+use raftvec_api::{KeyList, PayloadEditor, Result, SetPayload};
+
+fn set_at(key: &str, payload: &str) -> Change {
+    Change::Set(SetPayload {
+        payload: payload.to_owned().into(),
+        key: key.into(),
+    })
+}
+
+fn delete_keys(keys: &[&str]) -> Change {
+    Change::DeleteKeys(KeyList {
+        keys: keys.iter().map(|&key| key.into()).collect(),
+    })
+}
+
+fn edit_payload(change: &Change, payload: &str) -> Result<String> {
+    let edited = PayloadEditor::compile(change)?.edit_payload(payload.as_bytes())?;
+    Ok(String::from_utf8(edited.into()).unwrap())
+}
+
+#[test]
+fn edits_follow_their_definitions() {
+    #[rustfmt::skip]
+    let cases = [
+        (set_at("", r#"{"b":2}"#), "", r#"{"b":2}"#),
+        (set_at("", r#"{"a": null ,"b":[]}"#), r#"{"a":1,"b":1,"c":1}"#, r#"{"b":[],"c":1}"#),
+        (set_at("a", r#"{"y":2}"#), r#"{"a":{"x":1}}"#, r#"{"a":{"x":1,"y":2}}"#),
+        (set_at("a.b", r#"{"y":2}"#), r#"{"a":5}"#, r#"{"a":{"b":{"y":2}}}"#),
+        (set_at("a[]", r#"{"y":2}"#), r#"{"a":[{"x":1},3]}"#, r#"{"a":[{"x":1,"y":2},{"y":2}]}"#),
+        (set_at("", "{}"), r#"{"n":123456789012345678901234.50}"#, r#"{"n":123456789012345678901234.50}"#),
+        (delete_keys(&["a.x", "b", "c.x", "d"]), r#"{"a":{"x":1,"y":2},"b":1,"c":3}"#, r#"{"a":{"y":2},"c":3}"#),
+        (delete_keys(&["a[].x", "b[]"]), r#"{"a":[{"x":1},2],"b":[1]}"#, r#"{"a":[{},2],"b":[]}"#),
+        (Change::Overwrite("".into()), r#"{"a":1}"#, ""),
+    ];
+    for (change, payload, expected) in cases {
+        assert_eq!(edit_payload(&change, payload).unwrap(), expected);
+    }
+}
+
+#[test]
+fn invalid_change_or_oversized_result_is_refused() {
+    let half = "x".repeat(MAX_PAYLOAD_BYTES / 2);
+    let payload = format!(r#"{{"text":"{half}","list":[1,2,3]}}"#);
+    let large_field = format!(r#"{{"more":"{half}"}}"#);
+    let cases = [
+        (set_at("", "[1]"), "not a JSON object"),
+        (Change::Overwrite("{".into()), "not a JSON object"),
+        (delete_keys(&["list[0]"]), "list[0]"),
+        (set_at("", &large_field), "payload size"),
+        (set_at("list[]", &large_field), "payload size"),
+        (set_at(&["a"; 500].join("."), "{}"), "recursion limit"),
+    ];
+    for (change, expected) in cases {
+        let error = edit_payload(&change, &payload).unwrap_err();
+        assert!(error.message.contains(expected), "{error}");
+    }
+}
