@@ -16,7 +16,11 @@ const JSON_MESSAGES: [&str; 10] = [
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
-    let files = ["raftvec/v1/service.proto", "raftvec/v1/log.proto"];
+    let files = [
+        "raftvec/v1/service.proto",
+        "raftvec/v1/backup.proto",
+        "raftvec/v1/log.proto",
+    ];
     let serde_attributes = "#[derive(serde::Serialize, serde::Deserialize)] #[serde(default)]";
     JSON_MESSAGES
         .iter()

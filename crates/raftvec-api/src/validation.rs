@@ -218,7 +218,8 @@ impl ItemId {
 }
 
 impl Item {
-    fn validate(&self) -> Result<()> {
+    /// Checks everything that does not depend on the collection's state.
+    pub fn validate(&self) -> Result<()> {
         check_item(&self.id, || {
             check_vectors(&self.vectors, 0)?;
             check_payload(&self.payload)

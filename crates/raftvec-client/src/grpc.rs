@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::RwLock;
 use raftvec_api::admin_client::AdminClient;
+use raftvec_api::backup_client::BackupClient;
 use raftvec_api::data_client::DataClient;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
@@ -110,6 +111,11 @@ impl GrpcConnector {
             interceptor: ApiKeyInterceptor(api_key),
             channels: RwLock::default(),
         })
+    }
+
+    /// Returns a client for the node's Backup service.
+    pub fn get_backup_client(&self, node: &Node) -> Result<BackupClient<GrpcChannel>> {
+        Ok(BackupClient::new(self.get_channel(node)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
     fn get_channel(&self, node: &Node) -> Result<GrpcChannel> {

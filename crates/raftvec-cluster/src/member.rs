@@ -73,6 +73,24 @@ impl<S: ShardMachine> LocalView<S> {
                 "collection {collection_uuid} is being created"
             )));
         }
+        self.find_shard(collection_uuid, shard_index)
+    }
+
+    /// Returns the replica of a shard, or `None` if its collection is not being restored.
+    pub fn get_restore_target(
+        &self,
+        collection_uuid: &str,
+        shard_index: u32,
+    ) -> Result<Option<Arc<ShardReplica<S>>>> {
+        let shard = self.find_shard(collection_uuid, shard_index)?;
+        let mut records = self.state.collections.values();
+        let is_restoring = records
+            .any(|record| record.is_restoring() && record.uuid.to_string() == collection_uuid);
+        Ok(is_restoring.then_some(shard))
+    }
+
+    fn find_shard(&self, collection_uuid: &str, shard_index: u32) -> Result<Arc<ShardReplica<S>>> {
+        let collection = self.collections.get(collection_uuid);
         let hosted = collection.and_then(|collection| collection.shards.get(&shard_index));
         hosted.map(|hosted| hosted.shard.clone()).ok_or_else(|| {
             Error::new(

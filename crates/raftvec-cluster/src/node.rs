@@ -108,6 +108,16 @@ impl<S: ShardMachine> ClusterNode<S> {
             .get_shard(collection_uuid, shard_index)
     }
 
+    /// Returns this node's replica of a shard, or `None` if its collection is not being restored.
+    pub fn get_restore_target(
+        &self,
+        collection_uuid: &str,
+        shard_index: u32,
+    ) -> Result<Option<Arc<ShardReplica<S>>>> {
+        let view = self.get_member()?.view.load();
+        view.get_restore_target(collection_uuid, shard_index)
+    }
+
     /// Lists this node's shard replicas.
     pub fn list_replicas(&self) -> Vec<Arc<ShardReplica<S>>> {
         let member = self.shared.member.get();

@@ -152,7 +152,9 @@ impl<S: ShardMachine> Reconciler<S> {
         record: &CollectionRecord,
         freshness: Freshness,
     ) -> HostedCollection<S> {
-        let may_initialize = record.is_creating && freshness == Freshness::ConfirmedByLeader;
+        let may_initialize = record.is_creating
+            && !record.is_restoring()
+            && freshness == Freshness::ConfirmedByLeader;
         let collection = Arc::new(record.to_api());
         let mut shards = BTreeMap::new();
         for (shard_index, group) in (0..).zip(&record.shards) {

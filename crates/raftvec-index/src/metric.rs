@@ -53,10 +53,11 @@ pub(crate) fn compute_squared_distance(a: &[f32], b: &[f32]) -> f64 {
     Kernel::get_fastest().sum_terms(a, b, |a, b| (a - b) * (a - b))
 }
 
-/// Scales `vector` to unit length, whatever its magnitude. A zero vector stays zero.
+/// Scales `vector` to unit length, whatever its magnitude. A zero vector stays zero. A vector that
+/// has unit length up to rounding is unchanged, so storing a stored vector again is exact.
 pub fn normalize_vector(vector: &mut [f32]) {
     let norm = compute_inner_product(vector, vector).sqrt();
-    if norm > 0.0 {
+    if norm > 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON) {
         let factor = norm.recip();
         Kernel::get_fastest().run_vectorized(
             #[inline(always)]

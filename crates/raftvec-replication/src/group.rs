@@ -1,11 +1,12 @@
 //! The state of a replica that outlives each [`Instance`].
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
+use raftvec_snapshot::Repository;
 use raftvec_transfer::Progress;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -16,7 +17,7 @@ use crate::instance::Instance;
 use crate::raft::{RaftLog, Vote};
 use crate::read_gate::ReadGate;
 use crate::recovery::RecoveryTimeline;
-use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, StateMachine};
+use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, Seed, StateMachine};
 
 /// What the catalog says about a group.
 #[derive(Clone)]
@@ -45,6 +46,10 @@ pub(crate) struct Group {
     pub group_id: GroupId,
     pub state_machine: Arc<dyn StateMachine>,
     pub placement: Mutex<Placement>,
+    /// Opened once, because a directory must have only one `Repository`.
+    pub repository: OnceLock<Repository>,
+    /// The state that the group starts from, until it has started.
+    pub seed: Mutex<Option<Seed>>,
     /// Present before `instance`, so that polls are answered while Raft is stopped.
     pub log: ArcSwapOption<RaftLog>,
     /// Present while Raft runs.
@@ -82,6 +87,8 @@ impl Group {
             group_id,
             state_machine,
             placement: Mutex::new(placement),
+            repository: OnceLock::new(),
+            seed: Mutex::new(None),
             log: ArcSwapOption::empty(),
             instance: ArcSwapOption::empty(),
             leader_vote: watch::Sender::new(None),

@@ -37,7 +37,7 @@ pub use host::ReplicaHost;
 pub use proposal::MAX_COMMAND_BYTES;
 pub use read_gate::ReadPermit;
 pub use read_index::ReadConsistency;
-pub use recovery::RecoveryProgress;
+pub use recovery::{RecoveryProgress, Seed};
 pub use replica::Replica;
 pub use state_machine::{RecoveryWork, SnapshotWriter, StateMachine};
 pub use status::{ReplicaPhase, ReplicaStatus};

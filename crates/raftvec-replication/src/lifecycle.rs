@@ -20,7 +20,6 @@ pub(crate) fn spawn_supervisor(group: Arc<Group>) {
     let span = tracing::info_span!(parent: None, "replica", node_id = group.host.node_id, group_id = group.group_id);
     let supervisor = Supervisor {
         group: group.clone(),
-        repository: None,
         corrupt_index: None,
         is_first_instance: true,
     };
@@ -29,8 +28,6 @@ pub(crate) fn spawn_supervisor(group: Arc<Group>) {
 
 struct Supervisor {
     group: Arc<Group>,
-    /// Opened once, because a directory must have only one `Repository`.
-    repository: Option<Repository>,
     /// The log entry that the previous instance could not read.
     corrupt_index: Option<u64>,
     /// A later instance follows a failure, so it repairs the local state before Raft starts.
@@ -89,8 +86,8 @@ impl Supervisor {
         if background_load.is_none() {
             local_state.load(self.corrupt_index).await?;
         }
+        let rejoin = wait_for_rejoin_start(&local_state).await?;
         let LocalState { log, applier, .. } = local_state;
-        let rejoin = wait_for_rejoin_start(group, &log).await?;
 
         let instance = Arc::new(Instance::start(group.clone(), log, applier, rejoin).await?);
         group.instance.store(Some(instance.clone()));
@@ -104,7 +101,7 @@ impl Supervisor {
     }
 
     async fn open_repository(&mut self) -> Result<Repository, Failure> {
-        if let Some(repository) = &self.repository {
+        if let Some(repository) = self.group.repository.get() {
             return Ok(repository.clone());
         }
         let (host, group_id) = (self.group.host.clone(), self.group.group_id);
@@ -122,7 +119,7 @@ impl Supervisor {
             self.group.record_damage(damage);
         }
         self.group.services.donor.add_repository(repository.clone());
-        Ok(self.repository.insert(repository).clone())
+        Ok(self.group.repository.get_or_init(|| repository).clone())
     }
 
     /// Requires the instance's token to be cancelled, which makes its remaining tasks harmless.

@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use raftvec_snapshot::Repository;
 
 use crate::group::{Group, Placement};
 use crate::instance::Instance;
 use crate::{
     GroupId, NodeId, ProposeError, ReadConsistency, ReadError, ReadPermit, ReplicaStatus,
-    ReplicationError,
+    ReplicationError, Seed,
 };
 
 /// This node's member of one Raft group. Clones share their state.
@@ -84,6 +85,25 @@ impl Replica {
     /// Saves a snapshot, trims the log, and returns the snapshot's log index.
     pub async fn save_snapshot(&self) -> Result<u64, ReplicationError> {
         self.get_instance()?.save_snapshot().await
+    }
+
+    /// Returns the replica's snapshot files, once it has opened them.
+    pub fn get_repository(&self) -> Option<Repository> {
+        self.group.repository.get().cloned()
+    }
+
+    /// Returns whether the replica has neither a log nor a seed.
+    pub fn needs_seed(&self) -> bool {
+        self.group.seed.lock().is_none() && !self.group.has_history()
+    }
+
+    /// Lets the replica start its group from `seed`, if all voters confirm that they have no log.
+    /// Only one voter may get a seed, and none may be allowed to initialize the group.
+    pub fn offer_seed(&self, seed: Seed) {
+        let mut offered_seed = self.group.seed.lock();
+        if !self.group.has_history() {
+            offered_seed.get_or_insert(seed);
+        }
     }
 
     /// Makes `voters` the only members. New voters are learners until they serve.

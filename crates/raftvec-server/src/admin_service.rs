@@ -10,7 +10,7 @@ use tonic::{Request, Response};
 
 use crate::ClusterNode;
 
-type GrpcResult<T> = tonic::Result<Response<T>>;
+pub type GrpcResult<T> = tonic::Result<Response<T>>;
 
 pub struct AdminService {
     pub cluster: ClusterNode,
@@ -29,7 +29,7 @@ pub async fn read_topology(
 }
 
 /// Returns the request's message if its sender may take `action`.
-fn authorize_request<T>(request: Request<T>, action: Action) -> api::Result<T> {
+pub fn authorize_request<T>(request: Request<T>, action: Action) -> api::Result<T> {
     Caller::from_extensions(request.extensions())?.authorize(action)?;
     Ok(request.into_inner())
 }

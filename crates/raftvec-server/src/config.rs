@@ -65,6 +65,10 @@ pub struct NodeConfig {
     /// Limit this node's recovery traffic [default: the bandwidth that the network has spare]
     #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
     pub max_transfer_mbit_s: Option<u32>,
+    /// After SIGTERM, fail /readyz but keep serving for this long, so that a load balancer can
+    /// remove the node
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub shutdown_delay_ms: u64,
 }
 
 impl NodeConfig {

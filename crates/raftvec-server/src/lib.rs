@@ -3,6 +3,7 @@
 mod admin_service;
 mod admission;
 mod authentication;
+mod backup_service;
 mod bulk_runtime;
 mod config;
 mod connector;

@@ -1,18 +1,17 @@
 //! Prometheus metrics.
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use raftvec_api::Result;
 use raftvec_replication::{RecoveryProgress, ReplicaStatus};
 
-use crate::ShardReplica;
+use crate::{ClusterNode, ShardReplica};
 
 #[derive(Clone, Copy)]
 pub enum RequestKind {
@@ -148,9 +147,34 @@ fn list_recovery_gauges(progress: &RecoveryProgress) -> Vec<GaugeValue> {
     .collect()
 }
 
+fn register_node_gauges(registry: &mut Registry, cluster: &ClusterNode) {
+    let catalog_replica = cluster.get_node_status().catalog_replica;
+    let flags = [
+        (
+            "node_ready",
+            "1 if the node knows its placement and all its replicas serve",
+            cluster.is_ready(),
+        ),
+        (
+            "node_disk_full",
+            "1 if free disk space is below the reserve",
+            cluster.is_disk_full(),
+        ),
+        (
+            "node_catalog_leader",
+            "1 if the node leads the catalog",
+            catalog_replica.is_some_and(|replica| replica.is_leader),
+        ),
+    ];
+    for (name, help, value) in flags {
+        registry.register(name, help, ConstGauge::new(i64::from(value)));
+    }
+}
+
 /// Returns all metrics in the OpenMetrics text format.
-pub fn encode_metrics(requests: &RequestMetrics, shards: &[Arc<ShardReplica>]) -> String {
+pub fn encode_metrics(requests: &RequestMetrics, cluster: &ClusterNode) -> String {
     let mut registry = Registry::with_prefix("raftvec");
+    register_node_gauges(&mut registry, cluster);
     registry.register(
         "request_duration_seconds",
         "Duration of requests to local replicas",
@@ -172,7 +196,7 @@ pub fn encode_metrics(requests: &RequestMetrics, shards: &[Arc<ShardReplica>]) -
             family.get_or_create(labels).set(value);
         }
     };
-    for shard in shards {
+    for shard in &cluster.list_replicas() {
         let name = shard.collection.spec.as_ref().map(|spec| spec.name.clone());
         let mut labels = vec![
             ("collection", name.unwrap_or_default()),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::State;
 use axum::http::{Extensions, StatusCode, header};
 use axum::routing::get;
 use raftvec_auth::{Action, Caller};
 use raftvec_http::HttpError;
+use tokio_util::sync::CancellationToken;
 
 use crate::ClusterNode;
 use crate::metrics::{RequestMetrics, encode_metrics};
@@ -15,19 +15,17 @@ use crate::metrics::{RequestMetrics, encode_metrics};
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// These routes need no API key, so they reveal nothing but their status code.
-pub fn build_probe_routes(cluster: ClusterNode) -> Router {
+pub fn build_probe_routes(cluster: ClusterNode, shutdown_request: CancellationToken) -> Router {
+    let report_readiness = async move || {
+        if cluster.is_ready() && !shutdown_request.is_cancelled() {
+            (StatusCode::OK, "ready\n")
+        } else {
+            (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+        }
+    };
     Router::new()
         .route("/livez", get(async || "live\n"))
         .route("/readyz", get(report_readiness))
-        .with_state(cluster)
-}
-
-async fn report_readiness(State(cluster): State<ClusterNode>) -> (StatusCode, &'static str) {
-    if cluster.is_ready() {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
-    }
 }
 
 pub fn build_metrics_route(cluster: ClusterNode, metrics: Arc<RequestMetrics>) -> Router {
@@ -35,7 +33,7 @@ pub fn build_metrics_route(cluster: ClusterNode, metrics: Arc<RequestMetrics>) -
         Caller::from_extensions(&extensions)?.authorize(Action::Monitor)?;
         Ok::<_, HttpError>((
             [(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)],
-            encode_metrics(&metrics, &cluster.list_replicas()),
+            encode_metrics(&metrics, &cluster),
         ))
     };
     Router::new().route("/metrics", get(report_metrics))

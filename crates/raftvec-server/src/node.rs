@@ -8,6 +8,7 @@ use anyhow::{Context, bail};
 use axum::Router;
 use futures::future::OptionFuture;
 use raftvec_api::admin_server::AdminServer;
+use raftvec_api::backup_server::BackupServer;
 use raftvec_api::data_server::DataServer;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_auth::KeyStore;
@@ -24,6 +25,7 @@ use tonic::service::Routes;
 use crate::admin_service::AdminService;
 use crate::admission::{Protocol, add_admission_layer};
 use crate::authentication::add_authentication_layer;
+use crate::backup_service::BackupService;
 use crate::bulk_runtime::BulkRuntime;
 use crate::connector::ForwardingConnector;
 use crate::credentials::{Credentials, TlsIdentity};
@@ -95,8 +97,13 @@ pub async fn run_node(
         "node is listening"
     );
 
+    let delayed_shutdown = async {
+        shutdown_signal.await;
+        node.shutdown_request.cancel();
+        tokio::time::sleep(Duration::from_millis(config.shutdown_delay_ms)).await;
+    };
     tokio::select! {
-        () = shutdown_signal => {}
+        () = delayed_shutdown => {}
         reason = node.cluster.wait_for_fatal_error() => bail!(reason),
         Some(result) = servers.join_next() => return result?.context("a listener failed"),
     }
@@ -147,6 +154,8 @@ struct Node {
     cluster: ClusterNode,
     metrics: Arc<RequestMetrics>,
     data_service: DataService,
+    /// Cancelled once the node is about to stop.
+    shutdown_request: CancellationToken,
 }
 
 impl Node {
@@ -181,6 +190,7 @@ impl Node {
             cluster,
             metrics,
             data_service: DataService { shards, router },
+            shutdown_request: CancellationToken::new(),
         })
     }
 
@@ -232,7 +242,12 @@ impl Node {
         let admin_server = AdminServer::new(AdminService {
             cluster: self.cluster.clone(),
         });
-        let routes = Routes::new(data_server).add_service(admin_server);
+        let backup_server = BackupServer::new(BackupService {
+            cluster: self.cluster.clone(),
+        });
+        let routes = Routes::new(data_server)
+            .add_service(admin_server)
+            .add_service(backup_server.max_decoding_message_size(MAX_MESSAGE_BYTES));
         let routes = add_admission_layer(routes.into_axum_router(), Protocol::Grpc);
         add_authentication_layer(routes, Protocol::Grpc, keys)
     }
@@ -247,7 +262,9 @@ impl Node {
             self.metrics.clone(),
         ));
         let routes = add_admission_layer(routes, Protocol::Http);
-        add_authentication_layer(routes, Protocol::Http, keys)
-            .merge(build_probe_routes(self.cluster.clone()))
+        add_authentication_layer(routes, Protocol::Http, keys).merge(build_probe_routes(
+            self.cluster.clone(),
+            self.shutdown_request.clone(),
+        ))
     }
 }

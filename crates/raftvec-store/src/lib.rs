@@ -5,6 +5,7 @@
 //! replicas, and they never decide which items are visible. `docs/storage.md` describes the
 //! structure and the file formats.
 
+mod adoption;
 mod apply;
 mod collections;
 mod config;
@@ -22,6 +23,7 @@ mod tenant;
 mod view;
 mod worker;
 
+pub use adoption::adopt_snapshot;
 pub use config::ShardConfig;
 pub use shard::{Shard, ShardStatistics};
 pub use snapshot::CapturedSnapshot;

@@ -1,28 +1,33 @@
-//! Calls a node's `/raftvec/` HTTP routes for the admin commands.
+//! Connects the commands to a cluster, given the HTTP address of one node.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
-use raftvec_api::API_KEY_HEADER;
+use anyhow::{Context, anyhow, bail, ensure};
+use raftvec_api::{API_KEY_HEADER, Collection, Node};
+use raftvec_backup::ClusterConnection;
+use raftvec_client::{Client, GrpcConfig};
 use raftvec_server::{CA_CERTIFICATE_FILE, read_api_key, read_credential_file};
 use reqwest::{Certificate, Method, Url};
 use serde_json::Value;
+use tonic::transport::{self, ClientTlsConfig};
 
 /// Exceeds the node's own timeouts, so that its explanation arrives first.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+const HELP_HEADING: &str = "Connection";
 
 /// The node that an admin command talks to.
 #[derive(clap::Args)]
 pub struct AdminClient {
     /// HTTP address of any node
-    #[arg(long, env = "RAFTVEC_URL", default_value = "http://127.0.0.1:6333")]
+    #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_URL", default_value = "http://127.0.0.1:6333")]
     url: Url,
     /// Directory with the cluster's ca.pem, for an https URL
-    #[arg(long, env = "RAFTVEC_TLS_DIR", value_name = "DIR")]
+    #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_TLS_DIR", value_name = "DIR")]
     tls_dir: Option<PathBuf>,
     /// File with the API key
-    #[arg(long, env = "RAFTVEC_API_KEY_FILE", value_name = "FILE")]
+    #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_API_KEY_FILE", value_name = "FILE")]
     api_key_file: Option<PathBuf>,
 }
 
@@ -67,12 +72,60 @@ impl AdminClient {
         }
     }
 
+    /// Asks the node for the gRPC addresses of the cluster, and connects to those.
+    pub async fn connect_grpc(&self) -> anyhow::Result<ClusterConnection> {
+        let mut result = self.send_request(Method::GET, &["topology"], None).await?;
+        let nodes: Vec<Node> = serde_json::from_value(result["nodes"].take())?;
+        let certificate = self
+            .read_ca_certificate()?
+            .map(transport::Certificate::from_pem);
+        ensure!(
+            certificate.is_some() || self.url.scheme() != "https",
+            "--url {} needs --tls-dir",
+            self.url
+        );
+        let config = GrpcConfig {
+            tls: certificate.map(|certificate| ClientTlsConfig::new().ca_certificate(certificate)),
+            api_key: self.api_key_file.as_deref().map(read_api_key).transpose()?,
+            ..GrpcConfig::default()
+        };
+        let addresses = nodes.into_iter().map(|node| node.grpc_address);
+        ClusterConnection::new(addresses.collect(), config)
+    }
+
     fn build_http_client(&self) -> anyhow::Result<reqwest::Client> {
         let mut builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT);
-        if let Some(directory) = &self.tls_dir {
-            let certificate = read_credential_file(&directory.join(CA_CERTIFICATE_FILE))?;
-            builder = builder.tls_certs_only([Certificate::from_pem(certificate.as_bytes())?]);
+        if let Some(pem) = self.read_ca_certificate()? {
+            builder = builder.tls_certs_only([Certificate::from_pem(pem.as_bytes())?]);
         }
         Ok(builder.build()?)
     }
+
+    fn read_ca_certificate(&self) -> anyhow::Result<Option<String>> {
+        let Some(directory) = &self.tls_dir else {
+            return Ok(None);
+        };
+        // The API key would otherwise be sent unencrypted.
+        ensure!(
+            self.url.scheme() == "https",
+            "--tls-dir is set, so --url {} must start with https://",
+            self.url
+        );
+        read_credential_file(&directory.join(CA_CERTIFICATE_FILE)).map(Some)
+    }
+}
+
+/// Returns the collection called `name`.
+pub async fn find_collection(client: &Client, name: &str) -> anyhow::Result<Collection> {
+    let topology = client.refresh_topology().await?;
+    let mut collections = topology.collections.iter();
+    collections
+        .find(|collection| {
+            collection
+                .spec
+                .as_ref()
+                .is_some_and(|spec| spec.name == name)
+        })
+        .cloned()
+        .with_context(|| format!("collection {name:?} does not exist"))
 }

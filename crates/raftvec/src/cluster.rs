@@ -5,6 +5,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::admin_client::AdminClient;
+use crate::output::print_line;
 use crate::status_report::format_cluster_status;
 
 #[derive(clap::Subcommand)]
@@ -125,6 +126,5 @@ pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> 
             )
         }
     };
-    println!("{output}");
-    Ok(())
+    print_line(output)
 }

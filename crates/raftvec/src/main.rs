@@ -1,10 +1,15 @@
 //! The `raftvec` command.
 
 mod admin_client;
+mod backup;
+mod bulk;
 mod certificates;
 mod cluster;
 mod demo;
 mod dev;
+mod generation;
+mod option_sources;
+mod output;
 mod serve;
 mod status_report;
 
@@ -23,28 +28,47 @@ enum Command {
     /// Run a temporary cluster on this machine until Ctrl-C
     Dev(dev::DevOptions),
     /// Run one node
-    Serve(Box<raftvec_server::NodeConfig>),
+    Serve(Box<serve::ServeOptions>),
     /// Initialize, inspect or change a cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Inspect or change the embedding generations of a collection
+    #[command(subcommand)]
+    Generation(generation::GenerationCommand),
+    /// Store the rows of a JSON Lines or .npy file in a collection
+    Import(bulk::ImportCommand),
+    /// Write the items of a collection to a JSON Lines or .npy file
+    Export(bulk::ExportCommand),
+    /// Add an incremental backup of a collection to a directory
+    Backup(backup::BackupCommand),
+    /// Create a collection from a backup
+    Restore(backup::RestoreCommand),
     /// Create the certificates and the API key that nodes need off loopback
     Certs(certificates::CertificateOptions),
 }
 
 #[tokio::main]
 async fn main() -> ExitCode {
-    let result = match Command::parse() {
-        Command::Demo(options) => demo::run_demo(options).await,
-        Command::Dev(options) => dev::run_dev(options).await,
-        Command::Serve(config) => serve::run_serve(*config).await,
-        Command::Cluster(command) => cluster::run_cluster_command(command).await,
-        Command::Certs(options) => certificates::create_credentials(&options),
-    };
-    match result {
+    match run_command().await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
+    }
+}
+
+async fn run_command() -> anyhow::Result<()> {
+    match option_sources::parse_command()? {
+        Command::Demo(options) => demo::run_demo(options).await,
+        Command::Dev(options) => dev::run_dev(options).await,
+        Command::Serve(options) => serve::run_serve(*options).await,
+        Command::Cluster(command) => cluster::run_cluster_command(command).await,
+        Command::Generation(command) => generation::run_generation_command(command).await,
+        Command::Import(command) => bulk::run_import(command).await,
+        Command::Export(command) => bulk::run_export(command).await,
+        Command::Backup(command) => backup::run_backup(command).await,
+        Command::Restore(command) => backup::run_restore(command).await,
+        Command::Certs(options) => certificates::create_credentials(&options),
     }
 }

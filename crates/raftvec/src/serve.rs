@@ -1,28 +1,67 @@
 //! `raftvec serve`: the process around a node.
 
 use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
 
+use anyhow::Context;
 use raftvec_server::{NodeConfig, run_node};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// openraft logs an error for each failed message to a stopped peer; the node logs state changes.
-const DEFAULT_LOG_FILTER: &str = "info,openraft=off,raft_engine=warn";
+const BASE_LOG_FILTER: &str = "info,openraft=off,raft_engine=warn";
+
+/// The options of `raftvec serve`.
+#[derive(clap::Args)]
+pub struct ServeOptions {
+    /// TOML file with values for the other options, such as `data-dir = "/var/lib/raftvec"`; the
+    /// environment overrides it, and flags override both
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    node: NodeConfig,
+    /// Format of the log on standard error
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// Least severe level to log, or directives such as `info,raftvec_replication=debug`
+    #[arg(long, env = "RUST_LOG", value_name = "FILTER", default_value = "info")]
+    log_filter: String,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
 
 /// Runs a node until SIGTERM or SIGINT.
-pub async fn run_serve(config: NodeConfig) -> anyhow::Result<()> {
-    tracing_subscriber::fmt()
-        .with_env_filter(
-            EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into()),
-        )
-        .with_writer(stderr)
-        .with_ansi(stderr().is_terminal())
-        // Reporting a failed write to stderr would panic, and a full disk causes such failures.
-        .log_internal_errors(false)
-        .init();
+pub async fn run_serve(options: ServeOptions) -> anyhow::Result<()> {
+    start_logging(&options)?;
+    if let Some(path) = &options.config {
+        tracing::info!(?path, "read the configuration file");
+    }
     raise_resource_limits();
-    run_node(config, listen_for_shutdown()?).await
+    run_node(options.node, listen_for_shutdown()?).await
+}
+
+fn start_logging(options: &ServeOptions) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new(format!("{BASE_LOG_FILTER},{}", options.log_filter))
+        .with_context(|| format!("--log-filter {:?} is invalid", options.log_filter))?;
+    let subscriber = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr)
+        // Reporting a failed write to stderr would panic, and a full disk causes such failures.
+        .log_internal_errors(false);
+    match options.log_format {
+        LogFormat::Text => subscriber.with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => subscriber
+            .json()
+            .flatten_event(true)
+            .with_span_list(false)
+            .init(),
+    }
+    Ok(())
 }
 
 /// Recovery keeps snapshot files open and locked in memory as far as the soft limits allow.

@@ -1,7 +1,8 @@
 //! The text form of `raftvec cluster status`.
 
-use comfy_table::{Table, presets};
 use raftvec_api::{ClusterStatus, Node, NodeStatus, RecoveryProgress, ReplicaStatus};
+
+use crate::output::format_table;
 
 /// Returns a table of the nodes, a table of the replicas, and the moves in progress.
 pub fn format_cluster_status(status: &ClusterStatus) -> String {
@@ -130,19 +131,4 @@ fn format_group_name(collection: &str, shard_index: u32) -> String {
     } else {
         format!("{collection}/{shard_index}")
     }
-}
-
-fn format_table<const N: usize>(
-    header: [&str; N],
-    rows: impl Iterator<Item = [String; N]>,
-) -> String {
-    let mut table = Table::new();
-    table
-        .load_preset(presets::NOTHING)
-        .set_header(header)
-        .add_rows(rows);
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
-    }
-    table.trim_fmt()
 }

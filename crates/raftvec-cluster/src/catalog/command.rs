@@ -188,6 +188,7 @@ impl CatalogState {
             .find(|record| record.uuid == uuid)
         {
             record.is_creating = false;
+            record.spec.0.backup_id.clear();
         }
     }
 

@@ -185,6 +185,11 @@ impl NodeRecord {
 }
 
 impl CollectionRecord {
+    /// Returns whether the shards start from the snapshots of a backup instead of an empty state.
+    pub fn is_restoring(&self) -> bool {
+        !self.spec.0.backup_id.is_empty()
+    }
+
     pub fn to_api(&self) -> api::Collection {
         let to_placement = |group: &Group| api::ShardPlacement {
             node_ids: group.voters.clone(),

@@ -22,7 +22,7 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
 const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl CatalogLeader {
-    /// Returns a state in which a collection with `spec` is active.
+    /// Returns a state in which a collection with `spec` is active, or waits for its restore.
     pub(super) async fn create_collection(
         &self,
         spec: CollectionSpec,
@@ -31,7 +31,8 @@ impl CatalogLeader {
         self.place_collection(spec).await?;
         let find_active_state = || {
             let state = self.context.get_state().ok()?;
-            (!state.collections.get(name)?.is_creating).then_some(state)
+            let record = state.collections.get(name)?;
+            (!record.is_creating || record.is_restoring()).then_some(state)
         };
         wait_until(ACTIVATION_TIMEOUT, || find_active_state().is_some()).await;
         let state = find_active_state().ok_or_else(|| {
@@ -144,13 +145,19 @@ fn fill_defaults(mut spec: CollectionSpec, default_replication_factor: u32) -> C
 }
 
 fn check_same_spec(requested: CollectionSpec, existing: &CollectionSpec) -> Result<()> {
-    if fill_defaults(requested, existing.replication_factor) != *existing {
-        return Err(Error::already_exists(format!(
-            "collection {:?} already exists with a different specification",
-            existing.name
-        )));
-    }
-    Ok(())
+    let requested = fill_defaults(requested, existing.replication_factor);
+    let reason = match (&*existing.backup_id, &*requested.backup_id) {
+        _ if requested == *existing => return Ok(()),
+        ("", "") => "already exists with a different specification".to_owned(),
+        ("", _) => "already exists; delete it, or restore under another name".to_owned(),
+        (backup_id, _) => format!(
+            "has an unfinished restore of backup {backup_id:?}; resume that, or delete the collection"
+        ),
+    };
+    let name = &existing.name;
+    Err(Error::already_exists(format!(
+        "collection {name:?} {reason}"
+    )))
 }
 
 fn check_capacity(spec: &CollectionSpec, state: &CatalogState, node_count: usize) -> Result<()> {

@@ -107,7 +107,8 @@ impl Planner<'_> {
     }
 
     /// A group is initialized only if all its voters answer, so a creation that loses a node is
-    /// aborted, and the request places the collection again. It has taken no write yet.
+    /// aborted, and the request places the collection again. It has taken no write yet. A restore
+    /// waits for the node instead, which keeps the files that were uploaded.
     fn plan_creation(self, collection: &CollectionRecord, plan: &mut Plan) {
         let observations = self.observations;
         let shards = &collection.shards;
@@ -118,7 +119,7 @@ impl Planner<'_> {
                     .find_leader(group)
                     .is_some_and(|(leader, _)| leader == group.voters[0])
         };
-        if voters.any(|&voter| observations.is_unreachable(voter)) {
+        if !collection.is_restoring() && voters.any(|&voter| observations.is_unreachable(voter)) {
             plan.commands.push(Command::AbortCreation(collection.uuid));
         } else if shards.iter().all(is_complete) {
             plan.commands

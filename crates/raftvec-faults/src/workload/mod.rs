@@ -84,6 +84,7 @@ impl Workload {
             replication_factor: 3,
             multi_tenant: true,
             generations: vec![protocol::build_generation_spec(0)],
+            ..CollectionSpec::default()
         };
         self.client.create_collection(spec).await.map(drop)
     }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{future, thread};
+use std::{env, future, thread};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -111,6 +111,12 @@ impl LocalNode {
 
     fn build_command(&self) -> Result<Command> {
         let mut command = Command::new(&self.binary);
+        // A node would read this process's `RAFTVEC_` variables as its options.
+        for (name, _) in env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"RAFTVEC_") {
+                command.env_remove(name);
+            }
+        }
         (self.add_arguments)(self, &mut command);
         command
             .args(&self.arguments)

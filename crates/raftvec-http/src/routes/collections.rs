@@ -65,6 +65,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
         replication_factor: body.replication_factor.map_or(0, NonZeroU32::get),
         multi_tenant: body.sharding_method == Some(ShardingMethod::Custom),
         generations: parse_generations(body.vectors)?,
+        ..CollectionSpec::default()
     };
     // CreateCollection accepts a repeated specification, but Qdrant's clients expect a conflict.
     if find_spec(&context).await?.is_some() {

@@ -7,6 +7,7 @@ mod planner;
 mod progress;
 mod rejoin;
 mod repair;
+mod seed;
 
 pub(crate) use self::background_load::BackgroundLoad;
 pub(crate) use self::local_state::LocalState;
@@ -14,3 +15,4 @@ pub(crate) use self::planner::{RecoveryMethod, RecoveryRates};
 pub use self::progress::RecoveryProgress;
 pub(crate) use self::progress::RecoveryTimeline;
 pub(crate) use self::rejoin::wait_for_rejoin_start;
+pub use self::seed::Seed;

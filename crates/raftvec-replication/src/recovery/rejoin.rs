@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use raftvec_rejoin::{Rejoin, RejoinConfig, ReplicaReport, Step};
 
+use super::LocalState;
 use super::history::get_override_term;
 use crate::ReplicaPhase;
 use crate::error::Failure;
@@ -22,9 +23,9 @@ type SharedRejoin = Mutex<Rejoin<LogPosition>>;
 
 /// Waits until Raft may start: at once for a confirmed disk, and otherwise after a complete poll.
 pub(crate) async fn wait_for_rejoin_start(
-    group: &Group,
-    log: &RaftLog,
+    local_state: &LocalState,
 ) -> Result<SharedRejoin, Failure> {
+    let LocalState { group, log, .. } = local_state;
     let rejoin = Mutex::new(Rejoin::new(create_config(group), &group.create_report(log)));
     if rejoin.lock().is_confirmed() {
         return Ok(rejoin);
@@ -47,8 +48,9 @@ pub(crate) async fn wait_for_rejoin_start(
                 }
                 log.adopt_term(term, config.node_id).await?;
                 if should_initialize {
-                    log.initialize(config.known_voters).await?;
+                    local_state.initialize_group(config.known_voters).await?;
                 }
+                group.seed.lock().take();
                 return Ok(rejoin);
             }
         }
@@ -63,7 +65,7 @@ fn create_config(group: &Group) -> RejoinConfig {
     RejoinConfig {
         node_id: group.host.node_id,
         known_voters,
-        may_initialize,
+        may_initialize: may_initialize || group.seed.lock().is_some(),
     }
 }
 

@@ -41,6 +41,13 @@ impl CapturedSnapshot {
         }
     }
 
+    /// Makes this the first snapshot of the shard `config`.
+    pub(crate) fn assign_config(mut self, config: crate::ShardConfig) -> Self {
+        self.view.config = Arc::new(config);
+        self.saved_state = Arc::default();
+        self
+    }
+
     /// Writes the files that `repository` lacks. The handles protect the snapshot's files from
     /// garbage collection; keep them until its manifest is published.
     ///

@@ -41,6 +41,7 @@ pub fn create_config(generations: &[&str]) -> ShardConfig {
         replication_factor: 3,
         multi_tenant: true,
         generations: generations.iter().copied().map(create_spec).collect(),
+        ..CollectionSpec::default()
     };
     ShardConfig {
         segment_bytes: 4_096,

@@ -1,8 +1,11 @@
-//! Tests of the command line, credentials and overload handling, on real processes.
+//! Tests of the command line, backups, restarts, credentials and overload handling, on real processes.
 
+mod backup;
 mod commands;
+mod configuration;
 mod credentials;
 mod overload;
+mod rolling_restart;
 
 use anyhow::{Result, ensure};
 

@@ -1,0 +1,158 @@
+//! The directory that holds the backups of one collection.
+//!
+//! A backup exists once its record does, and the record is written after all its files are
+//! durable. A file is removed only after every record that lists it.
+
+use std::fs::File;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+use raftvec_api::CollectionSpec;
+use raftvec_snapshot::{FileSystem, Manifest, OsFileSystem, Repository, read_record, write_record};
+use serde::{Deserialize, Serialize};
+
+const RECORD_VERSION: u32 = 1;
+const RECORD_SUFFIX: &str = ".backup";
+const SHARD_PREFIX: &str = "shard-";
+
+/// Describes one backup.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BackupRecord {
+    pub collection_uuid: String,
+    /// An encoded [`CollectionSpec`].
+    pub spec: Vec<u8>,
+    /// In shard index order.
+    pub manifests: Vec<Manifest>,
+}
+
+impl BackupRecord {
+    pub fn decode_spec(&self) -> Result<CollectionSpec> {
+        Ok(CollectionSpec::decode(&*self.spec)?)
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.manifests.iter().map(Manifest::get_total_bytes).sum()
+    }
+}
+
+/// A backup directory, locked against conflicting use by other processes.
+pub struct BackupDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl BackupDirectory {
+    /// Opens or creates the directory for backups, which excludes every other use.
+    pub fn open_for_writing(path: &Path) -> Result<Self> {
+        OsFileSystem
+            .create_directories(path)
+            .with_context(|| format!("cannot create {path:?}"))?;
+        Self::open(path, File::try_lock)
+    }
+
+    /// Opens the directory for restores.
+    pub fn open_for_reading(path: &Path) -> Result<Self> {
+        Self::open(path, File::try_lock_shared)
+    }
+
+    fn open(path: &Path, lock: fn(&File) -> Result<(), std::fs::TryLockError>) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+        lock(&file).with_context(|| format!("another backup or restore is using {path:?}"))?;
+        Ok(Self {
+            path: path.to_owned(),
+            _lock: file,
+        })
+    }
+
+    /// Lists the ids of the complete backups, oldest first.
+    pub fn list_backup_ids(&self) -> Result<Vec<String>> {
+        self.parse_names(|name| Some(name.strip_suffix(RECORD_SUFFIX)?.to_owned()))
+    }
+
+    /// Removes all but the newest `kept_count` backups, and the files that no backup lists.
+    pub fn remove_old_backups(&self, kept_count: NonZeroUsize) -> Result<()> {
+        let mut old_ids = self.list_backup_ids()?;
+        let kept_ids = old_ids.split_off(old_ids.len().saturating_sub(kept_count.get()));
+        let records = kept_ids.iter().map(|id| self.read_record(id));
+        let records = records.collect::<Result<Vec<_>>>()?;
+        for id in old_ids {
+            let path = self.get_record_path(&id);
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+        }
+        OsFileSystem.sync_directory(&self.path)?;
+        for shard_index in self.parse_names(|name| name.strip_prefix(SHARD_PREFIX)?.parse().ok())? {
+            let repository = self.open_shard(shard_index)?;
+            let _handles: Vec<_> = records
+                .iter()
+                .filter_map(|record| record.manifests.get(shard_index as usize))
+                .flat_map(|manifest| &manifest.contents.files)
+                .filter_map(|entry| repository.pin_existing_file(&entry.file))
+                .collect();
+            repository.collect_garbage()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the id for a new backup of `collection`: the current time.
+    pub(crate) fn create_backup_id(&self, collection: &str) -> Result<String> {
+        let id = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%S%.3fZ");
+        let (id, path) = (id.to_string(), &self.path);
+        if let Some(newest_id) = self.list_backup_ids()?.pop() {
+            let name = self.read_record(&newest_id)?.decode_spec()?.name;
+            ensure!(
+                name == collection,
+                "{path:?} holds backups of collection {name:?}; use another directory for {collection:?}"
+            );
+            // Otherwise the new backup would count as an old one.
+            ensure!(
+                id > newest_id,
+                "{path:?} holds backup {newest_id}, which is later than the current time {id}"
+            );
+        }
+        Ok(id)
+    }
+
+    /// Opens the data files of a shard. The manifests are in the records, so the repository needs
+    /// no identity.
+    pub(crate) fn open_shard(&self, shard_index: u32) -> Result<Repository> {
+        let path = self.get_shard_path(shard_index);
+        Ok(Repository::open(Arc::new(OsFileSystem), &path, 0, 0)?)
+    }
+
+    pub(crate) fn read_record(&self, id: &str) -> Result<BackupRecord> {
+        read_record(&OsFileSystem, &self.get_record_path(id), RECORD_VERSION)?
+            .with_context(|| format!("{:?} has no backup {id:?}", self.path))
+    }
+
+    pub(crate) fn find_newest_id(&self) -> Result<String> {
+        let id = self.list_backup_ids()?.pop();
+        id.with_context(|| format!("{:?} has no complete backup", self.path))
+    }
+
+    /// Completes the backup `id`, whose files must all be stored.
+    pub(crate) fn write_record(&self, id: &str, record: &BackupRecord) -> Result<()> {
+        for shard_index in 0..record.manifests.len() as u32 {
+            OsFileSystem.sync_directory(&self.get_shard_path(shard_index))?;
+        }
+        let path = self.get_record_path(id);
+        Ok(write_record(&OsFileSystem, &path, RECORD_VERSION, record)?)
+    }
+
+    fn parse_names<T>(&self, parse_name: impl Fn(&str) -> Option<T>) -> Result<Vec<T>> {
+        let names = OsFileSystem
+            .list_directory(&self.path)
+            .with_context(|| format!("cannot list {:?}", self.path))?;
+        Ok(names.iter().filter_map(|name| parse_name(name)).collect())
+    }
+
+    fn get_record_path(&self, id: &str) -> PathBuf {
+        self.path.join(format!("{id}{RECORD_SUFFIX}"))
+    }
+
+    fn get_shard_path(&self, shard_index: u32) -> PathBuf {
+        self.path.join(format!("{SHARD_PREFIX}{shard_index}"))
+    }
+}

@@ -1,0 +1,21 @@
+//! Backs up a collection to a directory, and restores it into any cluster.
+//!
+//! A backup is one snapshot of each shard, graphs included. Snapshot files are named by their
+//! content, so a backup copies only the files that its directory lacks. `docs/data.md` describes
+//! the directory and the guarantees.
+
+mod backup;
+mod directory;
+pub mod messages;
+mod replica;
+mod restore;
+
+pub use backup::{BackupReport, create_backup};
+pub use directory::BackupDirectory;
+pub use replica::ClusterConnection;
+pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+
+/// Shards that are copied at a time. One transfers while another saves or loads its snapshot.
+const CONCURRENT_SHARD_COUNT: usize = 2;
+/// Files of one shard that are copied at a time.
+const CONCURRENT_FILE_COUNT: usize = 4;

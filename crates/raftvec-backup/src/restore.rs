@@ -1,0 +1,207 @@
+//! Creates a collection from a backup.
+//!
+//! Each shard's snapshot goes to one of its replicas, and the others fetch it from there. The
+//! catalog hides the collection until every replica of every shard serves.
+
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use raftvec_api::{Collection, CollectionSpec, Error, ErrorCode, ShardSnapshot};
+use raftvec_snapshot::{Manifest, Repository, SnapshotFile};
+
+use crate::directory::BackupRecord;
+use crate::messages::{access_repository, encode_file_id, encode_snapshot};
+use crate::replica::RemoteReplica;
+use crate::{BackupDirectory, CONCURRENT_FILE_COUNT, CONCURRENT_SHARD_COUNT, ClusterConnection};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Attempts to reach a replica that is still being opened, or whose node restarts.
+const MAX_BEGIN_ATTEMPT_COUNT: usize = 150;
+
+/// What [`restore_backup`] changes. An unset field is taken from the backup.
+#[derive(Debug, Default)]
+pub struct RestoreOptions {
+    /// The backup to restore. The default is the newest.
+    pub backup_id: Option<String>,
+    /// Name of the new collection.
+    pub collection: Option<String>,
+    /// Replicas of each shard.
+    pub replication_factor: Option<u32>,
+}
+
+/// The result of [`restore_backup`].
+#[derive(Debug)]
+pub struct RestoreReport {
+    /// The backup that was restored.
+    pub backup_id: String,
+    /// Name of the new collection.
+    pub collection: String,
+    /// Index files that are damaged or missing. The nodes rebuild those indexes.
+    pub skipped_file_count: u64,
+}
+
+/// Creates a collection from a backup in `directory`, and waits until it serves. `progress` counts
+/// bytes. After an interruption, a call with the same backup resumes the restore.
+pub async fn restore_backup(
+    connection: &ClusterConnection,
+    directory: &BackupDirectory,
+    options: RestoreOptions,
+    progress: &ProgressBar,
+) -> Result<RestoreReport> {
+    let backup_id = options
+        .backup_id
+        .map_or_else(|| directory.find_newest_id(), Ok)?;
+    let record = directory.read_record(&backup_id)?;
+    let source = record.decode_spec()?;
+    let spec = CollectionSpec {
+        name: options.collection.unwrap_or_else(|| source.name.clone()),
+        replication_factor: options
+            .replication_factor
+            .unwrap_or(source.replication_factor),
+        backup_id,
+        ..source
+    };
+    progress.set_length(record.get_total_bytes());
+    let restore = Restore {
+        connection,
+        directory,
+        progress,
+        record,
+        collection: connection.client.create_collection(spec.clone()).await?,
+        skipped_file_count: AtomicU64::new(0),
+    };
+    restore.restore_shards().await.with_context(|| {
+        format!(
+            "the restore of backup {} is unfinished; repeat it to resume, or delete collection {:?}",
+            spec.backup_id, spec.name
+        )
+    })?;
+    Ok(RestoreReport {
+        backup_id: spec.backup_id,
+        collection: spec.name,
+        skipped_file_count: restore.skipped_file_count.into_inner(),
+    })
+}
+
+struct Restore<'a> {
+    connection: &'a ClusterConnection,
+    directory: &'a BackupDirectory,
+    progress: &'a ProgressBar,
+    record: BackupRecord,
+    collection: Collection,
+    skipped_file_count: AtomicU64,
+}
+
+/// A shard's snapshot and the replica that receives it.
+struct ShardRestore<'a> {
+    replica: RemoteReplica,
+    manifest: &'a Manifest,
+    snapshot: ShardSnapshot,
+}
+
+impl Restore<'_> {
+    async fn restore_shards(&self) -> Result<()> {
+        let shards = self.connect_shards().await?;
+        stream::iter(&shards)
+            .map(|shard| async {
+                let result = self.upload_snapshot(shard).await;
+                result.with_context(|| shard.replica.description.clone())
+            })
+            .buffer_unordered(CONCURRENT_SHARD_COUNT)
+            .try_collect::<()>()
+            .await?;
+        self.progress.set_message("waiting for all replicas");
+        for shard in shards.iter().cycle() {
+            let topology = self.connection.client.refresh_topology().await?;
+            let mut collections = topology.collections.iter();
+            if collections.any(|collection| collection.uuid == self.collection.uuid) {
+                break;
+            }
+            // This notices a deleted collection, and a replica that has lost the only copy.
+            self.upload_snapshot(shard).await?;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn connect_shards(&self) -> Result<Vec<ShardRestore<'_>>> {
+        let mut shards = Vec::new();
+        let placements = (0..).zip(&self.collection.shards);
+        for ((shard_index, placement), manifest) in placements.zip(&self.record.manifests) {
+            let node_id = *placement.node_ids.first().context("a shard has no node")?;
+            let replica = self
+                .connection
+                .connect_replica(&self.collection.uuid, shard_index, node_id)
+                .await?;
+            shards.push(ShardRestore {
+                snapshot: ShardSnapshot {
+                    route: Some(replica.route.clone()),
+                    ..encode_snapshot(&self.record.collection_uuid, manifest)
+                },
+                replica,
+                manifest,
+            });
+        }
+        Ok(shards)
+    }
+
+    /// Starts the shard from its snapshot, unless it has started.
+    async fn upload_snapshot(&self, shard: &ShardRestore<'_>) -> Result<()> {
+        let Some(files) = shard.list_missing_files().await? else {
+            return Ok(());
+        };
+        let repository = self.directory.open_shard(shard.replica.route.shard_index)?;
+        stream::iter(files)
+            .map(|entry| self.upload_file(&shard.replica, &repository, entry))
+            .buffer_unordered(CONCURRENT_FILE_COUNT)
+            .try_collect::<()>()
+            .await?;
+        shard.replica.finish_restore(shard.snapshot.clone()).await
+    }
+
+    async fn upload_file(
+        &self,
+        replica: &RemoteReplica,
+        repository: &Repository,
+        SnapshotFile { file, is_derived }: SnapshotFile,
+    ) -> Result<()> {
+        match access_repository(repository, move |repository| repository.verify_file(&file)).await {
+            Ok(_) => replica.upload_file(file, repository).await?,
+            Err(_) if is_derived => _ = self.skipped_file_count.fetch_add(1, Ordering::Relaxed),
+            Err(error) => anyhow::bail!("the backup is damaged: {}", error.message),
+        }
+        self.progress.inc(file.length);
+        Ok(())
+    }
+}
+
+impl ShardRestore<'_> {
+    /// Returns the files that the replica lacks, or `None` if the shard has started.
+    async fn list_missing_files(&self) -> Result<Option<Vec<SnapshotFile>>> {
+        let mut attempt_count = 1;
+        let state = loop {
+            match self.replica.begin_restore(self.snapshot.clone()).await {
+                Err(error) if is_transient(&error) && attempt_count < MAX_BEGIN_ATTEMPT_COUNT => {
+                    attempt_count += 1;
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
+        let missing_files: HashSet<_> = state.missing_files.into_iter().collect();
+        let mut files = self.manifest.list_distinct_files();
+        files.retain(|entry| missing_files.contains(&encode_file_id(entry.file)));
+        Ok((!state.finished).then_some(files))
+    }
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref().map(Error::code),
+        Some(ErrorCode::Unavailable | ErrorCode::StaleTopology | ErrorCode::OutcomeUnknown)
+    )
+}

@@ -1,0 +1,22 @@
+//! Moves rows between a collection and JSON Lines or .npy files, in bounded memory.
+//!
+//! `docs/data.md` describes the formats and the guarantees.
+
+mod export;
+mod import;
+mod json_lines;
+mod npy;
+mod output_file;
+mod row;
+mod row_checker;
+mod source;
+
+use std::time::Duration;
+
+pub use export::{ExportOptions, export_rows};
+pub use import::{ImportOptions, ImportReport, import_rows};
+
+/// Lets a request outlast a failover, a restart or a long link backlog.
+const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
+/// The client retries `OVERLOADED` for this many calls to one shard.
+const CONCURRENT_REQUEST_COUNT: usize = 16;

@@ -1,0 +1,246 @@
+//! One row, and its JSON form.
+
+use std::fmt;
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use raftvec_api::{Item, ItemId, Vector, item_id};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+/// Bytes on each side of a syntax error that its message quotes.
+const EXCERPT_RADIUS: usize = 20;
+
+/// An item and its position in the input.
+pub(crate) struct Row {
+    pub position: Position,
+    /// Empty if the row names none.
+    pub tenant: String,
+    pub item: Item,
+}
+
+/// Identifies a row in error messages.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Position {
+    /// Line of the JSON Lines file, from 1.
+    pub line_number: Option<u64>,
+    /// Row of the .npy array, from 0.
+    pub array_index: Option<u64>,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let row = self.array_index.map(|index| format!("array row {index}"));
+        let line = self.line_number.map(|number| format!("line {number}"));
+        let parts: Vec<_> = row.into_iter().chain(line).collect();
+        formatter.write_str(&parts.join(", metadata "))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonRow<'a> {
+    id: JsonId,
+    #[serde(alias = "shard_key")]
+    tenant: Option<JsonId>,
+    version: Option<u64>,
+    vector: Option<JsonVectors<Vec<Vector>>>,
+    #[serde(borrow)]
+    payload: Option<&'a RawValue>,
+}
+
+impl Row {
+    /// Parses one line of JSON. A vector without a name gets the empty generation name.
+    pub fn parse(line_number: u64, text: &str) -> Result<Self> {
+        ensure!(
+            text.trim_start().starts_with('{'),
+            "expected one JSON object on each line, but found {:?}",
+            get_excerpt(text, 0)
+        );
+        let row: JsonRow =
+            serde_json::from_str(text).map_err(|error| describe_error(text, &error))?;
+        let payload = row.payload.map_or("", RawValue::get);
+        Ok(Self {
+            position: Position {
+                line_number: Some(line_number),
+                array_index: None,
+            },
+            tenant: match row.tenant {
+                Some(JsonId(item_id::Kind::Number(number))) => number.to_string(),
+                Some(JsonId(item_id::Kind::Text(text))) => text,
+                None => String::new(),
+            },
+            item: Item {
+                id: Some(ItemId {
+                    kind: Some(row.id.0),
+                }),
+                vectors: row.vector.map(|vectors| vectors.0).unwrap_or_default(),
+                payload: Bytes::copy_from_slice(payload.as_bytes()),
+                version: row.version.unwrap_or_default(),
+            },
+        })
+    }
+}
+
+/// Tracking the field's path is slow, so only a line that has failed is parsed with it.
+fn describe_error(text: &str, error: &serde_json::Error) -> anyhow::Error {
+    let deserializer = &mut serde_json::Deserializer::from_str(text);
+    let field = match serde_path_to_error::deserialize::<_, JsonRow>(deserializer) {
+        Err(error) if error.path().iter().len() > 0 => format!("field {}: ", error.path()),
+        _ => String::new(),
+    };
+    let location = format!(" at line {} column {}", error.line(), error.column());
+    if error.is_eof() {
+        return anyhow!("the line ends before its JSON object does; each row must be on one line");
+    }
+    anyhow!(
+        "{field}{} at column {}, near {:?}",
+        error.to_string().trim_end_matches(&location),
+        error.column(),
+        get_excerpt(text, error.column())
+    )
+}
+
+fn get_excerpt(text: &str, offset: usize) -> &str {
+    let start = text.floor_char_boundary(offset.saturating_sub(EXCERPT_RADIUS));
+    &text[start..text.ceil_char_boundary(offset + EXCERPT_RADIUS)]
+}
+
+/// Returns `item` as one line of JSON, without the parts that are empty or 0.
+pub(crate) fn format_row(tenant: &str, item: &Item) -> Result<Vec<u8>> {
+    let mut serializer = serde_json::Serializer::new(Vec::new());
+    let mut object = serializer.serialize_map(None)?;
+    match item.id.as_ref().and_then(|id| id.kind.as_ref()) {
+        Some(item_id::Kind::Number(number)) => object.serialize_entry("id", number)?,
+        Some(item_id::Kind::Text(text)) => object.serialize_entry("id", text)?,
+        None => anyhow::bail!("the node returned an item without an id"),
+    }
+    if !tenant.is_empty() {
+        object.serialize_entry("tenant", tenant)?;
+    }
+    if item.version != 0 {
+        object.serialize_entry("version", &item.version)?;
+    }
+    if !item.vectors.is_empty() {
+        object.serialize_entry("vector", &JsonVectors(&item.vectors[..]))?;
+    }
+    if !item.payload.is_empty() {
+        // In valid JSON, these characters occur only as white space.
+        let payload = str::from_utf8(&item.payload)?.replace(['\r', '\n'], " ");
+        object.serialize_entry("payload", &RawValue::from_string(payload)?)?;
+    }
+    object.end()?;
+    let mut line = serializer.into_inner();
+    line.push(b'\n');
+    Ok(line)
+}
+
+struct JsonId(item_id::Kind);
+
+impl<'de> Deserialize<'de> for JsonId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(IdVisitor).map(Self)
+    }
+}
+
+struct IdVisitor;
+
+impl Visitor<'_> for IdVisitor {
+    type Value = item_id::Kind;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an unsigned 64-bit integer or a string")
+    }
+
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Self::Value, E> {
+        Ok(item_id::Kind::Number(number))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        Ok(item_id::Kind::Text(text.to_owned()))
+    }
+}
+
+/// An array for the unnamed generation, and otherwise an object with an array for each generation.
+struct JsonVectors<T>(T);
+
+impl Serialize for JsonVectors<&[Vector]> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            [vector] if vector.generation.is_empty() => {
+                serializer.collect_seq(vector.iter_floats())
+            }
+            vectors => serializer.collect_map(
+                vectors
+                    .iter()
+                    .map(|vector| (&vector.generation, vector.to_floats())),
+            ),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for JsonVectors<Vec<Vector>> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(VectorsVisitor).map(Self)
+    }
+}
+
+struct VectorsVisitor;
+
+impl<'de> Visitor<'de> for VectorsVisitor {
+    type Value = Vec<Vector>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an array of numbers, or an object with one for each generation")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, array: A) -> Result<Self::Value, A::Error> {
+        let values = Vec::deserialize(SeqAccessDeserializer::new(array))?;
+        Ok(vec![Vector::new("", &values)])
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self::Value, A::Error> {
+        let mut vectors = Vec::new();
+        while let Some((generation, values)) = object.next_entry::<String, Option<Vec<f32>>>()? {
+            vectors.extend(values.map(|values| Vector::new(generation, &values)));
+        }
+        Ok(vectors)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn float32_values_round_trip_exactly() {
+        let values = (0..u32::MAX)
+            .step_by(30_011)
+            .chain([1 << 31])
+            .map(f32::from_bits);
+        let values: Vec<_> = values.filter(|value| value.is_finite()).collect();
+        let item = Item {
+            id: Some(u64::MAX.into()),
+            vectors: vec![Vector::new("v1", &values)],
+            ..Item::default()
+        };
+        let line = String::from_utf8(format_row("", &item).unwrap()).unwrap();
+        assert!(Row::parse(1, &line).unwrap().item == item);
+    }
+
+    #[test]
+    fn indented_payload_is_written_on_one_line() {
+        let item = Item {
+            id: Some("7".into()),
+            payload: "{\r\n\"text\": \"a\\nb\"\n}\n".into(),
+            ..Item::default()
+        };
+        assert_eq!(
+            String::from_utf8(format_row("acme", &item).unwrap()).unwrap(),
+            "{\"id\":\"7\",\"tenant\":\"acme\",\"payload\":{  \"text\": \"a\\nb\" }}\n"
+        );
+    }
+}

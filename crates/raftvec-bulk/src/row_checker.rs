@@ -1,0 +1,116 @@
+//! Finds the rows that the cluster would refuse, before any is stored.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use raftvec_api::{Describe, GenerationSpec, Item, Vector};
+use raftvec_client::Session;
+use rayon::prelude::*;
+
+use crate::CONCURRENT_REQUEST_COUNT;
+use crate::row::Row;
+
+/// A generation, and whether it is active for one tenant.
+type TenantGeneration = (GenerationSpec, bool);
+
+pub(crate) struct RowChecker<'a> {
+    session: &'a Session,
+    is_multi_tenant: bool,
+    is_backfill: bool,
+    generations_by_tenant: HashMap<String, Vec<TenantGeneration>>,
+}
+
+impl<'a> RowChecker<'a> {
+    pub fn new(session: &'a Session, is_multi_tenant: bool, is_backfill: bool) -> Self {
+        Self {
+            session,
+            is_multi_tenant,
+            is_backfill,
+            generations_by_tenant: HashMap::new(),
+        }
+    }
+
+    /// Fails with the position of a bad row, if there is one.
+    pub async fn check_rows(&mut self, rows: &[Row]) -> Result<()> {
+        let mut first_positions = BTreeMap::new();
+        for row in rows {
+            if !self.generations_by_tenant.contains_key(&row.tenant) {
+                first_positions.entry(&row.tenant).or_insert(row.position);
+            }
+        }
+        let descriptions: Vec<_> = stream::iter(first_positions)
+            .map(async |(tenant, position)| {
+                let generations = self.describe_tenant(tenant).await.context(position)?;
+                anyhow::Ok((tenant.clone(), generations))
+            })
+            .buffered(CONCURRENT_REQUEST_COUNT)
+            .try_collect()
+            .await?;
+        self.generations_by_tenant.extend(descriptions);
+        rows.par_iter()
+            .find_map_first(|row| self.check_row(row).context(row.position).err())
+            .map_or(Ok(()), Err)
+    }
+
+    async fn describe_tenant(&self, tenant: &str) -> Result<Vec<TenantGeneration>> {
+        ensure!(
+            !(self.is_multi_tenant && tenant.is_empty()),
+            "field tenant is missing, and the collection has tenants; add it or pass --tenant"
+        );
+        let session = self.session.with_tenant(tenant);
+        let generations = session.describe(Describe::default()).await?.generations;
+        Ok(generations
+            .into_iter()
+            .map(|status| (status.spec.unwrap_or_default(), status.active))
+            .collect())
+    }
+
+    fn check_row(&self, Row { tenant, item, .. }: &Row) -> Result<()> {
+        let generations = &self.generations_by_tenant[tenant];
+        for vector in &item.vectors {
+            check_vector(vector, generations)?;
+        }
+        if let Err(error) = item.validate() {
+            bail!(error.message);
+        }
+        if self.is_backfill {
+            ensure!(
+                item.version != 0,
+                "field version is missing, and --backfill needs it"
+            );
+            ensure!(!item.vectors.is_empty(), "field vector is missing");
+            return Ok(());
+        }
+        check_active_generations(item, generations)
+    }
+}
+
+fn check_vector(vector: &Vector, generations: &[TenantGeneration]) -> Result<()> {
+    let name = &vector.generation;
+    let Some((spec, _)) = generations.iter().find(|(spec, _)| spec.name == *name) else {
+        let names: Vec<_> = generations.iter().map(|(spec, _)| &spec.name).collect();
+        ensure!(
+            !name.is_empty(),
+            "the vector names no generation; pass --generation with one of {names:?}"
+        );
+        bail!("generation {name:?} does not exist; the collection has {names:?}");
+    };
+    ensure!(
+        vector.dimension() == spec.dimension as usize,
+        "field vector has {} values, but generation {name:?} has dimension {}",
+        vector.dimension(),
+        spec.dimension
+    );
+    Ok(())
+}
+
+fn check_active_generations(item: &Item, generations: &[TenantGeneration]) -> Result<()> {
+    for (GenerationSpec { name, .. }, is_active) in generations {
+        ensure!(
+            !is_active || item.find_vector(name).is_some(),
+            "field vector lacks the active generation {name:?}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! `raftvec backup` and `raftvec restore`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use indicatif::HumanBytes;
+use raftvec_backup::{BackupDirectory, RestoreOptions, create_backup, restore_backup};
+
+use crate::admin_client::{AdminClient, find_collection};
+use crate::output::{create_byte_progress, print_line};
+
+#[derive(clap::Args)]
+pub struct BackupCommand {
+    /// Name of the collection
+    collection: String,
+    /// Directory on this machine for the collection's backups
+    directory: PathBuf,
+    /// Afterwards remove all but this many of the newest backups [default: keep all]
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<NonZeroUsize>,
+    #[command(flatten)]
+    client: AdminClient,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreCommand {
+    /// Directory that `raftvec backup` wrote
+    directory: PathBuf,
+    /// Name of an ID.backup file in the directory, without the extension [default: the newest]
+    #[arg(long, value_name = "ID")]
+    backup_id: Option<String>,
+    /// Name of the new collection, which must not exist [default: the original name]
+    #[arg(long)]
+    collection: Option<String>,
+    /// Replicas of each shard [default: the original number]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    replication_factor: Option<u32>,
+    #[command(flatten)]
+    client: AdminClient,
+}
+
+pub async fn run_backup(command: BackupCommand) -> Result<()> {
+    let connection = command.client.connect_grpc().await?;
+    let collection = find_collection(&connection.client, &command.collection).await?;
+    let directory = BackupDirectory::open_for_writing(&command.directory)?;
+    let report = create_backup(
+        &connection,
+        &collection,
+        &directory,
+        &create_byte_progress(),
+    )
+    .await?;
+    print_line(format!(
+        "Created backup {}: {}, of which {} were copied.",
+        report.backup_id,
+        HumanBytes(report.total_bytes),
+        HumanBytes(report.copied_bytes)
+    ))?;
+    directory
+        .remove_old_backups(command.keep.unwrap_or(NonZeroUsize::MAX))
+        .context("the backup is complete, but obsolete files were not removed")
+}
+
+pub async fn run_restore(command: RestoreCommand) -> Result<()> {
+    let directory = BackupDirectory::open_for_reading(&command.directory)?;
+    let connection = command.client.connect_grpc().await?;
+    let options = RestoreOptions {
+        backup_id: command.backup_id,
+        collection: command.collection,
+        replication_factor: command.replication_factor,
+    };
+    let report = restore_backup(&connection, &directory, options, &create_byte_progress()).await?;
+    if report.skipped_file_count > 0 {
+        eprintln!(
+            "warning: {} index files of the backup are damaged; the nodes rebuild those indexes",
+            report.skipped_file_count
+        );
+    }
+    print_line(format!(
+        "Restored backup {} as collection {:?}.",
+        report.backup_id, report.collection
+    ))
+}

@@ -1,0 +1,254 @@
+//! `raftvec generation`: the steps of a migration to a new embedding model.
+
+use anyhow::Result;
+use raftvec_api::generation_change::Kind;
+use raftvec_api::{Describe, Description, GenerationSpec, GenerationStatus, Metric};
+use raftvec_client::Session;
+use serde::Serialize;
+
+use crate::admin_client::AdminClient;
+use crate::output::{format_table, print_line};
+
+#[derive(clap::Subcommand)]
+pub enum GenerationCommand {
+    /// Add an inactive generation, which writes may carry from now on
+    Add {
+        #[command(flatten)]
+        target: NamedGeneration,
+        /// Number of values in a vector
+        #[arg(long)]
+        dimension: u32,
+        /// How vectors are compared
+        #[arg(long)]
+        metric: MetricName,
+    },
+    /// Show how many items each generation covers, in total and for each tenant
+    Status {
+        #[command(flatten)]
+        target: CollectionTarget,
+        #[command(flatten)]
+        scope: TenantScope,
+        /// Print JSON instead of a table
+        #[arg(long)]
+        json: bool,
+    },
+    /// Require the generation in every upsert; it must cover all items
+    Activate {
+        #[command(flatten)]
+        target: NamedGeneration,
+        #[command(flatten)]
+        scope: TenantScope,
+    },
+    /// Let upserts omit the generation; it answers no query once an item lacks it
+    Deactivate {
+        #[command(flatten)]
+        target: NamedGeneration,
+        #[command(flatten)]
+        scope: TenantScope,
+    },
+    /// Give the unnamed generation a name, which it needs before another is added
+    Rename(NamedGeneration),
+    /// Delete the vectors of an inactive generation; its name cannot be used again
+    Drop(NamedGeneration),
+}
+
+#[derive(clap::Args)]
+pub struct CollectionTarget {
+    /// Name of the collection
+    collection: String,
+    #[command(flatten)]
+    client: AdminClient,
+}
+
+#[derive(clap::Args)]
+pub struct NamedGeneration {
+    #[command(flatten)]
+    collection: CollectionTarget,
+    /// Name of the generation
+    name: String,
+}
+
+#[derive(Default, clap::Args)]
+pub struct TenantScope {
+    /// Select one tenant [default: all tenants]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    tenant: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum MetricName {
+    Cosine,
+    Dot,
+    Euclidean,
+}
+
+impl From<MetricName> for Metric {
+    fn from(name: MetricName) -> Self {
+        match name {
+            MetricName::Cosine => Self::Cosine,
+            MetricName::Dot => Self::Dot,
+            MetricName::Euclidean => Self::Euclidean,
+        }
+    }
+}
+
+pub async fn run_generation_command(command: GenerationCommand) -> Result<()> {
+    let all_tenants = TenantScope::default();
+    match command {
+        GenerationCommand::Add {
+            target,
+            dimension,
+            metric,
+        } => {
+            let metric = Metric::from(metric).into();
+            let build_change = |name| {
+                Kind::Add(GenerationSpec {
+                    name,
+                    dimension,
+                    metric,
+                })
+            };
+            target
+                .apply_change(all_tenants, build_change, "Added")
+                .await
+        }
+        GenerationCommand::Status {
+            target,
+            scope,
+            json,
+        } => print_status(&target, &scope, json).await,
+        GenerationCommand::Activate { target, scope } => {
+            target
+                .apply_change(scope, Kind::Activate, "Activated")
+                .await
+        }
+        GenerationCommand::Deactivate { target, scope } => {
+            target
+                .apply_change(scope, Kind::Deactivate, "Deactivated")
+                .await
+        }
+        GenerationCommand::Rename(target) => {
+            target
+                .apply_change(all_tenants, Kind::Rename, "Named")
+                .await
+        }
+        GenerationCommand::Drop(target) => {
+            target
+                .apply_change(all_tenants, Kind::Drop, "Dropped")
+                .await
+        }
+    }
+}
+
+impl CollectionTarget {
+    async fn open_session(&self, scope: &TenantScope) -> Result<Session> {
+        let client = self.client.connect_grpc().await?.client;
+        let tenant = scope.tenant.clone().unwrap_or_default();
+        Ok(client.open_session(&self.collection).with_tenant(tenant))
+    }
+}
+
+impl NamedGeneration {
+    async fn apply_change(
+        self,
+        scope: TenantScope,
+        build_change: impl FnOnce(String) -> Kind,
+        verb: &str,
+    ) -> Result<()> {
+        let session = self.collection.open_session(&scope).await?;
+        session
+            .change_generation(build_change(self.name.clone()))
+            .await?;
+        let suffix = scope.tenant.map(|tenant| format!(" for tenant {tenant:?}"));
+        print_line(format!(
+            "{verb} generation {:?}{}.",
+            self.name,
+            suffix.unwrap_or_default()
+        ))
+    }
+}
+
+/// The state of one generation for one tenant, or for the whole collection if `tenant` is `None`.
+#[derive(Serialize)]
+struct Coverage {
+    tenant: Option<String>,
+    generation: String,
+    dimension: u32,
+    metric: String,
+    active: bool,
+    item_count: u64,
+    missing_count: u64,
+}
+
+async fn print_status(target: &CollectionTarget, scope: &TenantScope, json: bool) -> Result<()> {
+    let session = target.open_session(scope).await?;
+    let list_tenants = scope.tenant.is_none();
+    let rows = list_coverage(scope, session.describe(Describe { list_tenants }).await?);
+    if json {
+        return print_line(serde_json::to_string_pretty(&rows)?);
+    }
+    let header = [
+        "TENANT",
+        "GENERATION",
+        "DIMENSION",
+        "METRIC",
+        "STATE",
+        "ITEMS",
+        "MISSING",
+        "COVERAGE",
+    ];
+    print_line(format_table(
+        header,
+        rows.into_iter().map(Coverage::into_cells),
+    ))
+}
+
+fn list_coverage(scope: &TenantScope, description: Description) -> Vec<Coverage> {
+    let total = (
+        scope.tenant.clone(),
+        description.item_count,
+        description.generations,
+    );
+    let tenants = description
+        .tenants
+        .into_iter()
+        .map(|tenant| (Some(tenant.name), tenant.item_count, tenant.generations));
+    std::iter::once(total)
+        .chain(tenants)
+        .flat_map(|(tenant, item_count, generations)| {
+            let generations = generations.into_iter();
+            generations.map(move |status| Coverage::new(tenant.clone(), item_count, status))
+        })
+        .collect()
+}
+
+impl Coverage {
+    fn new(tenant: Option<String>, item_count: u64, status: GenerationStatus) -> Self {
+        let spec = status.spec.unwrap_or_default();
+        Self {
+            tenant,
+            metric: format!("{:?}", spec.metric()).to_lowercase(),
+            generation: spec.name,
+            dimension: spec.dimension,
+            active: status.active,
+            item_count,
+            missing_count: status.missing_count,
+        }
+    }
+
+    fn into_cells(self) -> [String; 8] {
+        // Rounding down keeps an incomplete generation below 100%.
+        let permille = 1_000 - (self.missing_count * 1_000).div_ceil(self.item_count.max(1));
+        let generation = Some(self.generation).filter(|name| !name.is_empty());
+        [
+            self.tenant.unwrap_or_else(|| "(all)".to_owned()),
+            generation.unwrap_or_else(|| "(unnamed)".to_owned()),
+            self.dimension.to_string(),
+            self.metric,
+            if self.active { "active" } else { "inactive" }.to_owned(),
+            self.item_count.to_string(),
+            self.missing_count.to_string(),
+            format!("{}.{}%", permille / 10, permille % 10),
+        ]
+    }
+}
