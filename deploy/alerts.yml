@@ -1,0 +1,78 @@
+# Example alerts for one cluster with three replicas of each shard, scraped as job "raftvec".
+# docs/runbook.md says what to do about each.
+groups:
+  - name: raftvec
+    rules:
+      - alert: RaftvecNodeDown
+        expr: up{job="raftvec"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: RaftvecNodeNotReady
+        expr: raftvec_node_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not finished its recovery"
+
+      - alert: RaftvecShardLacksReplica
+        expr: sum by (collection, shard) (raftvec_replica_serving) < 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.collection }}/{{ $labels.shard }} has {{ $value }} serving replicas"
+
+      - alert: RaftvecShardRefusesWrites
+        expr: >
+          sum by (collection, shard) (raftvec_replica_serving) < 2
+          or sum by (collection, shard) (raftvec_replica_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.collection }}/{{ $labels.shard }} has no majority or no leader"
+
+      - alert: RaftvecCatalogHasNoLeader
+        expr: absent(raftvec_node_catalog_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The catalog has no leader, so lost replicas are not replaced
+
+      - alert: RaftvecDiskFull
+        expr: raftvec_node_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full"
+
+      - alert: RaftvecDataRepaired
+        expr: increase(raftvec_replica_repairs[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged data"
+
+      - alert: RaftvecReadsSlow
+        expr: >
+          histogram_quantile(0.99, rate(raftvec_request_duration_seconds_bucket{kind="read"}[5m]))
+          > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Read p99 on {{ $labels.instance }} exceeds 50 ms"
+
+      - alert: RaftvecOverloaded
+        expr: >
+          rate(raftvec_request_errors_total{code="OVERLOADED"}[5m])
+          > ignoring (code) 0.01 * rate(raftvec_request_duration_seconds_count[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 1% of its {{ $labels.kind }}s"
+
+      - alert: RaftvecRecallLow
+        expr: raftvec_replica_recall < 0.95
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A graph of {{ $labels.collection }}/{{ $labels.shard }} has recall below 0.95"
