@@ -7,6 +7,9 @@ use std::time::Duration;
 /// A replica that serves sooner by replay may take this long to reach full speed, even if a
 /// transfer would reach it earlier.
 const FULL_SPEED_ALLOWANCE: Duration = Duration::from_secs(4);
+/// It may also take this many durations of the transfer. A replica that serves slowly is worth more
+/// than one that does not serve, and a transfer loads its peers and the network.
+const FULL_SPEED_TRANSFER_FACTOR: f64 = 2.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryMethod {
@@ -35,9 +38,9 @@ impl RecoveryRates {
         let serve_seconds =
             log_bytes as f64 * (1.0 / self.bytes_per_second + self.apply_seconds_per_byte);
         let full_speed_seconds = serve_seconds + log_bytes as f64 * self.link_seconds_per_byte;
-        if serve_seconds < transfer_seconds
-            && full_speed_seconds < transfer_seconds.max(FULL_SPEED_ALLOWANCE.as_secs_f64())
-        {
+        let allowed_seconds =
+            (FULL_SPEED_TRANSFER_FACTOR * transfer_seconds).max(FULL_SPEED_ALLOWANCE.as_secs_f64());
+        if serve_seconds < transfer_seconds && full_speed_seconds < allowed_seconds {
             RecoveryMethod::Replay
         } else {
             RecoveryMethod::Transfer
@@ -78,6 +81,12 @@ mod tests {
         assert_eq!(choose_method(800_000, 200e6, 30e-6), Transfer);
         assert_eq!(choose_method(800_000, 20e6, 30e-6), Replay);
         assert_eq!(choose_method(800_000, 200e6, 0.0), Replay);
+    }
+
+    #[test]
+    fn short_outage_is_replayed_although_a_transfer_reaches_full_speed_first() {
+        // Linking at 768 dimensions takes 6 s, and the transfer 4 s.
+        assert_eq!(choose_method(40_000, 200e6, 150e-6), Replay);
     }
 
     #[test]
