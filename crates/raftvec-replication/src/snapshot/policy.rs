@@ -60,6 +60,8 @@ pub(super) struct SaveConditions {
     /// Whether earlier saves have written more than the log since then justifies.
     pub is_write_budget_exceeded: bool,
     pub lacks_derived_files: bool,
+    /// Whether the replica follows a leader but does not serve yet. A save would delay that.
+    pub is_catching_up: bool,
 }
 
 impl SaveConditions {
@@ -72,7 +74,7 @@ impl SaveConditions {
         } else {
             is_over_budget || self.has_finished_derived_work()
         };
-        is_due
+        (is_due && !self.is_catching_up)
             || backlog.byte_count > self.get_log_limit()
             // Deletes free space only once a snapshot replaces the files and the log before them.
             || (self.is_disk_full && backlog.entry_count > 0)
@@ -149,6 +151,24 @@ impl PinConditions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replica_that_catches_up_saves_only_to_bound_its_log() {
+        let should_save = |byte_count, is_catching_up| {
+            SaveConditions {
+                backlog: Backlog {
+                    byte_count,
+                    ..Backlog::default()
+                },
+                is_catching_up,
+                ..SaveConditions::default()
+            }
+            .should_save()
+        };
+        assert!(should_save(MIN_LOG_LIMIT_BYTES, false));
+        assert!(!should_save(MIN_LOG_LIMIT_BYTES, true));
+        assert!(should_save(MIN_LOG_LIMIT_BYTES + 1, true));
+    }
 
     #[test]
     fn idle_group_saves_after_many_deletes_but_not_after_an_election() {

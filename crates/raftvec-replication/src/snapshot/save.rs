@@ -77,6 +77,7 @@ impl Instance {
             last_save_duration: history.last_save_duration,
             idle_duration,
             lacks_derived_files: history.lacks_derived_files,
+            is_catching_up: !self.group.gate.is_open() && self.group.get_leader().is_some(),
             is_disk_full: self.group.services.disk_space.is_full(),
         }
     }
