@@ -28,9 +28,9 @@ const DIGEST_INTERVAL: u64 = 256;
 const DIGEST_HISTORY_LENGTH: usize = 32;
 /// A view is published at least this often, which bounds the wait of a get and the memory that
 /// the previous view keeps alive.
-const MAX_ENTRIES_PER_VIEW: usize = 512;
+const MAX_ENTRIES_PER_VIEW: usize = 1024;
 /// Entries pass between the threads of the pipeline in groups, which amortizes waking them.
-const ENTRIES_PER_GROUP: usize = 16;
+const ENTRIES_PER_GROUP: usize = 32;
 /// Quantizing a vector and touching its slot takes longer than applying its row.
 const INDEXER_COUNT: usize = 2;
 /// A smaller batch applies in about the time that it takes to start the threads.

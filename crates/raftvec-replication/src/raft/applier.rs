@@ -18,12 +18,16 @@ use tokio_util::sync::CancellationToken;
 
 use super::log_codec::{decode_value, encode_value};
 use super::{
-    Entry, LogId, MAX_BATCH_BYTES, RaftLog, RaftSnapshot, SnapshotData, SnapshotMeta,
-    StoredMembership, TypeConfig, get_command, get_command_size,
+    Entry, LogId, RaftLog, RaftSnapshot, SnapshotData, SnapshotMeta, StoredMembership, TypeConfig,
+    get_command, get_command_size,
 };
 use crate::error::Failure;
 use crate::group::{Group, wait_for_value};
 use crate::{SnapshotWriter, StateMachine};
+
+/// An `apply` call takes no further entry once it has this size. A large call amortizes the start of
+/// the state machine's pipeline.
+const MAX_APPLY_BYTES: u64 = 8 << 20;
 
 type Result<T> = std::result::Result<T, Failure>;
 
@@ -275,7 +279,7 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
         self.wait_until_loaded().await?;
         loop {
             let (mut entries, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
-            while byte_count < MAX_BATCH_BYTES
+            while byte_count < MAX_APPLY_BYTES
                 && let Some((entry, responder)) = stream.try_next().await?
             {
                 byte_count += get_command_size(&entry);

@@ -27,7 +27,7 @@ use crate::followers::Followers;
 use crate::group::Group;
 use crate::{NodeId, ReplicationConfig};
 
-/// Size limit of the entries in one append request or one `apply` call. A larger entry is alone.
+/// Size limit of the entries in one append request or one read of the log. A larger entry is alone.
 pub(crate) const MAX_BATCH_BYTES: u64 = 2 << 20;
 const MAX_BATCH_ENTRY_COUNT: u64 = 8192;
 
