@@ -3,6 +3,9 @@
 //! Touching new memory is the slowest part of a load, so a load copies neither records nor edge
 //! lists. Searches read them from the files until maintenance has copied them to the table. No other
 //! maintenance runs meanwhile, and appends use new slots, so the files stay current.
+//!
+//! The lists are copied and their files released before the records are copied, so that only one of
+//! the two is in memory twice.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
@@ -143,7 +146,8 @@ pub(crate) struct InPlaceView {
     pub slots: Slots,
     pub adjacency: Adjacency,
     records: Arc<SavedBlocks<SavedRecords>>,
-    lists: Arc<SavedBlocks<SavedLists>>,
+    /// `None` once the table holds the lists. The tasks then copy the records.
+    lists: Option<Arc<SavedBlocks<SavedLists>>>,
     /// The first slot of each block, in the order of copying.
     copy_tasks: Vec<(u32, Once)>,
     next_task_index: AtomicUsize,
@@ -156,11 +160,6 @@ impl InPlaceView {
         lists: Vec<Option<SavedLists>>,
     ) -> Self {
         let block_slot_count = table.context.file_sizes.block_slot_count;
-        let indexes =
-            (0..COPY_STRIDE).flat_map(|first| (first..records.len()).step_by(COPY_STRIDE));
-        let copy_tasks = indexes
-            .map(|index| (index as u32 * block_slot_count, Once::new()))
-            .collect();
         let records = Arc::new(SavedBlocks {
             block_slot_count,
             blocks: records,
@@ -169,9 +168,24 @@ impl InPlaceView {
             block_slot_count,
             blocks: lists,
         });
+        Self::from_blocks(table, records, Some(lists))
+    }
+
+    fn from_blocks(
+        table: &Table,
+        records: Arc<SavedBlocks<SavedRecords>>,
+        lists: Option<Arc<SavedBlocks<SavedLists>>>,
+    ) -> Self {
+        let copy_tasks = (0..COPY_STRIDE)
+            .flat_map(|first| (first..records.blocks.len()).step_by(COPY_STRIDE))
+            .map(|index| (index as u32 * records.block_slot_count, Once::new()))
+            .collect();
         Self {
             slots: table.slots.with_saved_records(records.clone()),
-            adjacency: table.adjacency.with_saved_lists(lists.clone()),
+            adjacency: match &lists {
+                Some(lists) => table.adjacency.with_saved_lists(lists.clone()),
+                None => table.adjacency.clone(),
+            },
             records,
             lists,
             copy_tasks,
@@ -181,14 +195,32 @@ impl InPlaceView {
 
     /// Waits if another thread is running the task.
     fn run_copy_task(&self, table: &Table, (slot, once): &(u32, Once)) {
-        once.call_once(|| {
-            if let Some(records) = self.records.find_block(*slot) {
-                records.copy_to_table(table);
+        once.call_once(|| match &self.lists {
+            Some(lists) => {
+                _ = lists
+                    .find_block(*slot)
+                    .inspect(|block| block.copy_to_table(table))
             }
-            if let Some(lists) = self.lists.find_block(*slot) {
-                lists.copy_to_table(table);
+            None => {
+                _ = self
+                    .records
+                    .find_block(*slot)
+                    .inspect(|block| block.copy_to_table(table))
             }
         });
+    }
+
+    /// Waits for the running tasks, and replaces the view unless another thread has done so.
+    fn finish_copy(self: &Arc<Self>, table: &Table) {
+        for task in &self.copy_tasks {
+            self.run_copy_task(table, task);
+        }
+        let create_successor = || Arc::new(Self::from_blocks(table, self.records.clone(), None));
+        let successor = self.lists.is_some().then(create_successor);
+        let view = &mut table.state.lock().in_place_view;
+        if view.as_ref().is_some_and(|view| Arc::ptr_eq(view, self)) {
+            *view = successor;
+        }
     }
 }
 
@@ -203,12 +235,7 @@ pub(crate) fn copy_loaded_block(table: &Table) -> bool {
         .get(view.next_task_index.fetch_add(1, Ordering::Relaxed))
     {
         Some(task) => view.run_copy_task(table, task),
-        None => {
-            view.copy_tasks
-                .iter()
-                .for_each(|task| view.run_copy_task(table, task));
-            table.state.lock().in_place_view = None;
-        }
+        None => view.finish_copy(table),
     }
     true
 }
