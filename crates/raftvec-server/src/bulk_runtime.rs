@@ -2,12 +2,9 @@
 
 use std::io;
 
-use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Each thread still gets a quarter of a core that queries saturate. An overloaded shard needs its
-/// returning replica most, so `SCHED_IDLE`, which would stop the transfer, is not used.
-const NICE_INCREMENT: i32 = 5;
+use crate::thread_priority::lower_thread_priority;
 
 /// A runtime that, unlike [`Runtime`], may be dropped by an asynchronous task.
 pub struct BulkRuntime {
@@ -17,15 +14,9 @@ pub struct BulkRuntime {
 
 impl BulkRuntime {
     pub fn start() -> io::Result<Self> {
-        let nice_value = getpriority_process(None)? + NICE_INCREMENT;
         let runtime = Builder::new_multi_thread()
             .thread_name("bulk")
-            .on_thread_start(move || {
-                // On Linux the nice value belongs to the calling thread.
-                if let Err(error) = setpriority_process(None, nice_value) {
-                    tracing::warn!(%error, nice_value, "cannot lower the priority of a thread");
-                }
-            })
+            .on_thread_start(lower_thread_priority)
             .enable_all()
             .build()?;
         Ok(Self {

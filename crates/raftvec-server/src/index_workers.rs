@@ -6,10 +6,9 @@ use std::time::Duration;
 use raftvec_replication::{Replica, ReplicaPhase};
 use tokio_util::sync::CancellationToken;
 
+use crate::thread_priority::lower_thread_priority;
 use crate::{ClusterNode, get_core_count};
 
-/// Queries preempt these threads, which still get a quarter of a core that queries saturate.
-const NICE_INCREMENT: i32 = 5;
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Starts one worker for each core. They run until `stop` is cancelled.
@@ -25,10 +24,7 @@ pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> s
 }
 
 fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex<()>) {
-    // On Linux the nice value belongs to the calling thread.
-    if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
-        tracing::warn!(%error, "cannot lower the priority of an index worker");
-    }
+    lower_thread_priority();
     while !stop.is_cancelled() {
         if !maintain_indexes(cluster) {
             // One idle worker polls. The others block here until it finds work.

@@ -20,6 +20,7 @@ mod node;
 mod read_pool;
 mod shard_machine;
 mod shard_service;
+mod thread_priority;
 mod wait_queue;
 
 pub use config::NodeConfig;

@@ -1,5 +1,7 @@
 //! Connects a shard's store to the replication and cluster layers.
 
+use std::panic::resume_unwind;
+
 use bytes::Bytes;
 use raftvec_api::Collection;
 use raftvec_replication::{RecoveryWork, SnapshotWriter, StateMachine};
@@ -8,6 +10,7 @@ use raftvec_store::{Shard, ShardConfig};
 
 use crate::get_core_count;
 use crate::link_throttle::LinkThrottle;
+use crate::thread_priority::lower_thread_priority;
 
 pub struct ShardMachine {
     pub shard: Shard,
@@ -31,7 +34,15 @@ impl StateMachine for ShardMachine {
 
     fn capture_snapshot(&self) -> Box<dyn SnapshotWriter> {
         let snapshot = self.shard.capture_snapshot();
-        Box::new(move |repository: &Repository| snapshot.write(repository))
+        // A thread of the blocking pool could not regain its priority afterwards.
+        Box::new(move |repository: &Repository| {
+            let write = || {
+                lower_thread_priority();
+                snapshot.write(repository)
+            };
+            std::thread::scope(|scope| scope.spawn(write).join())
+                .unwrap_or_else(|panic| resume_unwind(panic))
+        })
     }
 
     fn restore(
