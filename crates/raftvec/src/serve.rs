@@ -5,12 +5,15 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use raftvec_server::{NodeConfig, run_node};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// openraft logs an error for each failed message to a stopped peer; the node logs state changes.
 const BASE_LOG_FILTER: &str = "info,openraft=off,raft_engine=warn";
+/// Enough for the mapped files of a 40 GB replica.
+const RESERVED_DESCRIPTOR_COUNT: i32 = 4096;
 
 /// The options of `raftvec serve`.
 #[derive(clap::Args)]
@@ -42,6 +45,7 @@ pub async fn run_serve(options: ServeOptions) -> anyhow::Result<()> {
         tracing::info!(?path, "read the configuration file");
     }
     raise_resource_limits();
+    reserve_file_descriptors();
     run_node(options.node, listen_for_shutdown()?).await
 }
 
@@ -73,6 +77,14 @@ fn raise_resource_limits() {
             tracing::warn!(?resource, %error, "failed to raise a resource limit");
         }
     }
+}
+
+/// Each doubling of the descriptor table blocks `open` for an RCU grace period, about 20 ms. This
+/// grows it once, while the node starts. If the limit is lower, the table grows on demand.
+fn reserve_file_descriptors() {
+    tokio::task::spawn_blocking(|| {
+        drop(fcntl_dupfd_cloexec(stderr(), RESERVED_DESCRIPTOR_COUNT - 1))
+    });
 }
 
 /// Returns a future that completes at the first SIGTERM or SIGINT after this call.
