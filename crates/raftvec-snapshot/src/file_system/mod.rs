@@ -10,7 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-pub(crate) use mapping::HUGE_PAGE_BYTES;
+pub use mapping::HUGE_PAGE_BYTES;
 pub use os::OsFileSystem;
 pub use simulated::{CrashMode, SimulatedFileSystem};
 

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytemuck::Pod;
 use bytes::Bytes;
+use memmap2::{Advice, MmapMut, MmapRaw};
+use raftvec_snapshot::HUGE_PAGE_BYTES;
 
 /// The value of [`Buffer::released_length`] while a column has the claim.
 const CLAIMED: usize = usize::MAX;
@@ -41,8 +43,44 @@ enum Owner {
 #[repr(C, align(64))]
 struct CacheLine(UnsafeCell<[u8; 64]>);
 
+enum Memory {
+    Heap(Box<[MaybeUninit<CacheLine>]>),
+    Mapped(MmapRaw),
+}
+
+impl Memory {
+    /// The allocator would round a large block up by as much as an eighth, and keep it resident
+    /// after it is freed (journal 042).
+    fn allocate(byte_count: usize) -> Self {
+        if byte_count >= HUGE_PAGE_BYTES
+            // Linux aligns a mapping for huge pages only if its length is a multiple of their size.
+            && let Ok(mapping) = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES))
+        {
+            // A partly used huge page would be resident as a whole. The advice fails only where the
+            // kernel has no transparent huge pages.
+            _ = mapping.advise(Advice::NoHugePage);
+            _ = mapping.advise_range(
+                Advice::HugePage,
+                0,
+                byte_count - byte_count % HUGE_PAGE_BYTES,
+            );
+            return Self::Mapped(mapping.into());
+        }
+        Self::Heap(Box::new_uninit_slice(
+            byte_count.div_ceil(size_of::<CacheLine>()),
+        ))
+    }
+
+    fn as_ptr(&self) -> *const u8 {
+        match self {
+            Self::Heap(lines) => lines.as_ptr().cast(),
+            Self::Mapped(mapping) => mapping.as_ptr(),
+        }
+    }
+}
+
 struct Buffer {
-    lines: Box<[MaybeUninit<CacheLine>]>,
+    memory: Memory,
     /// The greatest length of any column that has used this buffer, or [`CLAIMED`].
     released_length: AtomicUsize,
 }
@@ -53,13 +91,12 @@ unsafe impl Sync for Buffer {}
 
 impl<T: Pod> Column<T> {
     pub fn with_capacity(capacity: usize) -> Self {
-        let line_count = (capacity * size_of::<T>()).div_ceil(size_of::<CacheLine>());
         let buffer = Arc::new(Buffer {
-            lines: Box::new_uninit_slice(line_count),
+            memory: Memory::allocate(capacity * size_of::<T>()),
             released_length: AtomicUsize::new(0),
         });
         Self {
-            elements: buffer.lines.as_ptr().cast(),
+            elements: buffer.memory.as_ptr().cast(),
             length: 0,
             capacity,
             has_claim: AtomicBool::new(false),
@@ -72,7 +109,7 @@ impl<T: Pod> Column<T> {
         let column = Self::with_capacity(capacity);
         let bytes = column.elements.cast::<u8>().cast_mut();
         for offset in (0..capacity * size_of::<T>()).step_by(PAGE_BYTES) {
-            // SAFETY: the byte is inside the `UnsafeCell`s of a buffer that is not yet shared.
+            // SAFETY: the byte is inside the writable memory of a buffer that is not yet shared.
             unsafe { bytes.add(offset).write_volatile(0) };
         }
         column
@@ -119,7 +156,7 @@ impl<T: Pod> Column<T> {
         if elements.len() + self.length > self.capacity || !self.acquire_claim() {
             return self.reallocate_and_extend(elements);
         }
-        // SAFETY: the range lies inside the buffer's `UnsafeCell`s. With the claim, it is beyond
+        // SAFETY: the range lies inside the buffer's writable memory. With the claim, it is beyond
         // the length of every other column, so nothing else reads or writes it.
         unsafe {
             let destination = self.elements.add(self.length).cast_mut();

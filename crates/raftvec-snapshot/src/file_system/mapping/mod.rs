@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::lease::Lease;
-pub(crate) use self::region::HUGE_PAGE_BYTES;
+pub use self::region::HUGE_PAGE_BYTES;
 use self::region::Region;
 
 struct MappedFile(Arc<Region>);

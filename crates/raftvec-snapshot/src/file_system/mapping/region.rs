@@ -9,7 +9,8 @@ use libc::{c_int, c_void};
 
 use super::{check_status, get_last_error};
 
-pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The size of a transparent huge page.
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A memory mapping whose bytes never change once it is shared.
 pub(super) struct Region {
