@@ -7,7 +7,8 @@ import uuid
 from pathlib import Path
 
 import pytest
-from local_cluster import run_cluster
+from local_cluster import TIMEOUT_S, run_cluster
+from qdrant_client import QdrantClient
 
 # This selection of targets has the features of `cargo test --workspace`, so it reuses that build.
 BUILD_COMMAND = ["cargo", "test", "--workspace", "--locked", "--no-run", "--test=http"]
@@ -35,3 +36,20 @@ def cluster(binary, tmp_path_factory):
 def collection():
     """A collection name that no other test uses."""
     return f"test-{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def http(cluster):
+    """An HTTP client for the shared cluster."""
+    cluster.nodes[0].wait_until_ready()
+    with cluster.nodes[0].connect() as client:
+        yield client
+
+
+@pytest.fixture
+def qdrant(cluster, collection):
+    """Qdrant's client for the shared cluster. Afterwards, it deletes the test's collection."""
+    client = QdrantClient(cluster.nodes[1].url, timeout=TIMEOUT_S)
+    yield client
+    client.delete_collection(collection)
+    client.close()

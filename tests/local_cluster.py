@@ -60,6 +60,13 @@ class Node:
         self.process.kill()
         self.process.wait()
 
+    def connect(self, api_key=None):
+        """Returns an HTTP client whose timeouts suit a loaded machine."""
+        headers = {"api-key": api_key} if api_key else {}
+        return httpx.Client(
+            base_url=self.url, headers=headers, params={"timeout": TIMEOUT_S}, timeout=TIMEOUT_S
+        )
+
     def wait_until_ready(self):
         wait_until(lambda: httpx.get(f"{self.url}/readyz").is_success)
 
@@ -69,9 +76,8 @@ class Cluster:
         self.nodes = nodes
 
     def initialize(self, admin_key):
-        url = f"{self.nodes[0].url}/raftvec/cluster/init"
-        headers = {"api-key": admin_key} if admin_key else {}
-        wait_until(lambda: httpx.post(url, headers=headers, timeout=TIMEOUT_S).is_success)
+        with self.nodes[0].connect(admin_key) as client:
+            wait_until(lambda: client.post("/raftvec/cluster/init").is_success)
         for node in self.nodes:
             node.wait_until_ready()
 

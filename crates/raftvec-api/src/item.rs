@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
+use uuid::Uuid;
 
 use crate::{Item, ItemId, Metric, Vector, item_id};
 
@@ -20,8 +21,18 @@ impl From<u64> for ItemId {
     }
 }
 
+/// Returns the hyphenated, lower-case form of `text`, if it is another spelling of a UUID.
+pub(crate) fn normalize_uuid(text: &str) -> Option<String> {
+    let mut buffer = Uuid::encode_buffer();
+    let uuid = Uuid::try_parse(text).ok()?;
+    let normalized = uuid.hyphenated().encode_lower(&mut buffer);
+    (normalized != text).then(|| normalized.to_owned())
+}
+
 impl From<String> for ItemId {
+    /// Gives every spelling of a UUID the same id, as Qdrant's clients expect.
     fn from(text: String) -> Self {
+        let text = normalize_uuid(&text).unwrap_or(text);
         Self {
             kind: Some(item_id::Kind::Text(text)),
         }

@@ -156,7 +156,8 @@ impl Compiler {
             Kind::IsEmpty(key) => Condition::Not(Box::new(test_key(key, ValueTest::Exists)?)),
             Kind::HasId(list) => {
                 for id in &list.ids {
-                    require_field("filter has_id value", &id.kind)?;
+                    id.validate()
+                        .map_err(|error| error.add_context("filter has_id"))?;
                 }
                 Condition::HasId(list.ids.iter().cloned().collect())
             }

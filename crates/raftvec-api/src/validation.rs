@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use prost::Message;
 
+use crate::item::normalize_uuid;
 use crate::limits::*;
 use crate::{
     BackfillVector, CollectionSpec, ConditionalUpsert, DeclareTenant, Error, Filter,
@@ -207,10 +208,15 @@ impl WriteId {
 }
 
 impl ItemId {
-    fn validate(&self) -> Result<()> {
+    pub(crate) fn validate(&self) -> Result<()> {
         match require_field("id", &self.kind)? {
             item_id::Kind::Number(_) => Ok(()),
             item_id::Kind::Text(text) => {
+                if let Some(normalized) = normalize_uuid(text) {
+                    return Err(Error::invalid_argument(format!(
+                        "id {text:?} is a UUID, so it must be written as {normalized:?}"
+                    )));
+                }
                 check_range("id size in bytes", text.len(), 1..=MAX_ID_BYTES)
             }
         }

@@ -54,6 +54,9 @@ impl<'a> Action<'a> {
             Self::Write(
                 tenant,
                 Operation::Upsert(_)
+                | Operation::ConditionalUpsert(_)
+                | Operation::UpdateVectors(_)
+                | Operation::EditPayload(_)
                 | Operation::Delete(_)
                 | Operation::DeleteByFilter(_)
                 | Operation::Backfill(_)

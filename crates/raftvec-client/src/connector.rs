@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
-    GetNodeStatusRequest, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, Topology,
+    GetTopologyRequest, Node, PingRequest, ReadRequest, ReadResponse, Result, Topology,
     WriteRequest, WriteResponse,
 };
 
@@ -30,11 +30,7 @@ pub trait NodeConnector: Send + Sync + 'static {
     /// Checks that the node responds, with no side effect.
     async fn ping(&self, node: &Node) -> Result<()> {
         let mut admin = self.get_admin_client(node)?;
-        convert_response(
-            node,
-            admin.get_node_status(GetNodeStatusRequest::default()).await,
-        )
-        .map(drop)
+        convert_response(node, admin.ping(PingRequest {}).await).map(drop)
     }
 
     /// Returns whether the client runs inside `node`. A seed has only its addresses set.

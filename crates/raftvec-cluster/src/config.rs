@@ -80,12 +80,11 @@ impl ClusterConfig {
     }
 }
 
-/// The state machine of one shard replica. Both methods are called on async threads.
+/// The state machine of one shard replica.
 pub trait ShardMachine: StateMachine {
-    /// Returns the number of live items.
-    fn get_item_count(&self) -> u64;
-    /// Returns the number of vectors that wait to be linked into a graph.
-    fn get_unlinked_count(&self) -> u64;
+    /// Returns a status with only the fields that the state machine knows, such as `item_count`.
+    /// It is called on async threads.
+    fn describe_contents(&self) -> raftvec_api::ReplicaStatus;
 }
 
 /// Creates the empty state machine for a collection and a shard index. The collection's

@@ -169,7 +169,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         status.catalog_replica = view
             .catalog_replica
             .as_ref()
-            .map(|catalog| describe_replica(&catalog.replica));
+            .map(|catalog| describe_replica(&catalog.replica, Default::default()));
         status
     }
 

@@ -58,7 +58,11 @@ fn create_replica_report(replica: &Replica, machine: &dyn StateMachine) -> Repli
     }
 }
 
-pub(crate) fn describe_replica(replica: &Replica) -> api::ReplicaStatus {
+/// Adds the state of replication to the `contents` that the state machine has described.
+pub(crate) fn describe_replica(
+    replica: &Replica,
+    contents: api::ReplicaStatus,
+) -> api::ReplicaStatus {
     let status = replica.get_status();
     api::ReplicaStatus {
         phase: status.phase.to_string(),
@@ -78,7 +82,7 @@ pub(crate) fn describe_replica(replica: &Replica) -> api::ReplicaStatus {
                 .estimated_remaining
                 .map(|duration| duration.as_millis() as u64),
         }),
-        ..Default::default()
+        ..contents
     }
 }
 
@@ -91,9 +95,7 @@ pub(crate) fn describe_shard<S: ShardMachine>(shard: &ShardReplica<S>) -> api::R
             .map(|spec| spec.name.clone())
             .unwrap_or_default(),
         shard_index: shard.shard_index,
-        item_count: shard.machine.get_item_count(),
-        unlinked_count: shard.machine.get_unlinked_count(),
-        ..describe_replica(&shard.replica)
+        ..describe_replica(&shard.replica, shard.machine.describe_contents())
     }
 }
 

@@ -11,14 +11,16 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
-use raftvec_api::{Error, Result, WriteId, WriteResponse, write_request};
+use raftvec_api::write_request::Operation;
+use raftvec_api::{Error, Result, WriteId, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::HttpError;
+use crate::error::{HttpError, HttpResult};
 use crate::json::{ShardKey, parse_json};
+use crate::offload::run_by_size;
 
 const SESSION_HEADER: &str = "x-raftvec-session";
 const TENANT_HEADER: &str = "x-raftvec-tenant";
@@ -29,8 +31,6 @@ const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(4_500);
 /// The default timeout grows by a second for this much of the body.
 const BODY_BYTES_PER_EXTRA_SECOND: usize = 1 << 20;
-/// Parsing a larger body on an async worker would delay the queries that share it.
-const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
 
 pub(crate) struct RouterState {
     pub client: Client,
@@ -108,20 +108,15 @@ impl Context {
         parse_json(&self.body)
     }
 
-    /// Runs `convert` on a body that may be large.
+    /// Runs `convert` on a request whose body may be large.
     pub async fn convert_body<T: Send + 'static>(
-        &self,
-        convert: fn(&[u8]) -> Result<T>,
-    ) -> Result<T> {
-        if self.body.len() <= MAX_INLINE_PARSE_BYTES {
-            return convert(&self.body);
-        }
-        let body = self.body.clone();
-        tokio::task::spawn_blocking(move || convert(&body))
-            .await
-            .map_err(|error| {
-                Error::unavailable(format!("parsing the body did not finish: {error}"))
-            })?
+        self,
+        convert: fn(&Self) -> Result<T>,
+    ) -> Result<(Self, T)> {
+        run_by_size(self.body.len(), move || {
+            convert(&self).map(|value| (self, value))
+        })
+        .await
     }
 
     /// Returns the tenant that `shard_key`, the header or else the API key names.
@@ -149,9 +144,22 @@ impl Context {
     pub async fn write(
         &self,
         shard_key: Option<ShardKey>,
-        operation: write_request::Operation,
+        operation: Operation,
     ) -> Result<WriteResponse> {
-        let tenant = self.resolve_tenant(shard_key)?;
+        self.write_for_tenant(self.resolve_tenant(shard_key)?, operation)
+            .await
+    }
+
+    /// Like [`Self::write`], but ignores the tenant that the header or the API key names.
+    pub async fn write_for_all_tenants(&self, operation: Operation) -> Result<WriteResponse> {
+        self.write_for_tenant(String::new(), operation).await
+    }
+
+    async fn write_for_tenant(
+        &self,
+        tenant: String,
+        operation: Operation,
+    ) -> Result<WriteResponse> {
         self.caller
             .check_action(Action::Write(&tenant, &operation))?;
         let mut write_id = self.write_id.clone();
@@ -162,18 +170,18 @@ impl Context {
 
     /// Wraps `result` in Qdrant's envelope, and attaches the session token.
     pub fn build_response(&self, result: impl Serialize) -> Response {
-        #[derive(Serialize)]
-        struct Envelope<T> {
-            result: T,
-            status: &'static str,
-            time: f64,
-        }
-        let envelope = Envelope {
-            result,
-            status: "ok",
-            time: self.start_time.elapsed().as_secs_f64(),
-        };
-        self.attach_token(Json(envelope))
+        self.attach_token(format_envelope(result, self.start_time))
+    }
+
+    /// Like [`Self::build_response`], for a read result with `byte_count` of payloads and vectors.
+    pub async fn build_large_response(
+        &self,
+        byte_count: usize,
+        result: impl Serialize + Send + 'static,
+    ) -> HttpResult {
+        let start_time = self.start_time;
+        let response = run_by_size(byte_count, move || Ok(format_envelope(result, start_time)));
+        Ok(self.attach_token(response.await?))
     }
 
     pub fn attach_token(&self, response: impl IntoResponse) -> Response {
@@ -183,6 +191,21 @@ impl Context {
             .map(|token| [(SESSION_HEADER, token.to_string())]);
         (token_header, response).into_response()
     }
+}
+
+fn format_envelope(result: impl Serialize, start_time: Instant) -> Response {
+    #[derive(Serialize)]
+    struct Envelope<T> {
+        result: T,
+        status: &'static str,
+        time: f64,
+    }
+    let envelope = Envelope {
+        result,
+        status: "ok",
+        time: start_time.elapsed().as_secs_f64(),
+    };
+    Json(envelope).into_response()
 }
 
 fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {

@@ -2,10 +2,15 @@
 //! that Qdrant lacks. It translates JSON to the gRPC messages and leaves routing to
 //! [`raftvec_client`].
 
+mod assets;
 mod context;
 mod error;
 mod json;
+mod mmr;
+mod offload;
 mod routes;
+mod search;
 
+pub use assets::build_asset_routes;
 pub use error::HttpError;
 pub use routes::build_router;

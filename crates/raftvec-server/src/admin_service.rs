@@ -44,6 +44,10 @@ impl Admin for AdminService {
         Ok(self.cluster.init_cluster().await?.into())
     }
 
+    async fn ping(&self, _: Request<api::PingRequest>) -> GrpcResult<api::PingResponse> {
+        Ok(api::PingResponse {}.into())
+    }
+
     async fn get_topology(
         &self,
         request: Request<api::GetTopologyRequest>,

@@ -11,6 +11,7 @@ mod credentials;
 mod data_service;
 mod index_workers;
 mod key_file;
+mod latency_counts;
 mod leader_tasks;
 mod link_throttle;
 mod listeners;

@@ -262,9 +262,11 @@ impl Node {
             self.metrics.clone(),
         ));
         let routes = add_admission_layer(routes, Protocol::Http);
-        add_authentication_layer(routes, Protocol::Http, keys).merge(build_probe_routes(
-            self.cluster.clone(),
-            self.shutdown_request.clone(),
-        ))
+        add_authentication_layer(routes, Protocol::Http, keys)
+            .merge(raftvec_http::build_asset_routes())
+            .merge(build_probe_routes(
+                self.cluster.clone(),
+                self.shutdown_request.clone(),
+            ))
     }
 }

@@ -3,18 +3,21 @@
 use std::panic::resume_unwind;
 
 use bytes::Bytes;
-use raftvec_api::Collection;
+use raftvec_api::{Collection, ReplicaStatus};
 use raftvec_replication::{RecoveryWork, SnapshotWriter, StateMachine};
 use raftvec_snapshot::{Manifest, Repository};
 use raftvec_store::{Shard, ShardConfig};
 
 use crate::get_core_count;
+use crate::latency_counts::LatencyCounts;
 use crate::link_throttle::LinkThrottle;
 use crate::thread_priority::lower_thread_priority;
 
 pub struct ShardMachine {
     pub shard: Shard,
     pub link_throttle: LinkThrottle,
+    pub read_latency: LatencyCounts,
+    pub write_latency: LatencyCounts,
 }
 
 impl ShardMachine {
@@ -23,6 +26,8 @@ impl ShardMachine {
         Self {
             shard: Shard::new(ShardConfig::new(&collection.uuid, spec, shard_index)),
             link_throttle: LinkThrottle::default(),
+            read_latency: LatencyCounts::default(),
+            write_latency: LatencyCounts::default(),
         }
     }
 }
@@ -75,11 +80,15 @@ impl StateMachine for ShardMachine {
 }
 
 impl raftvec_cluster::ShardMachine for ShardMachine {
-    fn get_item_count(&self) -> u64 {
-        self.shard.get_statistics().item_count
-    }
-
-    fn get_unlinked_count(&self) -> u64 {
-        self.shard.get_unlinked_count()
+    fn describe_contents(&self) -> ReplicaStatus {
+        let statistics = self.shard.get_statistics();
+        ReplicaStatus {
+            item_count: statistics.item_count,
+            unlinked_count: statistics.unlinked_count,
+            measured_recall: statistics.measured_recall,
+            read_latency_counts: self.read_latency.to_map(),
+            write_latency_counts: self.write_latency.to_map(),
+            ..ReplicaStatus::default()
+        }
     }
 }

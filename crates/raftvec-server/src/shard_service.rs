@@ -10,7 +10,6 @@ use raftvec_api::{
     WriteRequest, WriteResponse, generation_change, read_request, shard_command,
     shard_command_result, write_request,
 };
-use raftvec_cluster::ShardMachine as _;
 use raftvec_mutation::Mutation;
 use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
 
@@ -72,11 +71,12 @@ impl ShardService {
             )));
         }
         let machine = &shard.machine;
+        let _timer = machine.write_latency.start_timer();
         machine
             .link_throttle
             .admit_write(
                 measure_vector_load(&request),
-                || machine.get_unlinked_count(),
+                || machine.shard.get_unlinked_count(),
                 || shard.replica.get_follower_pending_work_count(),
             )
             .await?;
@@ -85,6 +85,8 @@ impl ShardService {
 
     async fn evaluate_read(&self, request: ReadRequest) -> Result<ReadResponse> {
         let shard = self.find_replica(&request.target)?;
+        let machine = shard.machine.clone();
+        let _timer = machine.read_latency.start_timer();
         let arrival_time = Instant::now();
         let permit = shard
             .replica

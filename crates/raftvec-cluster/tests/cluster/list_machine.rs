@@ -80,11 +80,10 @@ impl StateMachine for ListMachine {
 }
 
 impl ShardMachine for ListMachine {
-    fn get_item_count(&self) -> u64 {
-        self.entries.lock().len() as u64
-    }
-
-    fn get_unlinked_count(&self) -> u64 {
-        0
+    fn describe_contents(&self) -> raftvec_api::ReplicaStatus {
+        raftvec_api::ReplicaStatus {
+            item_count: self.entries.lock().len() as u64,
+            ..Default::default()
+        }
     }
 }

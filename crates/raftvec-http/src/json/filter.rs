@@ -5,19 +5,22 @@ use raftvec_api::{Filter, MatchValue, Number, RangeCondition};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use super::bounded::Bounded;
 use super::{PointId, describe_mismatch};
 
 type ParseResult<T> = Result<T, String>;
+/// The limit allows a `has_id` condition with 100,000 UUIDs.
+type FilterValue = Bounded<Value, { 4 << 20 }>;
 
 /// A filter in a request body. The JSON parser's nesting limit bounds the recursion here.
 #[derive(Deserialize)]
-#[serde(try_from = "Value")]
+#[serde(try_from = "FilterValue")]
 pub struct JsonFilter(Filter);
 
-impl TryFrom<Value> for JsonFilter {
+impl TryFrom<FilterValue> for JsonFilter {
     type Error = String;
 
-    fn try_from(value: Value) -> ParseResult<Self> {
+    fn try_from(Bounded(value): FilterValue) -> ParseResult<Self> {
         parse_clauses(&value).map(Self)
     }
 }
@@ -92,7 +95,7 @@ fn parse_clauses(value: &Value) -> ParseResult<Filter> {
 fn parse_condition(value: &Value) -> ParseResult<Filter> {
     match list_fields(value)?[..] {
         [("has_id", ids)] => {
-            parse_list(ids, |id| PointId::try_from(id.clone())).map(Filter::has_id)
+            parse_list(ids, |id| PointId::try_from(Bounded(id.clone()))).map(Filter::has_id)
         }
         [("has_vector", generation)] => {
             parse_string(generation, "has_vector").map(Filter::has_vector)

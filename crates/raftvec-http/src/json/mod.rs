@@ -3,6 +3,7 @@
 //! Request types deny unknown fields. A Qdrant field that only tunes speed is declared as
 //! [`Ignored`], and one that would change a result as [`Unsupported`].
 
+pub mod bounded;
 pub mod filter;
 pub mod generation;
 pub mod point;
@@ -12,6 +13,8 @@ use raftvec_api::{Error, ItemId, Result, item_id};
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
+
+use self::bounded::Bounded;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const MAX_QUOTED_VALUE_BYTES: usize = 100;
@@ -69,7 +72,7 @@ pub struct EmptyValue;
 
 impl<'de> Deserialize<'de> for EmptyValue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Value::deserialize(deserializer)? {
+        match Bounded::<Value>::deserialize(deserializer)?.0 {
             Value::Array(elements) if elements.is_empty() => Ok(Self),
             Value::Object(fields) if fields.is_empty() => Ok(Self),
             _ => Err(D::Error::custom(UNSUPPORTED_MESSAGE)),
@@ -78,18 +81,18 @@ impl<'de> Deserialize<'de> for EmptyValue {
 }
 
 /// A tenant's name.
-#[derive(Deserialize)]
-#[serde(try_from = "Value")]
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "Bounded<Value>")]
 pub struct ShardKey(pub String);
 
-impl TryFrom<Value> for ShardKey {
+impl TryFrom<Bounded<Value>> for ShardKey {
     type Error = String;
 
-    fn try_from(value: Value) -> Result<Self, String> {
+    fn try_from(Bounded(value): Bounded<Value>) -> Result<Self, String> {
         match value {
             Value::String(name) if !name.is_empty() => Ok(Self(name)),
             Value::Number(number) if number.is_u64() => Ok(Self(number.to_string())),
-            Value::Array(mut keys) if keys.len() == 1 => keys.remove(0).try_into(),
+            Value::Array(mut keys) if keys.len() == 1 => Bounded(keys.remove(0)).try_into(),
             other => Err(describe_mismatch(
                 other,
                 "one non-empty string or unsigned integer",
@@ -100,13 +103,13 @@ impl TryFrom<Value> for ShardKey {
 
 /// An item's id as a JSON number or string.
 #[derive(Deserialize)]
-#[serde(try_from = "Value")]
+#[serde(try_from = "Bounded<Value>")]
 pub struct PointId(pub ItemId);
 
-impl TryFrom<Value> for PointId {
+impl TryFrom<Bounded<Value>> for PointId {
     type Error = String;
 
-    fn try_from(value: Value) -> Result<Self, String> {
+    fn try_from(Bounded(value): Bounded<Value>) -> Result<Self, String> {
         match (value.as_u64(), value) {
             (Some(number), _) => Ok(Self(number.into())),
             (_, Value::String(text)) => Ok(Self(text.into())),

@@ -6,11 +6,12 @@ use std::fmt;
 
 use bytes::Bytes;
 use raftvec_api::limits::MAX_DIMENSION;
-use raftvec_api::{BackfillVector, Error, Item, ItemId, Result, Vector};
+use raftvec_api::{BackfillVector, Error, Item, ItemId, ItemVectors, Result, Vector};
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::bounded::BoundedList;
 use super::{PointId, describe_mismatch};
 
 #[derive(Deserialize)]
@@ -24,12 +25,32 @@ pub struct Point<'a> {
 
 impl Point<'_> {
     pub fn into_item(self) -> Result<Item> {
-        let payload = self.payload.map_or("", RawValue::get);
         Ok(Item {
             vectors: parse_item_vectors(&self.id.0, self.vector)?,
             id: Some(self.id.0),
-            payload: Bytes::copy_from_slice(payload.as_bytes()),
+            payload: self.payload.map(copy_payload).unwrap_or_default(),
             version: 0,
+        })
+    }
+}
+
+pub fn copy_payload(json: &RawValue) -> Bytes {
+    Bytes::copy_from_slice(json.get().as_bytes())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PointVectors<'a> {
+    id: PointId,
+    #[serde(borrow)]
+    vector: &'a RawValue,
+}
+
+impl PointVectors<'_> {
+    pub fn into_item_vectors(self) -> Result<ItemVectors> {
+        Ok(ItemVectors {
+            vectors: parse_item_vectors(&self.id.0, self.vector)?,
+            id: Some(self.id.0),
         })
     }
 }
@@ -38,10 +59,10 @@ impl Point<'_> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PointBatch<'a> {
-    ids: Vec<PointId>,
+    ids: BoundedList<PointId>,
     #[serde(borrow)]
     vectors: &'a RawValue,
-    payloads: Option<Vec<Option<&'a RawValue>>>,
+    payloads: Option<BoundedList<Option<&'a RawValue>>>,
 }
 
 impl PointBatch<'_> {
@@ -51,10 +72,11 @@ impl PointBatch<'_> {
             ..Item::default()
         }));
         for (generation, column) in split_by_generation(self.vectors)? {
-            let vectors: Vec<&RawValue> = serde_json::from_str(column.get()).map_err(|_| {
-                Error::invalid_argument(describe_mismatch(column, "a list of vectors"))
-                    .add_context("batch.vectors")
-            })?;
+            let BoundedList::<&RawValue>(vectors) =
+                serde_json::from_str(column.get()).map_err(|_| {
+                    Error::invalid_argument(describe_mismatch(column, "a list of vectors"))
+                        .add_context("batch.vectors")
+                })?;
             check_column_length("batch.vectors", vectors.len(), items.len())?;
             for (item, vector) in items.iter_mut().zip(vectors) {
                 let vector = parse_vector(generation.clone(), vector).map_err(|error| {
@@ -63,10 +85,10 @@ impl PointBatch<'_> {
                 item.vectors.push(vector);
             }
         }
-        if let Some(payloads) = self.payloads {
+        if let Some(BoundedList(payloads)) = self.payloads {
             check_column_length("batch.payloads", payloads.len(), items.len())?;
             for (item, payload) in items.iter_mut().zip(payloads) {
-                item.payload = Bytes::copy_from_slice(payload.map_or("", RawValue::get).as_bytes());
+                item.payload = payload.map(copy_payload).unwrap_or_default();
             }
         }
         Ok(items)

@@ -1,11 +1,17 @@
 //! Points in responses, and the selectors that choose their parts.
 
+use std::sync::Arc;
+
 use raftvec_api::{Hit, Item, ItemPage, Projection, Vector};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::PointId;
+use super::bounded::Bounded;
+
+pub type WithPayload = Option<Bounded<PayloadSelector>>;
+pub type WithVector = Option<Bounded<VectorSelector>>;
 
 #[derive(Deserialize)]
 #[serde(
@@ -29,30 +35,34 @@ pub enum VectorSelector {
 
 /// The parts of each item that a request asks for.
 pub struct Selection {
-    payload: PayloadSelector,
+    payload: Arc<PayloadSelector>,
     vectors: VectorSelector,
 }
 
 impl Selection {
     pub fn new(
-        with_payload: Option<PayloadSelector>,
-        with_vector: Option<VectorSelector>,
+        with_payload: WithPayload,
+        with_vector: WithVector,
         has_payload_by_default: bool,
     ) -> Self {
         Self {
-            payload: with_payload.unwrap_or(PayloadSelector::All(has_payload_by_default)),
-            vectors: with_vector.unwrap_or(VectorSelector::All(false)),
+            payload: Arc::new(
+                with_payload.map_or(PayloadSelector::All(has_payload_by_default), |selector| {
+                    selector.0
+                }),
+            ),
+            vectors: with_vector.map_or(VectorSelector::All(false), |selector| selector.0),
         }
     }
 
     pub fn to_projection(&self) -> Projection {
         Projection {
-            payload: !matches!(self.payload, PayloadSelector::All(false)),
+            payload: !matches!(*self.payload, PayloadSelector::All(false)),
             vectors: !matches!(self.vectors, VectorSelector::All(false)),
         }
     }
 
-    pub fn format_item(&self, mut item: Item) -> Record<'_> {
+    pub fn format_item(&self, mut item: Item) -> Record {
         if let VectorSelector::Generations(names) = &self.vectors {
             item.vectors
                 .retain(|vector| names.contains(&vector.generation));
@@ -62,22 +72,22 @@ impl Selection {
             id: item.id.map(PointId),
             version: item.version,
             score: None,
-            payload: projection.payload.then_some(SelectedPayload {
+            payload: projection.payload.then(|| SelectedPayload {
                 json: item.payload,
-                selector: &self.payload,
+                selector: self.payload.clone(),
             }),
             vector: projection.vectors.then_some(ItemVectors(item.vectors)),
         }
     }
 
-    pub fn format_hit(&self, hit: Hit) -> Record<'_> {
+    pub fn format_hit(&self, hit: Hit) -> Record {
         Record {
             score: Some(hit.score),
             ..self.format_item(hit.item.unwrap_or_default())
         }
     }
 
-    pub fn format_page(&self, page: ItemPage) -> RecordPage<'_> {
+    pub fn format_page(&self, page: ItemPage) -> RecordPage {
         RecordPage {
             points: page
                 .items
@@ -90,29 +100,41 @@ impl Selection {
 }
 
 #[derive(Serialize)]
-pub struct Record<'a> {
+pub struct Record {
     id: Option<PointId>,
     version: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     score: Option<f32>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    payload: Option<SelectedPayload<'a>>,
+    payload: Option<SelectedPayload>,
     #[serde(skip_serializing_if = "Option::is_none")]
     vector: Option<ItemVectors>,
 }
 
+/// Returns about the number of bytes that `records` occupy.
+pub fn measure_records(records: &[Record]) -> usize {
+    let payloads = records.iter().flat_map(|record| &record.payload);
+    let vectors = records
+        .iter()
+        .flat_map(|record| &record.vector)
+        .flat_map(|vectors| &vectors.0);
+    size_of_val(records)
+        + payloads.map(|payload| payload.json.len()).sum::<usize>()
+        + vectors.map(|vector| vector.values.len()).sum::<usize>()
+}
+
 #[derive(Serialize)]
-pub struct RecordPage<'a> {
-    points: Vec<Record<'a>>,
+pub struct RecordPage {
+    pub points: Vec<Record>,
     next_page_offset: Option<PointId>,
 }
 
-struct SelectedPayload<'a> {
+struct SelectedPayload {
     json: bytes::Bytes,
-    selector: &'a PayloadSelector,
+    selector: Arc<PayloadSelector>,
 }
 
-impl Serialize for SelectedPayload<'_> {
+impl Serialize for SelectedPayload {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::ser::Error;
         let json: &[u8] = if self.json.is_empty() {
@@ -120,7 +142,7 @@ impl Serialize for SelectedPayload<'_> {
         } else {
             &self.json
         };
-        let (keys, keeps_listed_keys) = match self.selector {
+        let (keys, keeps_listed_keys) = match &*self.selector {
             PayloadSelector::All(_) => {
                 let payload: &RawValue = serde_json::from_slice(json).map_err(S::Error::custom)?;
                 return payload.serialize(serializer);

@@ -8,8 +8,10 @@ use raftvec_auth::Action;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::payload_indexes::format_schema;
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::json::bounded::Bounded;
 use crate::json::generation::{VectorParameters, format_parameters};
 use crate::json::{Ignored, UnsupportedEntries};
 
@@ -24,7 +26,7 @@ enum ShardingMethod {
 #[serde(deny_unknown_fields)]
 #[expect(dead_code, reason = "some fields are only accepted or refused")]
 struct CreateBody {
-    vectors: Value,
+    vectors: Bounded<Value>,
     shard_number: Option<NonZeroU32>,
     sharding_method: Option<ShardingMethod>,
     replication_factor: Option<NonZeroU32>,
@@ -64,7 +66,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
         shard_count: body.shard_number.map_or(0, NonZeroU32::get),
         replication_factor: body.replication_factor.map_or(0, NonZeroU32::get),
         multi_tenant: body.sharding_method == Some(ShardingMethod::Custom),
-        generations: parse_generations(body.vectors)?,
+        generations: parse_generations(body.vectors.0)?,
         ..CollectionSpec::default()
     };
     // CreateCollection accepts a repeated specification, but Qdrant's clients expect a conflict.
@@ -101,12 +103,6 @@ pub async fn check_existence(context: Context) -> HttpResult {
     Ok(context.build_response(json!({"exists": exists})))
 }
 
-/// Filters work on any payload field, so a payload index changes no result.
-pub async fn accept_payload_index(context: Context) -> HttpResult {
-    get_spec(&context).await?;
-    Ok(context.build_response(json!({"status": "completed"})))
-}
-
 pub async fn get_collection(context: Context) -> HttpResult {
     let spec = get_spec(&context).await?;
     let description = context
@@ -132,7 +128,7 @@ pub async fn get_collection(context: Context) -> HttpResult {
         "points_count": description.item_count,
         "indexed_vectors_count": indexed_vector_count,
         "segments_count": spec.shard_count,
-        "payload_schema": {},
+        "payload_schema": format_schema(&description),
         "config": format_config(&spec, &description),
     })))
 }

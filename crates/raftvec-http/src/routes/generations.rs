@@ -10,7 +10,7 @@ use super::writes::execute_write;
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::generation::{VectorParameters, format_coverage};
-use crate::json::record::Selection;
+use crate::json::record::{Selection, measure_records};
 use crate::json::{PointId, ShardKey};
 
 const DEFAULT_MISSING_LIMIT: u32 = 100;
@@ -102,5 +102,8 @@ pub async fn list_missing_points(context: Context) -> HttpResult {
     let page = session
         .list_missing(&context.path.name, body.offset.map(Into::into), limit)
         .await?;
-    Ok(context.build_response(Selection::new(None, None, true).format_page(page)))
+    let page = Selection::new(None, None, true).format_page(page);
+    context
+        .build_large_response(measure_records(&page.points), page)
+        .await
 }

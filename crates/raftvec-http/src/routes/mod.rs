@@ -1,8 +1,10 @@
-//! The route table. docs/http-api.md describes each route.
+//! The route table. assets/openapi.yaml describes each route.
 
 mod cluster;
 mod collections;
 mod generations;
+mod payload_indexes;
+mod payloads;
 mod query;
 mod reads;
 mod tenants;
@@ -61,7 +63,8 @@ fn build_qdrant_routes() -> Router<Arc<RouterState>> {
                 .delete(collections::delete_collection),
         )
         .route("/exists", get(collections::check_existence))
-        .route("/index", put(collections::accept_payload_index))
+        .route("/index", put(payload_indexes::create_index))
+        .route("/index/{name}", delete(payload_indexes::drop_index))
         .route(
             "/shards",
             get(tenants::list_shard_keys).put(tenants::create_shard_key),
@@ -76,12 +79,23 @@ fn build_qdrant_routes() -> Router<Arc<RouterState>> {
             put(writes::upsert_points).post(reads::retrieve_points),
         )
         .route("/points/{name}", get(reads::get_point))
-        .route("/points/vectors", put(writes::backfill_vectors))
+        .route("/points/vectors", put(writes::update_vectors))
+        .route(
+            "/points/payload",
+            post(payloads::set_payload).put(payloads::overwrite_payload),
+        )
+        .route(
+            "/points/payload/delete",
+            post(payloads::delete_payload_keys),
+        )
+        .route("/points/payload/clear", post(payloads::clear_payload))
         .route("/points/delete", post(writes::delete_points))
         .route("/points/scroll", post(reads::scroll_points))
         .route("/points/count", post(reads::count_points))
         .route("/points/query", post(query::query_points))
         .route("/points/query/batch", post(query::query_batch))
+        .route("/points/search", post(query::search_points))
+        .route("/points/search/batch", post(query::search_batch))
 }
 
 fn build_extension_routes() -> Router<Arc<RouterState>> {

@@ -8,8 +8,9 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
+use crate::json::bounded::{Bounded, BoundedList};
 use crate::json::filter::JsonFilter;
-use crate::json::record::{PayloadSelector, Selection, VectorSelector};
+use crate::json::record::{Selection, VectorSelector, WithPayload, WithVector, measure_records};
 use crate::json::{Ignored, PointId, ShardKey, Unsupported};
 
 const DEFAULT_SCROLL_LIMIT: u32 = 10;
@@ -17,11 +18,11 @@ const DEFAULT_SCROLL_LIMIT: u32 = 10;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RetrieveBody {
-    ids: Vec<PointId>,
+    ids: BoundedList<PointId>,
     shard_key: Option<ShardKey>,
-    with_payload: Option<PayloadSelector>,
+    with_payload: WithPayload,
     #[serde(alias = "with_vectors")]
-    with_vector: Option<VectorSelector>,
+    with_vector: WithVector,
 }
 
 pub async fn retrieve_points(context: Context) -> HttpResult {
@@ -39,7 +40,9 @@ pub async fn retrieve_points(context: Context) -> HttpResult {
         .get(distinct_ids, selection.to_projection())
         .await?;
     let records = Vec::from_iter(items.into_iter().map(|item| selection.format_item(item)));
-    Ok(context.build_response(records))
+    context
+        .build_large_response(measure_records(&records), records)
+        .await
 }
 
 pub async fn get_point(context: Context) -> HttpResult {
@@ -47,7 +50,7 @@ pub async fn get_point(context: Context) -> HttpResult {
     let id = text
         .parse::<u64>()
         .map_or_else(|_| text.into(), ItemId::from);
-    let selection = Selection::new(None, Some(VectorSelector::All(true)), true);
+    let selection = Selection::new(None, Some(Bounded(VectorSelector::All(true))), true);
     let mut items = context
         .get_session(None)?
         .get(vec![id.clone()], selection.to_projection())
@@ -69,9 +72,9 @@ struct ScrollBody {
     offset: Option<PointId>,
     limit: Option<u32>,
     filter: Option<JsonFilter>,
-    with_payload: Option<PayloadSelector>,
+    with_payload: WithPayload,
     #[serde(alias = "with_vectors")]
-    with_vector: Option<VectorSelector>,
+    with_vector: WithVector,
     order_by: Unsupported,
 }
 
@@ -85,7 +88,10 @@ pub async fn scroll_points(context: Context) -> HttpResult {
         projection: Some(selection.to_projection()),
     };
     let page = context.get_session(body.shard_key)?.scroll(scroll).await?;
-    Ok(context.build_response(selection.format_page(page)))
+    let page = selection.format_page(page);
+    context
+        .build_large_response(measure_records(&page.points), page)
+        .await
 }
 
 #[derive(Deserialize)]

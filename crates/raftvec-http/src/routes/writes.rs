@@ -1,17 +1,29 @@
-//! Upsert, delete and backfill.
+//! Upsert, delete, vector updates and backfill.
 
+use std::collections::HashSet;
+
+use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Backfill, Error, Result, Upsert};
+use raftvec_api::{
+    Backfill, ConditionalUpsert, Error, ItemId, PayloadEdit, Projection, Result, UpdateVectors,
+    Upsert, UpsertMode, WriteResponse,
+};
+use raftvec_client::Session;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::json::bounded::BoundedList;
 use crate::json::filter::JsonFilter;
-use crate::json::point::{BackfillPoint, Point, PointBatch};
-use crate::json::{PointId, ShardKey, Unsupported, parse_json};
+use crate::json::point::{BackfillPoint, Point, PointBatch, PointVectors};
+use crate::json::{PointId, ShardKey};
 
-type ParsedWrite = (Option<ShardKey>, Operation);
+pub type ParsedWrite = (Option<ShardKey>, Operation);
+
+pub fn format_write_result(response: &WriteResponse) -> Value {
+    json!({"status": "completed", "affected_count": response.affected_count})
+}
 
 /// Responds only once a majority has the write, whatever the `wait` parameter says.
 pub async fn execute_write(
@@ -19,35 +31,66 @@ pub async fn execute_write(
     shard_key: Option<ShardKey>,
     operation: Operation,
 ) -> HttpResult {
-    let affected_count = context.write(shard_key, operation).await?.affected_count;
-    Ok(context.build_response(json!({"status": "completed", "affected_count": affected_count})))
+    let response = context.write(shard_key, operation).await?;
+    Ok(context.build_response(format_write_result(&response)))
 }
 
-async fn write_body(context: Context, parse: fn(&[u8]) -> Result<ParsedWrite>) -> HttpResult {
-    let (shard_key, operation) = context.convert_body(parse).await?;
+pub async fn write_body(
+    context: Context,
+    parse: fn(&Context) -> Result<ParsedWrite>,
+) -> HttpResult {
+    let (context, (shard_key, operation)) = context.convert_body(parse).await?;
+    if let Some(ids) = list_required_ids(&operation) {
+        check_existence(&context.get_session(shard_key.clone())?, ids).await?;
+    }
     execute_write(&context, shard_key, operation).await
 }
 
+/// Returns the ids that Qdrant's API requires to exist, and that a shard would skip if they do not.
+fn list_required_ids(operation: &Operation) -> Option<Vec<ItemId>> {
+    match operation {
+        Operation::UpdateVectors(update) => {
+            update.items.iter().map(|item| item.id.clone()).collect()
+        }
+        Operation::EditPayload(PayloadEdit {
+            selection: Some(Selection::Ids(list)),
+            ..
+        }) => Some(list.ids.clone()),
+        _ => None,
+    }
+}
+
+/// The check precedes the write, because a 404 promises that nothing was changed.
+async fn check_existence(session: &Session, ids: Vec<ItemId>) -> Result<()> {
+    let items = session.get(ids.clone(), Projection::default()).await?;
+    let existing_ids: HashSet<_> = items.into_iter().filter_map(|item| item.id).collect();
+    match ids.iter().find(|id| !existing_ids.contains(id)) {
+        Some(id) => Err(Error::not_found(format!("id {id} does not exist"))),
+        None => Ok(()),
+    }
+}
+
 #[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 enum UpdateMode {
     Upsert,
+    InsertOnly,
+    UpdateOnly,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-#[expect(dead_code, reason = "some fields are only accepted or refused")]
 struct UpsertBody<'a> {
     #[serde(borrow)]
-    points: Option<Vec<Point<'a>>>,
+    points: Option<BoundedList<Point<'a>>>,
     batch: Option<PointBatch<'a>>,
     shard_key: Option<ShardKey>,
     update_mode: Option<UpdateMode>,
-    update_filter: Unsupported,
+    update_filter: Option<JsonFilter>,
 }
 
-fn parse_upsert(body: &[u8]) -> Result<ParsedWrite> {
-    let body: UpsertBody = parse_json(body)?;
+fn parse_upsert(context: &Context) -> Result<ParsedWrite> {
+    let body: UpsertBody = context.parse_body()?;
     let items = match (body.points, body.batch) {
         (Some(points), None) => points.into_iter().map(Point::into_item).collect(),
         (None, Some(batch)) => batch.into_items(),
@@ -55,30 +98,54 @@ fn parse_upsert(body: &[u8]) -> Result<ParsedWrite> {
             "the body must have either points or batch",
         )),
     }?;
-    Ok((body.shard_key, Operation::Upsert(Upsert { items })))
+    let mode = match body.update_mode {
+        None | Some(UpdateMode::Upsert) => UpsertMode::InsertOrUpdate,
+        Some(UpdateMode::InsertOnly) => UpsertMode::InsertOnly,
+        Some(UpdateMode::UpdateOnly) => UpsertMode::UpdateOnly,
+    };
+    let operation = match (mode, body.update_filter.map(Into::into)) {
+        (UpsertMode::InsertOrUpdate, None) => Operation::Upsert(Upsert { items }),
+        (mode, condition) => Operation::ConditionalUpsert(ConditionalUpsert {
+            items,
+            condition,
+            mode: mode.into(),
+        }),
+    };
+    Ok((body.shard_key, operation))
 }
 
 pub async fn upsert_points(context: Context) -> HttpResult {
     write_body(context, parse_upsert).await
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct DeleteBody {
-    points: Option<Vec<PointId>>,
+pub fn parse_selection(
+    points: Option<BoundedList<PointId>>,
     filter: Option<JsonFilter>,
-    shard_key: Option<ShardKey>,
-}
-
-fn parse_delete(body: &[u8]) -> Result<ParsedWrite> {
-    let body: DeleteBody = parse_json(body)?;
-    match (body.points, body.filter) {
-        (Some(ids), None) => Ok((body.shard_key, Operation::Delete(ids.into_iter().collect()))),
-        (None, Some(filter)) => Ok((body.shard_key, Operation::DeleteByFilter(filter.into()))),
+) -> Result<Selection> {
+    match (points, filter) {
+        (Some(ids), None) => Ok(Selection::Ids(ids.into_iter().collect())),
+        (None, Some(filter)) => Ok(Selection::Filter(filter.into())),
         _ => Err(Error::invalid_argument(
             "the body must have either points or filter",
         )),
     }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeleteBody {
+    points: Option<BoundedList<PointId>>,
+    filter: Option<JsonFilter>,
+    shard_key: Option<ShardKey>,
+}
+
+fn parse_delete(context: &Context) -> Result<ParsedWrite> {
+    let body: DeleteBody = context.parse_body()?;
+    let operation = match parse_selection(body.points, body.filter)? {
+        Selection::Ids(ids) => Operation::Delete(ids),
+        Selection::Filter(filter) => Operation::DeleteByFilter(filter),
+    };
+    Ok((body.shard_key, operation))
 }
 
 pub async fn delete_points(context: Context) -> HttpResult {
@@ -87,17 +154,38 @@ pub async fn delete_points(context: Context) -> HttpResult {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-#[expect(dead_code, reason = "some fields are only accepted or refused")]
-struct BackfillBody<'a> {
+struct VectorUpdateBody<'a> {
     #[serde(borrow)]
-    points: Vec<BackfillPoint<'a>>,
+    points: BoundedList<PointVectors<'a>>,
     shard_key: Option<ShardKey>,
-    update_filter: Unsupported,
+    update_filter: Option<JsonFilter>,
 }
 
-fn parse_backfill(body: &[u8]) -> Result<ParsedWrite> {
-    let body: BackfillBody = parse_json(body)?;
-    let mut vectors = Vec::with_capacity(body.points.len());
+fn parse_vector_update(context: &Context) -> Result<ParsedWrite> {
+    let body: VectorUpdateBody = context.parse_body()?;
+    let items = body.points.into_iter().map(PointVectors::into_item_vectors);
+    let update = UpdateVectors {
+        items: items.collect::<Result<_>>()?,
+        condition: body.update_filter.map(Into::into),
+    };
+    Ok((body.shard_key, Operation::UpdateVectors(update)))
+}
+
+pub async fn update_vectors(context: Context) -> HttpResult {
+    write_body(context, parse_vector_update).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BackfillBody<'a> {
+    #[serde(borrow)]
+    points: BoundedList<BackfillPoint<'a>>,
+    shard_key: Option<ShardKey>,
+}
+
+fn parse_backfill(context: &Context) -> Result<ParsedWrite> {
+    let body: BackfillBody = context.parse_body()?;
+    let mut vectors = Vec::new();
     for point in body.points {
         vectors.extend(point.into_vectors()?);
     }

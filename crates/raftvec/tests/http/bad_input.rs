@@ -32,7 +32,7 @@ async fn bad_vector_in_a_batch_stores_nothing_on_any_shard() {
         api.send(UPSERT, body)
             .await
             .assert_error(400, &[item, problem]);
-        api.send(QUERY, format!(r#"{{"query": {vector}}}"#))
+        api.send(QUERY, format!(r#"{{"query": {{"nearest": {vector}}}}}"#))
             .await
             .assert_error(400, &[problem]);
     }
@@ -100,13 +100,13 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
         (UPSERT, r#"{"points": [{"id": 9, "vector": {}}]}"#, "id 9"),
         (
             UPSERT,
-            r#"{"points": [], "update_filter": {"must": []}}"#,
+            r#"{"points": [], "update_filter": {"mustt": []}}"#,
             "update_filter",
         ),
         (
             UPSERT,
-            r#"{"points": [], "update_mode": "insert_only"}"#,
-            "insert_only",
+            r#"{"points": [], "update_mode": "replace_only"}"#,
+            "replace_only",
         ),
         (UPSERT, r#"{"points": [], "shard_key": "acme"}"#, "acme"),
         (
@@ -116,7 +116,7 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
         ),
         (UPSERT, r#"{"points": [{"id": 9, "vector": [1, 1]}"#, "EOF"),
         (
-            "PUT /collections/c/points/vectors",
+            "POST /raftvec/collections/c/backfill",
             r#"{"points": [{"id": 1, "vector": [1, 1]}]}"#,
             "version is missing",
         ),
@@ -147,7 +147,11 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
             r#"{"filter": {"must": [{"has_id": null}]}}"#,
             "has_id",
         ),
-        (QUERY, r#"{"query": {"nearest": [1, 1], "mmr": {}}}"#, "mmr"),
+        (
+            QUERY,
+            r#"{"query": {"nearest": [1, 1], "mmr": {"diversity": 2}}}"#,
+            "mmr.diversity is 2",
+        ),
         (QUERY, r#"{"query": {"fusion": "rrf"}}"#, "fusion"),
         (
             QUERY,
@@ -180,9 +184,9 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
     api.send(UPSERT, json!({"points": [large_point]}))
         .await
         .assert_error(400, &["id 9", "payload size"]);
-    api.send("POST /collections/c/points/payload", "")
+    api.send("POST /collections/c/points/recommend", "")
         .await
-        .assert_error(405, &["points/payload", "not supported"]);
+        .assert_error(405, &["points/recommend", "not supported"]);
     api.send("GET /aliases", "")
         .await
         .assert_error(404, &["/aliases", "not supported"]);

@@ -5,6 +5,7 @@ mod commands;
 mod configuration;
 mod credentials;
 mod overload;
+mod permissions;
 mod rolling_restart;
 
 use anyhow::{Result, ensure};

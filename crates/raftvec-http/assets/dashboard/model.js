@@ -1,0 +1,98 @@
+// Derives what the page shows from responses of GET /raftvec/cluster.
+
+const LATENCY_WINDOW_MS = 10_000;
+const OPERATIONS = ["read", "write"];
+
+export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
+
+const getReplicaKey = (nodeId, collection, shardIndex) => `${nodeId}/${shardIndex}/${collection}`;
+
+/** Returns the request rate and latency percentiles of some replicas, or null without requests. */
+export function summarizeLatency(replicas, operation) {
+  const buckets = replicas.flatMap((replica) => replica.rates[operation] ?? []);
+  const rate = sumValues(buckets.map((bucket) => bucket.rate));
+  if (rate === 0) return null;
+  buckets.sort((left, right) => left.boundMs - right.boundMs);
+  const findPercentile = (fraction) => {
+    let cumulativeRate = 0;
+    return buckets.find((bucket) => (cumulativeRate += bucket.rate) >= fraction * rate).boundMs;
+  };
+  return { rate, p50Ms: findPercentile(0.5), p99Ms: findPercentile(0.99) };
+}
+
+/** Returns the lowest measured recall of some replicas, or null if none has a graph. */
+export function findLowestRecall(replicas) {
+  const recalls = replicas.flatMap((replica) => replica.measured_recall ?? []);
+  return recalls.length > 0 ? Math.min(...recalls) : null;
+}
+
+export const isServing = (replica) => replica.phase === "serving";
+
+function getShardState(replicas) {
+  const servingCount = replicas.filter(isServing).length;
+  if (2 * servingCount <= replicas.length) return "failed";
+  return servingCount < replicas.length ? "degraded" : "healthy";
+}
+
+export class ClusterModel {
+  /** Recent statuses by replica key, oldest first. */
+  #samples = new Map();
+
+  /** Replaces `nodes`, `replicas` and `collections` with those of a new status. */
+  applyStatus(status, timeMs) {
+    const replicasByKey = new Map();
+    const samples = new Map();
+    this.nodes = status.nodes.map(({ node, replicas, ...nodeStatus }) => ({
+      ...node,
+      ...nodeStatus,
+      replicas: replicas.map((replica) => {
+        const key = getReplicaKey(node.id, replica.collection, replica.shard_index);
+        samples.set(key, appendSample(this.#samples.get(key) ?? [], { replica, timeMs }));
+        const rates = computeRates(samples.get(key));
+        replicasByKey.set(key, { ...replica, nodeName: node.name, rates });
+        return replicasByKey.get(key);
+      }),
+    }));
+    this.#samples = samples;
+    this.replicas = [...replicasByKey.values()];
+
+    const nodesById = new Map(this.nodes.map((node) => [node.id, node]));
+    const findReplica = (nodeId, collection, shardIndex) =>
+      replicasByKey.get(getReplicaKey(nodeId, collection, shardIndex)) ?? {
+        nodeName: nodesById.get(nodeId)?.name,
+        phase: nodesById.get(nodeId)?.reachable ? "starting" : "down",
+        rates: {},
+      };
+    this.collections = status.collections.map(({ spec, shards }) => ({
+      name: spec.name,
+      shards: shards.map(({ node_ids }, index) => {
+        const replicas = node_ids.map((nodeId) => findReplica(nodeId, spec.name, index));
+        return { index, replicas, state: getShardState(replicas) };
+      }),
+    }));
+    this.catalogLeader = nodesById.get(status.catalog_leader_node_id);
+  }
+}
+
+/** Keeps the previous sample whatever its age, because a background tab polls rarely. */
+function appendSample(samples, sample) {
+  const isKept = ({ timeMs }, index) =>
+    index === samples.length - 1 || sample.timeMs - timeMs < LATENCY_WINDOW_MS;
+  return [...samples.filter(isKept), sample];
+}
+
+/** Returns the requests per second in each latency bucket, by operation. */
+function computeRates(samples) {
+  const [first, last] = [samples[0], samples.at(-1)];
+  if (first === last) return {};
+  const durationS = (last.timeMs - first.timeMs) / 1000;
+  const listBuckets = (field) =>
+    Object.entries(last.replica[field]).map(([boundUs, count]) => ({
+      boundMs: boundUs / 1000,
+      // A restart resets the counts.
+      rate: Math.max(0, count - (first.replica[field][boundUs] ?? 0)) / durationS,
+    }));
+  return Object.fromEntries(
+    OPERATIONS.map((operation) => [operation, listBuckets(`${operation}_latency_counts`)]),
+  );
+}

@@ -1,0 +1,1163 @@
+openapi: 3.1.0
+info:
+  title: raftvec
+  version: 0.1.0
+  description: >-
+    A subset of Qdrant's REST API, and routes under /raftvec/ for what Qdrant lacks. A point is an
+    item, a named vector is a generation, and a shard key is a tenant. Any node takes any request.
+    Qdrant's settings for speed are accepted and ignored, and are not listed here.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security: [{ApiKey: []}, {Bearer: []}, {}]
+
+paths:
+  /:
+    get:
+      operationId: get_version
+      summary: The version of raftvec, and of the Qdrant API that it follows
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections:
+    get:
+      operationId: list_collections
+      summary: List the collections
+      responses:
+        "200": {$ref: "#/components/responses/Collections"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    put:
+      operationId: create_collection
+      summary: Create a collection
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/CreateCollection"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Boolean"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: get_collection
+      summary: Configuration and counts
+      parameters: &read_parameters
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Tenant"
+        - $ref: "#/components/parameters/Routing"
+        - $ref: "#/components/parameters/MaxStaleness"
+      responses:
+        "200": {$ref: "#/components/responses/CollectionInfo"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_collection
+      summary: Delete a collection, and return whether it existed
+      responses:
+        "200": {$ref: "#/components/responses/Boolean"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/exists:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    get:
+      operationId: check_collection_exists
+      summary: Whether the collection exists
+      responses:
+        "200": {$ref: "#/components/responses/Existence"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/index:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    put:
+      operationId: create_payload_index
+      summary: Index a payload field, for all tenants
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/CreateIndex"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/index/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    delete:
+      operationId: drop_payload_index
+      summary: Drop the index of a payload field
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/shards:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    put:
+      operationId: create_shard_key
+      summary: Optional, since a tenant exists from its first write
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ShardKeyRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Boolean"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_shard_keys
+      summary: List the tenants that have items
+      parameters: *read_parameters
+      responses:
+        "200": {$ref: "#/components/responses/ShardKeys"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/shards/delete:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: delete_shard_key
+      summary: Delete a tenant's items
+      parameters: &write_parameters
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Tenant"
+        - $ref: "#/components/parameters/Routing"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ShardKeyRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Boolean"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/vectors/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: add_named_vector
+      summary: Add an inactive generation
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/AddNamedVector"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: drop_named_vector
+      summary: Drop an inactive generation
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    put:
+      operationId: upsert_points
+      summary: Insert or replace whole items
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Upsert"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: retrieve_points
+      summary: Get the live items among some ids
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Retrieve"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: get_point
+      summary: Get one item by id
+      parameters: *read_parameters
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/vectors:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    put:
+      operationId: update_vectors
+      summary: Replace some vectors of existing items
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/UpdateVectors"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/payload:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: set_payload
+      summary: Set some payload fields
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SetPayload"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: overwrite_payload
+      summary: Replace whole payloads
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/OverwritePayload"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/payload/delete:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: delete_payload_keys
+      summary: Remove some payload fields
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeletePayloadKeys"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/payload/clear:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: clear_payload
+      summary: Remove whole payloads
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Selection"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/delete:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: delete_points
+      summary: Delete items
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Selection"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/scroll:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: scroll_points
+      summary: List items in id order
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Scroll"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/count:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: count_points
+      summary: Count items exactly
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Count"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Count"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/query:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: query_points
+      summary: Find the nearest items
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/query/batch:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: query_batch
+      summary: Run several queries
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/QueryBatch"}}}
+      responses:
+        "200": {$ref: "#/components/responses/QueryBatch"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/search:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: search_points
+      summary: The query route of older Qdrant clients
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Search"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/search/batch:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: search_batch
+      summary: The batch route of older Qdrant clients
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SearchBatch"}}}
+      responses:
+        "200": {$ref: "#/components/responses/SearchBatch"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/tenants:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    get:
+      operationId: list_tenants
+      summary: Each tenant's item count and coverage
+      parameters: *read_parameters
+      responses:
+        "200": {$ref: "#/components/responses/Tenants"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/tenants/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: declare_tenant
+      summary: Spread a large tenant over shards, before its first write
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeclareTenant"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Layout"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_tenant
+      summary: Delete a tenant's items
+      parameters: *write_parameters
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/rename-generation:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: rename_generation
+      summary: Name the unnamed generation
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Name"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/generations:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    get:
+      operationId: get_coverage
+      summary: Each generation's coverage
+      parameters: *read_parameters
+      responses:
+        "200": {$ref: "#/components/responses/Coverage"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/generations/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: add_generation
+      summary: Add an inactive generation
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/VectorParameters"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: drop_generation
+      summary: Drop an inactive generation
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/generations/{name}/missing:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: list_missing_points
+      summary: List the items that lack a vector of the generation
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/PageRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/generations/{name}/activate:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: activate_generation
+      summary: Require the generation in upserts. It needs full coverage
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TenantScope"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/generations/{name}/deactivate:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: deactivate_generation
+      summary: Let upserts omit the generation
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TenantScope"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/collections/{collection}/backfill:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: backfill_vectors
+      summary: Attach vectors to the items that are still at the given versions
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Backfill"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Update"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/topology:
+    get:
+      operationId: get_topology
+      summary: The nodes and their addresses
+      responses:
+        "200": {$ref: "#/components/responses/Topology"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/cluster:
+    get:
+      operationId: get_cluster_status
+      summary: Nodes, replicas, placement and replica moves
+      responses:
+        "200": {$ref: "#/components/responses/ClusterStatus"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/cluster/init:
+    post:
+      operationId: init_cluster
+      summary: Form a cluster from the waiting nodes
+      responses:
+        "200": {$ref: "#/components/responses/Initialization"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/cluster/force-rejoin:
+    post:
+      operationId: force_rejoin
+      summary: Rejoin without an unreachable voter. It may lose acknowledged writes
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ForceRejoin"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ForceRejoin"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/cluster/nodes/{name}/drain:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: drain_node
+      summary: Move every replica off a node
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Drain"}
+        default: {$ref: "#/components/responses/Error"}
+  /raftvec/cluster/nodes/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    delete:
+      operationId: remove_node
+      summary: Remove a node that holds no replica
+      responses:
+        "200": {$ref: "#/components/responses/Boolean"}
+        default: {$ref: "#/components/responses/Error"}
+  /livez:
+    get:
+      operationId: check_liveness
+      security: []
+      responses: {"200": {description: The process answers}}
+  /readyz:
+    get:
+      operationId: check_readiness
+      security: []
+      responses:
+        "200": {description: The node knows its placement and all its replicas serve}
+        "503": {description: The node is not ready}
+  /metrics:
+    get:
+      operationId: get_metrics
+      responses:
+        "200": {description: Metrics in the OpenMetrics text format}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    ApiKey: {type: apiKey, in: header, name: api-key}
+    Bearer: {type: http, scheme: bearer}
+
+  parameters:
+    Collection: {name: collection, in: path, required: true, schema: {type: string}}
+    Name:
+      name: name
+      in: path
+      required: true
+      description: The payload key, generation, id, tenant or node that the route applies to
+      schema: {type: string}
+    Timeout: {name: timeout, in: query, description: In seconds, schema: {type: integer, minimum: 1}}
+    MaxStaleness:
+      name: max_staleness_ms
+      in: query
+      description: A read with a session token may miss other sessions' writes of this age
+      schema: {type: integer, default: 2000}
+    Session:
+      name: x-raftvec-session
+      in: header
+      description: Session tokens, separated by commas. A read without one is linearizable
+      schema: {type: string}
+    Tenant:
+      name: x-raftvec-tenant
+      in: header
+      description: Replaces shard_key
+      schema: {type: string}
+    Routing:
+      name: x-raftvec-routing
+      in: header
+      description: The replicas of the receiving node answer or refuse
+      schema: {enum: [local]}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Identical requests with the same key apply once
+      schema: {type: string}
+
+  headers:
+    Session: {description: The advanced session token, schema: {type: string}}
+    Generation: {description: The generation that answered, schema: {type: string}}
+
+  responses:
+    Error:
+      description: After 4xx or 503 a write will never apply. After 504 its outcome is unknown
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Version:
+      description: Success
+      content: {application/json: {schema: {$ref: "#/components/schemas/Version"}}}
+    Boolean:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {type: boolean}}
+    Collections:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/CollectionsResult"}}
+    CollectionInfo:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/CollectionInfo"}}
+    Existence:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/ExistenceResult"}}
+    ShardKeys:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/ShardKeysResult"}}
+    Update:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/UpdateResult"}}
+    Record:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/Record"}}
+    Records:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {type: array, items: {$ref: "#/components/schemas/Record"}}}
+    Page:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/PageResult"}}
+    Count:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/CountResult"}}
+    Query:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+        x-raftvec-generation: {$ref: "#/components/headers/Generation"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/QueryResult"}}
+    QueryBatch:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+        x-raftvec-generation: {$ref: "#/components/headers/Generation"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {type: array, items: {$ref: "#/components/schemas/QueryResult"}}}
+    SearchBatch:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {type: array, items: {type: array, items: {$ref: "#/components/schemas/Record"}}}}
+    Tenants:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/TenantsResult"}}
+    Coverage:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/Coverage"}}
+    Layout:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/LayoutResult"}}
+    Topology:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/TopologyResult"}}
+    ClusterStatus:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/ClusterStatus"}}
+    Initialization:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/InitializationResult"}}
+    ForceRejoin:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/ForceRejoinResult"}}
+    Drain:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/DrainResult"}}
+
+  schemas:
+    Id:
+      description: All spellings of a UUID are the same id
+      anyOf: [{type: integer, minimum: 0}, {type: string, minLength: 1, maxLength: 1024}]
+    ShardKey:
+      description: A tenant. An integer is the same tenant as its decimal string
+      anyOf: [{type: string, minLength: 1, maxLength: 255}, {type: integer, minimum: 0}]
+    Vector: {type: array, items: {type: number}, minItems: 1, maxItems: 4096}
+    Vectors:
+      description: A vector of the unnamed generation, or vectors by generation
+      anyOf:
+        - $ref: "#/components/schemas/Vector"
+        - {type: object, additionalProperties: {$ref: "#/components/schemas/Vector"}}
+    Conditions:
+      anyOf:
+        - $ref: "#/components/schemas/Condition"
+        - {type: array, items: {$ref: "#/components/schemas/Condition"}}
+    Condition:
+      anyOf:
+        - $ref: "#/components/schemas/MatchCondition"
+        - $ref: "#/components/schemas/RangeCondition"
+        - $ref: "#/components/schemas/HasIdCondition"
+        - $ref: "#/components/schemas/HasVectorCondition"
+        - $ref: "#/components/schemas/IsEmptyCondition"
+        - $ref: "#/components/schemas/Filter"
+    MatchValue: {type: [string, integer, boolean]}
+    PayloadSelector:
+      anyOf:
+        - {type: boolean}
+        - {type: array, items: {type: string}}
+        - {type: object, required: [include], properties: {include: {type: array, items: {type: string}}}}
+        - {type: object, required: [exclude], properties: {exclude: {type: array, items: {type: string}}}}
+    Origin:
+      description: A vector, or the id of an item whose vector is used
+      anyOf: [{$ref: "#/components/schemas/Vector"}, {$ref: "#/components/schemas/Id"}]
+    Name:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+    TenantScope:
+      type: object
+      properties:
+        shard_key: {$ref: "#/components/schemas/ShardKey"}
+    Filter:
+      type: object
+      properties:
+        must: {$ref: "#/components/schemas/Conditions"}
+        should: {$ref: "#/components/schemas/Conditions"}
+        must_not: {$ref: "#/components/schemas/Conditions"}
+      additionalProperties: false
+    Match:
+      type: object
+      properties:
+        value: {$ref: "#/components/schemas/MatchValue"}
+        any: {type: array, items: {$ref: "#/components/schemas/MatchValue"}}
+        except: {type: array, items: {$ref: "#/components/schemas/MatchValue"}}
+    MatchCondition:
+      type: object
+      required: [key, match]
+      properties:
+        key: {type: string}
+        match: {$ref: "#/components/schemas/Match"}
+    Range:
+      type: object
+      properties:
+        gt: {type: number}
+        gte: {type: number}
+        lt: {type: number}
+        lte: {type: number}
+    RangeCondition:
+      type: object
+      required: [key, range]
+      properties:
+        key: {type: string}
+        range: {$ref: "#/components/schemas/Range"}
+    HasIdCondition:
+      type: object
+      required: [has_id]
+      properties:
+        has_id: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    HasVectorCondition:
+      type: object
+      required: [has_vector]
+      properties:
+        has_vector: {type: string}
+    IsEmptyCondition:
+      type: object
+      required: [is_empty]
+      properties:
+        is_empty: {type: object, required: [key], properties: {key: {type: string}}}
+    VectorParameters:
+      type: object
+      required: [size, distance]
+      properties:
+        size: {type: integer, minimum: 1, maximum: 4096}
+        distance: {enum: [Cosine, Dot, Euclid]}
+    CreateCollection:
+      type: object
+      required: [vectors]
+      properties:
+        vectors:
+          anyOf:
+            - $ref: "#/components/schemas/VectorParameters"
+            - {type: object, additionalProperties: {$ref: "#/components/schemas/VectorParameters"}}
+        shard_number: {type: integer, minimum: 1, maximum: 1024}
+        replication_factor: {type: integer, minimum: 1, maximum: 7}
+        sharding_method: {enum: [auto, custom], description: custom gives every item a tenant}
+    FieldType: {enum: [keyword, integer, float, bool, uuid]}
+    CreateIndex:
+      type: object
+      required: [field_name, field_schema]
+      properties:
+        field_name: {type: string}
+        field_schema:
+          anyOf:
+            - $ref: "#/components/schemas/FieldType"
+            - {type: object, required: [type], properties: {type: {$ref: "#/components/schemas/FieldType"}}}
+    ShardKeyRequest:
+      type: object
+      required: [shard_key]
+      properties:
+        shard_key: {$ref: "#/components/schemas/ShardKey"}
+        shards_number: {type: integer}
+    AddNamedVector:
+      type: object
+      required: [dense]
+      properties:
+        dense: {$ref: "#/components/schemas/VectorParameters"}
+    PointVectors:
+      type: object
+      required: [id, vector]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        vector: {$ref: "#/components/schemas/Vectors"}
+    Point:
+      allOf: [{$ref: "#/components/schemas/PointVectors"}]
+      type: object
+      properties:
+        payload: {type: [object, "null"]}
+    BackfillPoint:
+      allOf: [{$ref: "#/components/schemas/PointVectors"}]
+      type: object
+      required: [version]
+      properties:
+        version: {type: integer}
+    VectorList: {type: array, items: {$ref: "#/components/schemas/Vector"}}
+    Batch:
+      type: object
+      required: [ids, vectors]
+      properties:
+        ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        vectors:
+          anyOf:
+            - $ref: "#/components/schemas/VectorList"
+            - {type: object, additionalProperties: {$ref: "#/components/schemas/VectorList"}}
+        payloads: {type: array, items: {type: [object, "null"]}}
+    Upsert:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}]
+      type: object
+      properties:
+        points: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        batch: {$ref: "#/components/schemas/Batch"}
+        update_filter: {$ref: "#/components/schemas/Filter"}
+        update_mode: {enum: [upsert, insert_only, update_only]}
+      oneOf: [{required: [points]}, {required: [batch]}]
+    UpdateVectors:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}]
+      type: object
+      required: [points]
+      properties:
+        points: {type: array, items: {$ref: "#/components/schemas/PointVectors"}}
+        update_filter: {$ref: "#/components/schemas/Filter"}
+    Backfill:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}]
+      type: object
+      required: [points]
+      properties:
+        points: {type: array, items: {$ref: "#/components/schemas/BackfillPoint"}}
+    Selection:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}]
+      type: object
+      properties:
+        points: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        filter: {$ref: "#/components/schemas/Filter"}
+      oneOf: [{required: [points]}, {required: [filter]}]
+    OverwritePayload:
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      type: object
+      required: [payload]
+      properties:
+        payload: {type: object}
+    SetPayload:
+      allOf: [{$ref: "#/components/schemas/OverwritePayload"}]
+      type: object
+      properties:
+        key: {type: string, description: Dotted path of the object that gets the fields}
+    DeletePayloadKeys:
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {type: string}}
+    Projection:
+      type: object
+      properties:
+        with_payload: {$ref: "#/components/schemas/PayloadSelector"}
+        with_vector: {anyOf: [{type: boolean}, {type: array, items: {type: string}}]}
+    Retrieve:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}, {$ref: "#/components/schemas/Projection"}]
+      type: object
+      required: [ids]
+      properties:
+        ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    PageRequest:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}]
+      type: object
+      properties:
+        offset: {$ref: "#/components/schemas/Id"}
+        limit: {type: integer, minimum: 1, maximum: 100000}
+    Scroll:
+      allOf: [{$ref: "#/components/schemas/PageRequest"}, {$ref: "#/components/schemas/Projection"}]
+      type: object
+      properties:
+        filter: {$ref: "#/components/schemas/Filter"}
+    Count:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}]
+      type: object
+      properties:
+        filter: {$ref: "#/components/schemas/Filter"}
+    QueryOptions:
+      allOf: [{$ref: "#/components/schemas/TenantScope"}, {$ref: "#/components/schemas/Projection"}]
+      type: object
+      properties:
+        filter: {$ref: "#/components/schemas/Filter"}
+        limit: {type: integer, minimum: 1, maximum: 1000}
+        offset: {type: integer}
+        score_threshold: {type: number}
+        params: {type: object, properties: {exact: {type: boolean}}}
+    Mmr:
+      type: object
+      properties:
+        diversity: {type: number, minimum: 0, maximum: 1, default: 0.5}
+        candidates_limit: {type: integer, minimum: 1, maximum: 1000}
+    Nearest:
+      type: object
+      required: [nearest]
+      properties:
+        nearest: {$ref: "#/components/schemas/Origin"}
+        mmr: {$ref: "#/components/schemas/Mmr"}
+    Query:
+      allOf: [{$ref: "#/components/schemas/QueryOptions"}]
+      type: object
+      properties:
+        query:
+          anyOf:
+            - $ref: "#/components/schemas/Origin"
+            - $ref: "#/components/schemas/Nearest"
+        using: {type: string, description: The generation of the query}
+    QueryBatch:
+      type: object
+      required: [searches]
+      properties:
+        searches: {type: array, items: {$ref: "#/components/schemas/Query"}}
+    NamedVector:
+      allOf: [{$ref: "#/components/schemas/Name"}]
+      type: object
+      required: [vector]
+      properties:
+        vector: {$ref: "#/components/schemas/Vector"}
+    Search:
+      allOf: [{$ref: "#/components/schemas/QueryOptions"}]
+      type: object
+      required: [vector]
+      properties:
+        vector:
+          anyOf:
+            - $ref: "#/components/schemas/Vector"
+            - $ref: "#/components/schemas/NamedVector"
+    SearchBatch:
+      type: object
+      required: [searches]
+      properties:
+        searches: {type: array, items: {$ref: "#/components/schemas/Search"}}
+    DeclareTenant:
+      type: object
+      required: [expected_item_count]
+      properties:
+        expected_item_count: {type: integer}
+    Drain:
+      type: object
+      properties:
+        cancel: {type: boolean}
+    ForceRejoin:
+      type: object
+      required: [accept_data_loss]
+      properties:
+        collection: {type: string, description: Absent selects the catalog}
+        shard_index: {type: integer, description: Absent selects every shard}
+        accept_data_loss: {const: true}
+    Envelope:
+      type: object
+      required: [result, status, time]
+      properties:
+        result: {}
+        status: {const: ok}
+        time: {type: number, description: In seconds}
+    Error:
+      type: object
+      required: [status]
+      properties:
+        status: {$ref: "#/components/schemas/ErrorStatus"}
+    ErrorStatus:
+      type: object
+      required: [error, code]
+      properties:
+        error: {type: string}
+        code: {type: string}
+        missing_count: {type: integer}
+        unfinished_shard_indexes: {type: array, items: {type: integer}}
+    Version:
+      type: object
+      required: [title, version, raftvec_version]
+      properties:
+        title: {type: string}
+        version: {type: string}
+        raftvec_version: {type: string}
+    Record:
+      type: object
+      required: [id, version]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        version: {type: integer}
+        score: {type: number}
+        payload: {type: object}
+        vector: {$ref: "#/components/schemas/Vectors"}
+    PayloadIndex:
+      type: object
+      required: [data_type, points]
+      properties:
+        data_type: {$ref: "#/components/schemas/FieldType"}
+        points: {type: integer}
+    CollectionInfo:
+      type: object
+      required: [status, points_count, indexed_vectors_count, payload_schema, config]
+      properties:
+        status: {enum: [green, yellow], description: yellow while vectors wait to be linked}
+        points_count: {type: integer}
+        indexed_vectors_count: {type: integer}
+        payload_schema: {type: object, additionalProperties: {$ref: "#/components/schemas/PayloadIndex"}}
+        config: {type: object, properties: {params: {$ref: "#/components/schemas/CreateCollection"}}}
+    GenerationStatus:
+      allOf: [{$ref: "#/components/schemas/VectorParameters"}]
+      type: object
+      required: [active, missing_count, unlinked_count]
+      properties:
+        active: {type: boolean}
+        missing_count: {type: integer}
+        unlinked_count: {type: integer}
+    Coverage:
+      type: object
+      required: [item_count, generations]
+      properties:
+        name: {type: string, description: The tenant}
+        item_count: {type: integer}
+        generations: {type: object, additionalProperties: {$ref: "#/components/schemas/GenerationStatus"}}
+    Node:
+      type: object
+      required: [id, name, rack, http_address, grpc_address, peer_address]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        rack: {type: string}
+        http_address: {type: string}
+        grpc_address: {type: string}
+        peer_address: {type: string}
+    ClusterStatus: {type: object, description: The message ClusterStatus of cluster.proto}
+    CollectionsResult:
+      type: object
+      required: [collections]
+      properties:
+        collections: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    ExistenceResult:
+      type: object
+      required: [exists]
+      properties:
+        exists: {type: boolean}
+    ShardKeysResult:
+      type: object
+      required: [shard_keys]
+      properties:
+        shard_keys: {type: array, items: {type: object, properties: {key: {type: string}}}}
+    UpdateResult:
+      type: object
+      required: [status, affected_count]
+      properties:
+        status: {const: completed}
+        affected_count: {type: integer}
+    PageResult:
+      type: object
+      required: [points, next_page_offset]
+      properties:
+        points: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        next_page_offset: {anyOf: [{$ref: "#/components/schemas/Id"}, {type: "null"}]}
+    CountResult:
+      type: object
+      required: [count]
+      properties:
+        count: {type: integer}
+    QueryResult:
+      type: object
+      required: [points]
+      properties:
+        points: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        generation: {type: string}
+    TenantsResult:
+      type: object
+      required: [tenants]
+      properties:
+        tenants: {type: array, items: {$ref: "#/components/schemas/Coverage"}}
+    LayoutResult:
+      type: object
+      required: [shard_indexes]
+      properties:
+        shard_indexes: {type: array, items: {type: integer}}
+    TopologyResult:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    InitializationResult:
+      type: object
+      required: [cluster_id, node_count, already_initialized]
+      properties:
+        cluster_id: {type: string}
+        node_count: {type: integer}
+        already_initialized: {type: boolean}
+    ForceRejoinResult:
+      type: object
+      required: [replica_count]
+      properties:
+        replica_count: {type: integer}
+    DrainResult:
+      type: object
+      required: [remaining_replica_count]
+      properties:
+        remaining_replica_count: {type: integer}

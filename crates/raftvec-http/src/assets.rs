@@ -1,0 +1,59 @@
+//! The files that are embedded in the binary.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+/// The path, content type and text of each file.
+const ASSETS: [(&str, &str, &str); 6] = [
+    (
+        "/openapi.yaml",
+        "application/yaml",
+        include_str!("../assets/openapi.yaml"),
+    ),
+    (
+        "/dashboard",
+        "text/html; charset=utf-8",
+        include_str!("../assets/dashboard/index.html"),
+    ),
+    (
+        "/dashboard/style.css",
+        "text/css",
+        include_str!("../assets/dashboard/style.css"),
+    ),
+    (
+        "/dashboard/model.js",
+        "text/javascript",
+        include_str!("../assets/dashboard/model.js"),
+    ),
+    (
+        "/dashboard/view.js",
+        "text/javascript",
+        include_str!("../assets/dashboard/view.js"),
+    ),
+    (
+        "/dashboard/page.js",
+        "text/javascript",
+        include_str!("../assets/dashboard/page.js"),
+    ),
+];
+
+/// The dashboard holds an API key and shows users' names for things. The browser therefore refuses
+/// other origins, inline scripts, and any API that parses a string as HTML.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+/// Builds the routes of the dashboard and the OpenAPI document. They hold no data of the cluster,
+/// so they need no API key.
+pub fn build_asset_routes() -> Router {
+    ASSETS
+        .into_iter()
+        .fold(Router::new(), |router, (path, content_type, text)| {
+            let headers = [
+                (header::CONTENT_TYPE, content_type),
+                (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+                (header::CACHE_CONTROL, "no-cache"),
+            ];
+            router.route(path, get((headers, text)))
+        })
+}

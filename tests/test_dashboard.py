@@ -1,0 +1,118 @@
+"""The dashboard in Chromium, on a cluster with API keys."""
+
+import re
+import shutil
+
+import numpy as np
+import pytest
+from local_cluster import TIMEOUT_S, run_cluster, wait_until
+from playwright.sync_api import expect, sync_playwright
+
+MARKUP = "<img src=x onerror=alert(1)>&amp;\"'"
+PATH = f"/collections/{MARKUP}"
+DIMENSION = 64
+ITEM_COUNT = 30_000
+
+expect.set_options(timeout=TIMEOUT_S * 1000)
+
+
+@pytest.fixture(scope="module")
+def nodes(binary, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("dashboard")
+    key_path = directory / "api-keys"
+    key_path.write_text('admin {"role": "admin"}\nviewer {"role": "read-only"}\n')
+    # The limit makes a transfer last for several refreshes of the page.
+    arguments = [f"--api-key-file={key_path}", "--max-transfer-mbit-s=8", "--recovery-budget-ms=1"]
+    with run_cluster(
+        binary, directory, racks=["r1", "r2", MARKUP], arguments=arguments, admin_key="admin"
+    ) as cluster:
+        yield cluster.nodes
+
+
+@pytest.fixture(scope="module", autouse=True)
+def admin(nodes):
+    """Loads a collection that is large enough for a graph, and adds an empty generation."""
+    parameters = {"size": DIMENSION, "distance": "Euclid"}
+    generator = np.random.default_rng(1)
+    vectors = generator.random((ITEM_COUNT, 4)) @ generator.random((4, DIMENSION))
+    batch = {"ids": list(range(ITEM_COUNT)), "vectors": {"v1": vectors.round(3).tolist()}}
+    with nodes[0].connect("admin") as client:
+        client.put(PATH, json={"vectors": {"v1": parameters}}).raise_for_status()
+        client.put(f"{PATH}/points", json={"batch": batch}).raise_for_status()
+        client.put(f"/raftvec{PATH}/generations/{MARKUP}", json=parameters).raise_for_status()
+        yield client
+
+
+def enter_key(page, key):
+    page.get_by_label("API key").fill(key)
+    page.get_by_role("button", name="Connect").click()
+
+
+@pytest.fixture
+def page(nodes):
+    """The dashboard. It must raise no error, and send only GET requests, only to its own node."""
+    executable_path = shutil.which("chromium")
+    assert executable_path, "chromium is not on PATH"
+    errors, requests = [], []
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable_path).new_page()
+        page.on("pageerror", lambda error: errors.append(error.message))
+        page.on("request", lambda request: requests.append(f"{request.method} {request.url}"))
+        page.goto(f"{nodes[0].url}/dashboard")
+        yield page
+    assert not errors
+    assert all(request.startswith(f"GET {nodes[0].url}/") for request in requests)
+    assert not any("viewer" in request for request in requests)
+
+
+def test_key_is_requested_once(page):
+    enter_key(page, "unknown")
+    expect(page.get_by_role("alert")).to_contain_text("the API key is not valid")
+    expect(page.get_by_role("main")).to_be_empty()
+    enter_key(page, "viewer")
+    expect(page.get_by_label("Reachable nodes")).to_contain_text("3 of 3")
+    page.reload()
+    expect(page.get_by_label("Healthy shards")).to_contain_text("1 of 1")
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_names_stay_text(page):
+    enter_key(page, "viewer")
+    expect(page.get_by_role("heading", name=f"Collection {MARKUP}")).to_be_visible()
+    for table in ["Nodes by rack", "Generations"]:
+        expect(page.get_by_label(table)).to_contain_text(MARKUP)
+    expect(page.locator("img")).to_have_count(0)
+
+
+def test_coverage_recall_and_latency_are_shown(page, admin):
+    enter_key(page, "viewer")
+    rows = page.get_by_label("Generations").get_by_role("row")
+    expect(rows.filter(has_text="v1")).to_contain_text("30,000 of 30,000 items")
+    expect(rows.filter(has_text="inactive")).to_contain_text("Euclid0 of 30,000 items")
+    expect(page.get_by_label("Measured recall")).to_contain_text(re.compile(r"0\.9\d\d|1\.000"))
+
+    def query_and_find_latency():
+        admin.post(f"{PATH}/points/query", json={"query": 1, "using": "v1"}).raise_for_status()
+        admin.post(f"{PATH}/points/delete", json={"points": [ITEM_COUNT]}).raise_for_status()
+        tiles = [page.get_by_label(label).inner_text() for label in ["Read p99", "Write p99"]]
+        return all(re.search(r"median [\d.,]+ ms", text) for text in tiles)
+
+    wait_until(query_and_find_latency)
+
+
+def test_failure_and_recovery_are_shown(page, nodes):
+    enter_key(page, "viewer")
+    for node in nodes[1:]:
+        node.kill()
+    expect(page.get_by_label("Nodes by rack")).to_contain_text("n3 down")
+    expect(page.get_by_label("Healthy shards")).to_contain_text("1 without a majority")
+    expect(page.get_by_role("main")).to_contain_text("Coverage is unavailable")
+
+    nodes[1].start()
+    nodes[1].wait_until_ready()
+    shutil.rmtree(nodes[2].data_directory)
+    nodes[2].start()
+    progress = re.compile(r"n3.*transferring.*[\d.]+ of [\d.]+ MB")
+    expect(page.get_by_label("Recovering replicas")).to_contain_text(progress)
+    expect(page.get_by_label("Healthy shards")).to_contain_text("1 of 1")
+    expect(page.get_by_label("Recovering replicas")).to_be_hidden()
