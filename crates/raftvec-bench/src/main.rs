@@ -12,6 +12,7 @@ mod qdrant;
 mod rack;
 mod recovery;
 mod report;
+mod scale;
 mod search;
 mod shard_scenario;
 mod snapshot;
@@ -37,6 +38,8 @@ enum Command {
     Faults(faults::Faults),
     /// Restart a rack of nodes behind one capped link that queries share
     Rack(rack::Rack),
+    /// Run a whole deployment with many shards and tenants through node and rack outages
+    Scale(scale::Scale),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -45,6 +48,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Compare(comparison) => comparison.run(),
         Command::Faults(scenario) => scenario.run(),
         Command::Rack(scenario) => scenario.run(),
+        Command::Scale(scenario) => scenario.run(),
     }
 }
 

@@ -103,7 +103,7 @@ impl CommonOptions {
     }
 }
 
-fn parse_phase_seconds(text: &str) -> Result<f64> {
+pub fn parse_phase_seconds(text: &str) -> Result<f64> {
     let seconds = text.parse()?;
     ensure!(
         (0.1..=86_400.0).contains(&seconds),
@@ -192,13 +192,8 @@ pub struct ClusterSelection {
 /// A cluster that is already running.
 #[derive(Clone, Default, PartialEq, clap::Args)]
 pub struct RemoteCluster {
-    /// gRPC addresses of a running cluster, in which a collection is created and then deleted
-    #[arg(
-        long,
-        value_name = "HOST:PORT,...",
-        value_delimiter = ',',
-        conflicts_with = "qdrant_binary"
-    )]
+    /// gRPC addresses of a running cluster, in which a collection is created
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub addresses: Vec<String>,
     /// Directory with that cluster's ca.pem
     #[arg(long, value_name = "DIR", requires = "addresses")]

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use raftvec_harness::{
     LoadRates, LocalNode, OpenLoop, Recovery, Workload, check_run, find_raftvec_binary, wait_until,
 };
 use serde::Serialize;
 
 use crate::deployment::{Deployment, partition_cores};
-use crate::options::{ClusterSelection, CommonOptions, RemoteCluster};
+use crate::options::{ClusterSelection, CommonOptions, QdrantOptions, RemoteCluster};
 use crate::report::{BulkLoad, NodeUsage, Report, print_report};
 use crate::system::Raftvec;
 
@@ -54,10 +54,7 @@ pub struct Testbed<'a> {
 impl Testbed<'_> {
     /// Prints a line of progress to standard error.
     pub fn log_step(&self, description: &str) {
-        eprintln!(
-            "[{:7.1} s] {description}",
-            self.workload.get_time().as_secs_f64()
-        );
+        self.workload.log_step(description);
     }
 
     /// Starts the load, and lets it run for one phase.
@@ -156,6 +153,10 @@ pub fn run_scenario(scenario: &impl Scenario) -> Result<()> {
     let (options, selection) = (scenario.get_options(), scenario.select_cluster());
     let (node_cores, runtime) = partition_cores(selection.get_local_node_count())?;
     if node_cores.is_empty() {
+        ensure!(
+            selection.qdrant == QdrantOptions::default(),
+            "--addresses cannot be used with --qdrant-binary"
+        );
         return runtime.block_on(run_on_remote_cluster(scenario, &selection.remote));
     }
     let system = match selection.qdrant.create_system(options)? {

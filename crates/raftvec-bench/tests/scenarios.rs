@@ -145,6 +145,24 @@ async fn ingest_uses_given_addresses_and_deletes_its_collection() {
 }
 
 #[test]
+fn scale_migrates_tenants_and_observes_each_outage() {
+    let report = run_scenario(&format!(
+        "scale --nodes 6 --racks 3 --shards 4 --tenants 30 --outages empty-rack,cluster --backfill-rate 500 {LIGHT_LOAD}"
+    ));
+    assert_positive(&report, &["time_to_serve_s"]);
+    assert_positive(
+        &report["migration"],
+        &["backfilled_row_count", "migrated_tenant_count"],
+    );
+    let outages = report["outages"].as_array().unwrap();
+    let return_count: u64 = outages
+        .iter()
+        .filter_map(|outage| outage["node_count"].as_u64())
+        .sum();
+    assert!(return_count >= 2 + 6, "{report}");
+}
+
+#[test]
 fn invalid_options_are_named() {
     for (arguments, expected) in [
         ("search --rows 5 --tenants 6", "tenants=6"),

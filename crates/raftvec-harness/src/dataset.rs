@@ -36,6 +36,9 @@ pub struct Dataset {
     pub distribution: Distribution,
     /// Whether items have string ids and payloads. False by default.
     pub has_payloads: bool,
+    /// Whether the bulk load has only the first generation, and a [`crate::Migration`] adds the
+    /// second. False by default.
+    pub is_migrating: bool,
 }
 
 /// Determines the tenant and the vector of a query.
@@ -74,6 +77,7 @@ impl Dataset {
             generations: generations.collect(),
             distribution: Distribution::Topics,
             has_payloads: false,
+            is_migrating: false,
         })
     }
 
@@ -103,6 +107,13 @@ impl Dataset {
     pub(crate) fn embed_passage(&self, passage: Passage, generation_index: usize) -> Vec<f32> {
         self.embed_query(QuerySource::Passage(passage), generation_index)
             .1
+    }
+
+    pub(crate) fn get_query_tenant(&self, source: QuerySource) -> u32 {
+        match source {
+            QuerySource::Sample(index) => self.corpus.get_query_tenant(index),
+            QuerySource::Passage(passage) => passage.tenant,
+        }
     }
 
     /// Returns the tenant and the vector of a query.

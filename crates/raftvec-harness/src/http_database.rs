@@ -111,7 +111,7 @@ impl HttpDatabase {
 
     fn build_request(&self, route: &Route, replica_index: usize) -> reqwest::RequestBuilder {
         let target = self.grpc.build_target(route.tenant);
-        let address = &self.grpc.get_replica_node(replica_index).http_address;
+        let address = &self.grpc.list_nodes()[replica_index].http_address;
         let url = format!(
             "http://{address}/collections/{}/{}",
             target.collection, route.path

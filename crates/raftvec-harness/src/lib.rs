@@ -10,12 +10,15 @@ mod dataset;
 mod full_speed;
 mod http_database;
 mod local;
+mod migration;
 mod open_loop;
 mod payload;
 mod query_mix;
 mod raftvec_database;
 mod record;
 mod recovery;
+mod sharded_database;
+mod summaries;
 mod vector_file;
 mod wait;
 mod workload;
@@ -29,12 +32,14 @@ pub use local::{
     ClusterOptions, DiskCopy, LocalCluster, LocalNode, MemoryUsage, find_raftvec_binary,
     list_allowed_cores, pin_current_thread,
 };
+pub use migration::{Migration, MigrationProgress};
 pub use open_loop::{LoadRates, OpenLoop};
 pub use payload::{BUCKET_FIELD, LANGUAGE_FIELD, Payload, RowFilter, TEXT_FIELD, hash_payload};
 pub use query_mix::{QueryMix, QueryParameters};
-pub use raftvec_database::RaftvecDatabase;
+pub use raftvec_database::{RaftvecDatabase, is_recovered};
 pub use record::LatencySummary;
 pub use recovery::{MAX_QUERY_P99_MS, Recovery, RecoveryPlan, measure_recovery};
+pub use sharded_database::ShardedDatabase;
 pub use vector_file::VectorFile;
 pub use wait::wait_until;
 pub use workload::{QueryPlan, Workload};

@@ -1,7 +1,6 @@
 //! Load at fixed rates. Requests are sent on schedule however slowly earlier ones are answered.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
@@ -22,10 +21,12 @@ pub struct LoadRates {
     pub operations_per_s: u32,
 }
 
+type Routing = Box<dyn Fn(u32, usize) -> Option<usize> + Send + Sync>;
+
 /// Running load. Dropping it ends the schedule.
 pub struct OpenLoop {
     pub(crate) workload: Arc<Workload>,
-    uses_local_routing: Arc<AtomicBool>,
+    routing: Arc<OnceLock<Routing>>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -35,7 +36,7 @@ impl OpenLoop {
     pub fn start(workload: &Arc<Workload>, rates: LoadRates) -> Self {
         let load = Self {
             workload: workload.clone(),
-            uses_local_routing: Arc::default(),
+            routing: Arc::default(),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
         };
@@ -46,7 +47,17 @@ impl OpenLoop {
 
     /// From now on, each replica gets an equal share of the queries, with no retry or hedging.
     pub fn enable_local_routing(&self) {
-        self.uses_local_routing.store(true, Ordering::Relaxed);
+        let replica_count = self.workload.database.get_replica_count();
+        self.set_routing(move |_, tick| Some(tick % replica_count));
+    }
+
+    /// From now on, `select_replica` maps the tenant and the sequence number of a query to the only
+    /// replica that may answer it. Only the first call has an effect.
+    pub fn set_routing(
+        &self,
+        select_replica: impl Fn(u32, usize) -> Option<usize> + Send + Sync + 'static,
+    ) {
+        self.routing.get_or_init(|| Box::new(select_replica));
     }
 
     /// Ends the schedule, and waits until every request has been recorded.
@@ -67,15 +78,15 @@ impl OpenLoop {
 
     fn schedule_queries(&self, queries_per_s: u32) {
         let (workload, tasks) = (self.workload.clone(), self.tasks.clone());
-        let uses_local_routing = self.uses_local_routing.clone();
+        let routing = self.routing.clone();
         self.run_schedule(queries_per_s.into(), move |tick, scheduled_at| {
-            let replica_index = uses_local_routing
-                .load(Ordering::Relaxed)
-                .then(|| tick % workload.database.get_replica_count());
             let probe = tick
                 .is_multiple_of(PROBE_PERIOD)
                 .then(|| workload.plan_staleness_probe());
             for plan in probe.into_iter().chain([workload.plan_query(scheduled_at)]) {
+                let replica_index = routing.get().and_then(|select_replica| {
+                    select_replica(workload.dataset.get_query_tenant(plan.source), tick)
+                });
                 let (workload, plan) = (
                     workload.clone(),
                     QueryPlan {

@@ -10,9 +10,10 @@ use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::write_request::Operation as WriteOperation;
 use raftvec_api::{
     CollectionSpec, Count, Filter, GenerationSpec, Get, IdList, Item, ItemId, Metric, Node,
-    Projection, Query, ReadRequest, SessionToken, Target, Upsert, Vector, WriteRequest, item_id,
+    Projection, Query, ReadRequest, ReplicaStatus, SessionToken, Target, Upsert, Vector,
+    WriteRequest, item_id,
 };
-use raftvec_client::{Client, GrpcConfig, RequestOptions};
+use raftvec_client::{Client, GrpcConfig, RequestOptions, Session};
 use raftvec_synthetic::Neighbor;
 
 use crate::{
@@ -45,34 +46,54 @@ impl RaftvecDatabase {
         config: &GrpcConfig,
         dataset: &Dataset,
     ) -> Result<Self> {
+        let spec = build_collection_spec(dataset);
+        Ok(
+            Self::create_from_spec(grpc_addresses, config, dataset, spec)
+                .await?
+                .0,
+        )
+    }
+
+    /// Replica indexes number the nodes of all shards.
+    pub(crate) async fn create_from_spec(
+        grpc_addresses: &[String],
+        config: &GrpcConfig,
+        dataset: &Dataset,
+        spec: CollectionSpec,
+    ) -> Result<(Self, raftvec_api::Collection)> {
         let clients = (0..CONNECTIONS_PER_NODE)
             .map(|_| Client::new(grpc_addresses, config.clone()))
             .collect::<Result<Vec<_>, _>>()?;
-        let spec = build_collection_spec(dataset);
+        let mut initial_spec = spec.clone();
+        if dataset.is_migrating {
+            initial_spec.generations.truncate(1);
+        }
         let created = clients[0]
-            .create_collection(spec.clone())
+            .create_collection(initial_spec)
             .await
             .context("cannot create the collection")?;
-        let placement = created
-            .shards
-            .first()
-            .context("the collection has no shard")?;
         let mut replica_nodes = clients[0].refresh_topology().await?.nodes.clone();
-        replica_nodes.retain(|node| placement.node_ids.contains(&node.id));
+        replica_nodes.retain(|node| {
+            created
+                .shards
+                .iter()
+                .any(|shard| shard.node_ids.contains(&node.id))
+        });
         replica_nodes.sort_by_key(|node| {
             grpc_addresses
                 .iter()
                 .position(|address| *address == node.grpc_address)
         });
-        Ok(Self {
+        let database = Self {
             collection: Arc::new(Collection {
                 spec,
                 clients,
                 replica_nodes,
                 has_string_ids: dataset.has_payloads,
             }),
-            token: Mutex::new(SessionToken::new(created.uuid, 0, 0)),
-        })
+            token: Mutex::new(SessionToken::new(&created.uuid, 0, 0)),
+        };
+        Ok((database, created))
     }
 
     fn select_client(&self) -> &Client {
@@ -90,8 +111,19 @@ impl RaftvecDatabase {
         self.token.lock().clone()
     }
 
-    pub(crate) fn get_replica_node(&self, replica_index: usize) -> &Node {
-        &self.collection.replica_nodes[replica_index]
+    pub(crate) fn list_nodes(&self) -> &[Node] {
+        &self.collection.replica_nodes
+    }
+
+    pub(crate) fn open_session(&self, tenant: Option<u32>) -> Session {
+        let session = self
+            .select_client()
+            .open_session(&self.collection.spec.name);
+        session.with_tenant(
+            tenant
+                .map(|tenant| self.build_target(tenant).tenant)
+                .unwrap_or_default(),
+        )
     }
 
     pub(crate) fn get_generation_name(&self, generation_index: usize) -> &str {
@@ -163,6 +195,37 @@ impl RaftvecDatabase {
         response.result.context("the response has no result")
     }
 
+    pub(crate) async fn get_shard_state(
+        &self,
+        replica_index: usize,
+        shard_index: u32,
+    ) -> Result<ReplicaState> {
+        let node = &self.collection.replica_nodes[replica_index];
+        let status = self
+            .select_client()
+            .get_node_status(&node.grpc_address)
+            .await?;
+        let name = &self.collection.spec.name;
+        let replica = status
+            .replicas
+            .iter()
+            .find(|replica| replica.collection == *name && replica.shard_index == shard_index);
+        let replica = replica.with_context(|| {
+            format!(
+                "node {} has no replica of {name}: {}",
+                node.name, status.waiting_for
+            )
+        })?;
+        Ok(ReplicaState {
+            waiting_for: (!is_recovered(replica))
+                .then(|| format!("{}: {}", replica.phase, replica.waiting_for)),
+            is_leader: replica.is_leader,
+            row_count: replica.item_count,
+            unindexed_count: replica.unlinked_count,
+            transferred_bytes: replica.transferred_bytes,
+        })
+    }
+
     fn convert_item(&self, item: &Item) -> Result<Row> {
         let generations = self.collection.spec.generations.iter();
         let vectors = generations.filter_map(|generation| item.find_vector(&generation.name));
@@ -176,7 +239,12 @@ impl RaftvecDatabase {
     }
 }
 
-fn build_collection_spec(dataset: &Dataset) -> CollectionSpec {
+/// Returns whether a replica holds a durable, complete copy, serves and may vote.
+pub fn is_recovered(replica: &ReplicaStatus) -> bool {
+    replica.phase == "serving" && replica.may_vote
+}
+
+pub(crate) fn build_collection_spec(dataset: &Dataset) -> CollectionSpec {
     let generations = dataset.generations.iter().map(|generation| GenerationSpec {
         name: generation.name.clone(),
         dimension: generation.model.get_dimension() as u32,
@@ -314,31 +382,7 @@ impl Database for RaftvecDatabase {
     }
 
     async fn get_replica_state(&self, replica_index: usize) -> Result<ReplicaState> {
-        let node = &self.collection.replica_nodes[replica_index];
-        let status = self
-            .select_client()
-            .get_node_status(&node.grpc_address)
-            .await?;
-        let name = &self.collection.spec.name;
-        let replica = status
-            .replicas
-            .iter()
-            .find(|replica| replica.collection == *name);
-        let replica = replica.with_context(|| {
-            format!(
-                "node {} has no replica of {name}: {}",
-                node.name, status.waiting_for
-            )
-        })?;
-        let is_recovered = replica.phase == "serving" && replica.may_vote;
-        Ok(ReplicaState {
-            waiting_for: (!is_recovered)
-                .then(|| format!("{}: {}", replica.phase, replica.waiting_for)),
-            is_leader: replica.is_leader,
-            row_count: replica.item_count,
-            unindexed_count: replica.unlinked_count,
-            transferred_bytes: replica.transferred_bytes,
-        })
+        self.get_shard_state(replica_index, 0).await
     }
 
     async fn save_snapshot(&self, replica_index: usize) -> Result<()> {

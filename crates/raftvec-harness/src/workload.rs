@@ -1,9 +1,7 @@
 //! Sends requests to the database and records them.
 
-use std::ops::Range;
-use std::slice;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,11 +11,11 @@ use parking_lot::{Mutex, RwLock};
 use raftvec_synthetic::Passage;
 
 use crate::dataset::QuerySource;
-use crate::record::{QueryRecord, Record, WriteRecord, summarize_queries};
+use crate::record::{QueryRecord, Record, WriteRecord};
 use crate::write_stream::{INITIAL_REVISION, WriteStream};
 use crate::{
-    Database, Dataset, LatencySummary, QueryMix, QueryParameters, QueryRequest, ReplicaState,
-    WriteBatch, wait_until,
+    Database, Dataset, QueryMix, QueryParameters, QueryRequest, ReplicaState, WriteBatch,
+    wait_until,
 };
 
 const BULK_BATCH_BYTES: usize = 512 << 10;
@@ -48,6 +46,7 @@ pub struct Workload {
     write_stream: Mutex<WriteStream>,
     next_query_index: AtomicU64,
     query_mix: RwLock<QueryMix>,
+    migrated_tenants: Vec<AtomicBool>,
     /// A passage that the last acknowledged write replaced or deleted.
     last_superseded: Mutex<Option<Passage>>,
 }
@@ -57,6 +56,9 @@ impl Workload {
     pub fn new(dataset: Dataset, database: Box<dyn Database>) -> Arc<Self> {
         Arc::new(Self {
             write_stream: Mutex::new(WriteStream::new(dataset.seed, &dataset.corpus)),
+            migrated_tenants: (0..dataset.corpus.get_tenant_count())
+                .map(|_| false.into())
+                .collect(),
             dataset,
             database,
             record: Mutex::default(),
@@ -70,6 +72,20 @@ impl Workload {
     /// Returns the time on the clock of the record.
     pub fn get_time(&self) -> Duration {
         self.created_at.elapsed()
+    }
+
+    /// Prints a line of progress to standard error.
+    pub fn log_step(&self, description: &str) {
+        eprintln!("[{:7.1} s] {description}", self.get_time().as_secs_f64());
+    }
+
+    pub(crate) fn mark_tenant_migrated(&self, tenant: u32) {
+        self.migrated_tenants[tenant as usize].store(true, Ordering::Release);
+    }
+
+    /// Returns whether every live row of `tenant` must have a vector of each generation.
+    pub(crate) fn has_all_generations(&self, tenant: u32) -> bool {
+        !self.dataset.is_migrating || self.migrated_tenants[tenant as usize].load(Ordering::Acquire)
     }
 
     /// Upserts the initial rows, and calls `report_progress` with the size of each batch.
@@ -115,7 +131,8 @@ impl Workload {
         Ok(())
     }
 
-    fn list_bulk_batches(&self) -> impl Iterator<Item = WriteBatch> {
+    /// Returns the upserts of the initial rows.
+    pub fn list_bulk_batches(&self) -> impl Iterator<Item = WriteBatch> {
         let corpus = &self.dataset.corpus;
         let batch_size = BULK_BATCH_BYTES / self.dataset.get_row_bytes();
         (0..corpus.get_tenant_count()).flat_map(move |tenant| {
@@ -198,29 +215,36 @@ impl Workload {
 
     /// Returns a query with a vector that no earlier query had.
     pub fn plan_query(&self, scheduled_at: Duration) -> QueryPlan {
-        let index = self.next_query_index.fetch_add(1, Ordering::Relaxed);
-        let mix = *self.query_mix.read();
-        QueryPlan {
-            source: QuerySource::Sample(index),
-            generation_index: index as usize % self.dataset.generations.len(),
-            parameters: mix.select_parameters(index, self.dataset.has_payloads),
-            uses_token: mix.uses_token(index),
-            replica_index: None,
-            scheduled_at: Some(scheduled_at),
-        }
+        self.build_query_plan(None, Some(scheduled_at))
     }
 
     /// Returns a query for the passage that was superseded last. An ordinary query rarely has a
     /// recently written row among its hits, whereas a stale replica returns this one first.
     pub(crate) fn plan_staleness_probe(&self) -> QueryPlan {
-        let plan = self.plan_query(Duration::ZERO);
+        self.build_query_plan(*self.last_superseded.lock(), None)
+    }
+
+    fn build_query_plan(
+        &self,
+        passage: Option<Passage>,
+        scheduled_at: Option<Duration>,
+    ) -> QueryPlan {
+        let index = self.next_query_index.fetch_add(1, Ordering::Relaxed);
+        let source = passage.map_or(QuerySource::Sample(index), QuerySource::Passage);
+        let generation_index = if self.dataset.is_migrating {
+            self.has_all_generations(self.dataset.get_query_tenant(source))
+                .into()
+        } else {
+            index as usize % self.dataset.generations.len()
+        };
+        let mix = *self.query_mix.read();
         QueryPlan {
-            source: self
-                .last_superseded
-                .lock()
-                .map_or(plan.source, QuerySource::Passage),
-            scheduled_at: None,
-            ..plan
+            source,
+            generation_index,
+            parameters: mix.select_parameters(index, self.dataset.has_payloads),
+            uses_token: mix.uses_token(index),
+            replica_index: None,
+            scheduled_at,
         }
     }
 
@@ -234,9 +258,12 @@ impl Workload {
                     id,
                     revision,
                 });
-                let rows = passages
+                let mut rows: Vec<_> = passages
                     .map(|passage| self.dataset.generate_row(passage))
                     .collect();
+                if self.dataset.is_migrating && revision == INITIAL_REVISION {
+                    rows.iter_mut().for_each(|row| row.vectors.truncate(1));
+                }
                 self.database.upsert_rows(tenant, rows).await
             }
             None => self.database.delete_rows(tenant, &batch.ids).await,
@@ -293,55 +320,5 @@ impl Workload {
             result,
         });
         outcome
-    }
-
-    /// Summarizes the finished queries that were scheduled in `window`.
-    pub fn summarize_queries(&self, window: &Range<Duration>) -> LatencySummary {
-        self.record
-            .lock()
-            .summarize_queries(slice::from_ref(window))
-    }
-
-    /// Like [`Self::summarize_queries`], for the queries with a token.
-    pub fn summarize_token_queries(&self, window: &Range<Duration>) -> LatencySummary {
-        let record = self.record.lock();
-        summarize_queries(
-            record.iter_queries().filter(|query| query.plan.uses_token),
-            slice::from_ref(window),
-        )
-    }
-
-    /// Returns when the first write that was sent after `time` was acknowledged.
-    pub fn find_first_acknowledgement(&self, time: Duration) -> Option<Duration> {
-        let record = self.record.lock();
-        let writes = record
-            .writes
-            .iter()
-            .filter(|write| write.interval.start > time && write.result.is_ok());
-        writes.map(|write| write.interval.end).min()
-    }
-
-    /// Summarizes the finished writes that were scheduled in `window`.
-    pub fn summarize_writes(&self, window: &Range<Duration>) -> LatencySummary {
-        self.record.lock().summarize_writes(slice::from_ref(window))
-    }
-
-    /// Summarizes the finished queries, and then the writes, that were scheduled in any of `windows`.
-    pub fn summarize_windows(
-        &self,
-        windows: &[Range<Duration>],
-    ) -> (LatencySummary, LatencySummary) {
-        let record = self.record.lock();
-        (
-            record.summarize_queries(windows),
-            record.summarize_writes(windows),
-        )
-    }
-
-    /// Counts the id and vector bytes of the acknowledged writes that were scheduled in `window`.
-    pub fn count_ingested_bytes(&self, window: &Range<Duration>) -> usize {
-        self.record
-            .lock()
-            .count_ingested_bytes(window, self.dataset.get_row_bytes())
     }
 }

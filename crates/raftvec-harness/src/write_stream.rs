@@ -55,8 +55,8 @@ impl TenantSlots {
         Self {
             slots: (0..row_count).map(|id| Slot { id, revision }).collect(),
             empty_indexes: VecDeque::new(),
-            rank_distribution: Zipf::new(row_count as f64, ZIPF_EXPONENT)
-                .expect("row_count is positive"),
+            rank_distribution: Zipf::new(row_count.max(1) as f64, ZIPF_EXPONENT)
+                .expect("the parameters are positive"),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The gRPC `Admin` service.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
 
 use async_trait::async_trait;
 use raftvec_api as api;
@@ -11,6 +12,9 @@ use tonic::{Request, Response};
 use crate::ClusterNode;
 
 pub type GrpcResult<T> = tonic::Result<Response<T>>;
+
+/// Initialized by the first statement of `run_node`.
+pub static PROCESS_START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub struct AdminService {
     pub cluster: ClusterNode,
@@ -69,7 +73,10 @@ impl Admin for AdminService {
         request: Request<api::GetNodeStatusRequest>,
     ) -> GrpcResult<api::NodeStatus> {
         authorize_request(request, Action::Monitor)?;
-        Ok(self.cluster.get_node_status().into())
+        Ok(Response::new(api::NodeStatus {
+            uptime_ms: PROCESS_START_TIME.elapsed().as_millis() as u64,
+            ..self.cluster.get_node_status()
+        }))
     }
 
     async fn create_collection(

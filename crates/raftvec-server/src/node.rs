@@ -1,7 +1,7 @@
 //! Assembles a node, runs it and stops it in order.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
-use crate::admin_service::AdminService;
+use crate::admin_service::{AdminService, PROCESS_START_TIME};
 use crate::admission::{Protocol, add_admission_layer};
 use crate::authentication::add_authentication_layer;
 use crate::backup_service::BackupService;
@@ -49,6 +49,7 @@ pub async fn run_node(
     config: NodeConfig,
     shutdown_signal: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
+    LazyLock::force(&PROCESS_START_TIME);
     let credentials = Credentials::load(&config)?;
     let listeners = Listeners::bind(&config, &credentials).await?;
     let cluster_config = config.build_cluster_config()?;

@@ -82,6 +82,36 @@ impl Corpus {
         self.tenants[tenant as usize].row_count
     }
 
+    /// Returns the number of rows of all tenants.
+    pub fn get_total_row_count(&self) -> u64 {
+        self.tenant_distribution.total_weight()
+    }
+
+    /// Divides the tenants into `partition_count` parts of similar size, and removes the rows of all
+    /// parts but one. The remaining passages do not change.
+    ///
+    /// # Panics
+    /// Unless `partition_index < partition_count <= tenant_count`.
+    pub fn select_partition(&mut self, partition_index: usize, partition_count: usize) {
+        let mut sizes = vec![0; partition_count];
+        for tenant in &mut self.tenants {
+            let smallest = (0..partition_count).min_by_key(|&index| sizes[index]);
+            let smallest = smallest.expect("partition_count is positive");
+            sizes[smallest] += tenant.row_count;
+            if smallest != partition_index {
+                tenant.row_count = 0;
+            }
+        }
+        let row_counts = self.tenants.iter().map(|tenant| tenant.row_count);
+        self.tenant_distribution =
+            WeightedIndex::new(row_counts).expect("the partition has a tenant");
+    }
+
+    /// Returns the tenant of [`Self::generate_query`].
+    pub fn get_query_tenant(&self, query_index: u64) -> u32 {
+        self.sample_tenant(&mut create_rng(Stream::Query, &[self.seed, query_index]))
+    }
+
     /// Picks a tenant in proportion to its size.
     pub fn sample_tenant(&self, rng: &mut impl Rng) -> u32 {
         rng.sample(&self.tenant_distribution) as u32
@@ -145,6 +175,21 @@ mod tests {
         assert_eq!(row_counts.iter().sum::<u64>(), 3_000_000);
         assert!((row_counts[0] as f64 / row_counts[99] as f64 - 100.0).abs() < 0.5);
         assert_eq!(divide_rows(3, 3), [1, 1, 1]);
+    }
+
+    #[test]
+    fn partitions_are_disjoint_and_of_similar_size() {
+        let sizes = [0, 1, 2].map(|index| {
+            let mut corpus = Corpus::new(1, 30_000, 100);
+            corpus.select_partition(index, 3);
+            assert!((0..100).all(|query| corpus.get_row_count(corpus.get_query_tenant(query)) > 0));
+            corpus.get_total_row_count()
+        });
+        assert_eq!(sizes.iter().sum::<u64>(), 30_000);
+        assert!(
+            sizes.iter().all(|size| size.abs_diff(10_000) < 100),
+            "{sizes:?}"
+        );
     }
 
     #[test]

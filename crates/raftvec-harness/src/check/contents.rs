@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::versions::Version;
 use super::{Evidence, FLOAT_TOLERANCE};
 use crate::write_stream::INITIAL_REVISION;
-use crate::{Database, Row};
+use crate::{Database, Row, Workload};
 
 /// About this many rows that only the bulk load wrote are read, besides all others.
 const INITIAL_ROW_SAMPLE_SIZE: u64 = 200_000;
@@ -21,6 +21,7 @@ const READ_BATCH_SIZE: usize = 1_000;
 /// Compares each replica's row counts and rows with the record.
 pub struct ContentCheck<'a> {
     evidence: &'a Evidence<'a>,
+    workload: &'a Workload,
     database: &'a dyn Database,
     interval: Range<Duration>,
     /// Ids that were looked up on every replica.
@@ -32,23 +33,23 @@ impl<'a> ContentCheck<'a> {
     /// `time` is after the end of the last write.
     pub async fn run(
         evidence: &'a Evidence<'a>,
-        database: &'a dyn Database,
+        workload: &'a Workload,
         time: Duration,
     ) -> Result<Self> {
         let mut check = Self {
             evidence,
-            database,
+            workload,
+            database: workload.database.as_ref(),
             interval: time..time,
             checked_row_count: 0,
             violations: Vec::new(),
         };
         let corpus = &evidence.dataset.corpus;
-        let tenants = 0..corpus.get_tenant_count();
-        let row_count: u64 = tenants
-            .clone()
-            .map(|tenant| corpus.get_row_count(tenant))
-            .sum();
-        let stride = row_count.div_ceil(INITIAL_ROW_SAMPLE_SIZE);
+        let tenants =
+            (0..corpus.get_tenant_count()).filter(|&tenant| corpus.get_row_count(tenant) > 0);
+        let stride = corpus
+            .get_total_row_count()
+            .div_ceil(INITIAL_ROW_SAMPLE_SIZE);
         let is_selected = |version: &Version| {
             version.revision != Some(INITIAL_REVISION) || version.id.is_multiple_of(stride)
         };
@@ -132,9 +133,13 @@ impl<'a> ContentCheck<'a> {
                 .all(|passage| passage.is_some())
                 .then_some("has lost");
         };
-        let mut expected_rows = passages
-            .flatten()
-            .map(|passage| self.evidence.dataset.generate_row(passage));
+        let mut expected_rows = passages.flatten().map(|passage| {
+            let mut expected = self.evidence.dataset.generate_row(passage);
+            if passage.revision == INITIAL_REVISION && !self.workload.has_all_generations(tenant) {
+                expected.vectors.truncate(stored.vectors.len().max(1));
+            }
+            expected
+        });
         let is_current = expected_rows.any(|expected| {
             stored.payload == expected.payload && has_equal_vectors(stored, &expected)
         });

@@ -97,7 +97,7 @@ pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<V
         versions,
     };
 
-    let contents = ContentCheck::run(&evidence, workload.database.as_ref(), now)
+    let contents = ContentCheck::run(&evidence, workload, now)
         .await
         .context("cannot read the rows back")?;
     let mut violations = answers::find_incorrect_answers(&evidence);

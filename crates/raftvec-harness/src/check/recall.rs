@@ -79,6 +79,12 @@ fn group_queries(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<Strin
             query.plan.replica_index == Some(recovery.node_index)
                 && recovery.window.contains(&query.interval.start)
         });
+        if recoveries.is_empty() && query.plan.replica_index.is_some() {
+            groups
+                .entry("locally_routed".to_owned())
+                .or_default()
+                .push(index);
+        }
         if let Some(Recovery { name, .. }) = recovery {
             let all_answers = groups.entry(format!("{name}_replica")).or_default();
             all_answers.push(index);

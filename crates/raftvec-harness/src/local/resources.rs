@@ -42,6 +42,15 @@ impl LocalNode {
         self.read_process_counter("io", "write_bytes:")
     }
 
+    /// Returns the number of sockets that the process has open.
+    pub fn count_sockets(&self) -> Result<usize> {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.require_pid()?))?;
+        let targets = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+        Ok(targets
+            .filter(|target| target.to_string_lossy().starts_with("socket:"))
+            .count())
+    }
+
     fn read_process_counter(&self, file_name: &str, field: &str) -> Result<u64> {
         let path = format!("/proc/{}/{file_name}", self.require_pid()?);
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;

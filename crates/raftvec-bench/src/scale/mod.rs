@@ -1,0 +1,142 @@
+//! The `scale` scenario: a whole deployment with many shards and tenants, through outages.
+//!
+//! On a local cluster it causes the outages itself. On a running cluster it observes whichever
+//! occur, and several load generators may divide the tenants among them.
+
+mod monitor;
+mod outage;
+mod report;
+mod run;
+mod usage;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use raftvec_harness::{ClusterOptions, Dataset, LocalCluster, find_raftvec_binary};
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+use self::outage::Outage;
+use self::run::ScaleRun;
+use crate::options::{RemoteCluster, parse_phase_seconds};
+use crate::report::print_report;
+
+#[derive(Clone, clap::Args, Serialize)]
+pub struct Scale {
+    /// Rows in the collection
+    #[arg(long, default_value_t = 150_000_000)]
+    rows: u64,
+    /// Tenants, with Zipf-distributed sizes
+    #[arg(long, default_value_t = 9_000)]
+    tenants: u32,
+    /// Values in each vector
+    #[arg(long, default_value_t = 128)]
+    dimension: usize,
+    /// Shards, of three replicas each
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u32).range(1..))]
+    shards: u32,
+    /// Nodes of the local cluster
+    #[arg(long, default_value_t = 144, conflicts_with = "addresses")]
+    nodes: usize,
+    /// Racks of the local cluster
+    #[arg(long, default_value_t = 9, conflicts_with = "addresses")]
+    racks: usize,
+    /// The outages of the local cluster, at each query rate
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "node,rack,empty-rack,paused-rack,cluster", conflicts_with = "addresses")]
+    outages: Vec<Outage>,
+    /// Queries per second; several rates run one after another [default: 1 for each 6,000 rows]
+    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
+    query_rate: Vec<u32>,
+    /// Upserts and deletes per second [default: 1 for each 37,500 rows]
+    #[arg(long)]
+    write_rate: Option<u32>,
+    /// Rows per second that get the second generation [default: 1 for each 7,500 rows]
+    #[arg(long)]
+    backfill_rate: Option<u32>,
+    /// Least time at each query rate [default: --phase-s]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_phase_seconds)]
+    duration_s: Option<f64>,
+    /// Length of each downtime, and of the observation after a node serves again
+    #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = parse_phase_seconds)]
+    phase_s: f64,
+    /// Load generators that run this command at once; each takes a share of the tenants and rates
+    #[arg(long, default_value_t = 1, requires = "addresses")]
+    generator_count: usize,
+    /// Which of those load generators this is, from 0
+    #[arg(long, default_value_t = 0)]
+    generator_index: usize,
+    /// Seed of the data, the queries and the writes. The collection is named `scale-SEED`
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Print the report as one JSON object, with a timeline
+    #[arg(long)]
+    #[serde(skip)]
+    json: bool,
+    #[command(flatten)]
+    #[serde(skip)]
+    remote: RemoteCluster,
+}
+
+impl Scale {
+    pub fn run(&self) -> Result<()> {
+        let (index, count, tenants) = (self.generator_index, self.generator_count, self.tenants);
+        ensure!(
+            index < count && count <= tenants as usize,
+            "--generator-count={count} must be above --generator-index={index} and at most --tenants={tenants}"
+        );
+        let dataset = Dataset {
+            has_payloads: true,
+            is_migrating: true,
+            ..Dataset::new(self.seed, self.rows, self.tenants, self.dimension, 2)?
+        };
+        Runtime::new()?.block_on(self.run_on_cluster(dataset))
+    }
+
+    async fn run_on_cluster(&self, dataset: Dataset) -> Result<()> {
+        let (mut cluster, mut addresses) = (None, self.remote.addresses.clone());
+        if addresses.is_empty() {
+            eprintln!("starting {} nodes", self.nodes);
+            let options = ClusterOptions {
+                rack_count: self.racks,
+                ..ClusterOptions::new(find_raftvec_binary()?, self.nodes)
+            };
+            addresses = cluster
+                .insert(LocalCluster::start(options).await?)
+                .list_grpc_addresses();
+        }
+        let nodes = cluster
+            .as_mut()
+            .map(|cluster| &mut cluster.nodes[..])
+            .unwrap_or_default();
+        let run = ScaleRun::connect(self, &addresses, dataset).await?;
+        let mut report = run.build_report(nodes).await?;
+        if !self.json {
+            report.timeline.clear();
+        }
+        print_report(&report, self.json)
+    }
+
+    fn get_phase_duration(&self) -> Duration {
+        Duration::from_secs_f64(self.phase_s)
+    }
+
+    /// Returns `rate`, or else one per second for each `rows_per_unit` rows.
+    fn select_rate(&self, rate: Option<u32>, rows_per_unit: u64) -> u32 {
+        rate.unwrap_or(self.rows.div_ceil(rows_per_unit) as u32)
+    }
+
+    fn list_query_rates(&self) -> Vec<u32> {
+        match self.query_rate[..] {
+            [] => vec![self.select_rate(None, 6_000)],
+            _ => self.query_rate.clone(),
+        }
+    }
+
+    fn get_write_rate(&self) -> u32 {
+        self.select_rate(self.write_rate, 37_500)
+    }
+
+    fn get_backfill_rate(&self) -> u32 {
+        self.select_rate(self.backfill_rate, 7_500)
+    }
+}

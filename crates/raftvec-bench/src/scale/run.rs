@@ -1,0 +1,198 @@
+//! The steps of one load generator: load, send each rate, check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use raftvec_client::Client;
+use raftvec_harness::{
+    Dataset, LoadRates, LocalNode, Migration, MigrationProgress, OpenLoop, ShardedDatabase,
+    Workload, check_run, wait_until,
+};
+use tokio::time::sleep;
+
+use super::Scale;
+use super::monitor::Monitor;
+use super::report::{ScaleReport, Stage, build_timeline, summarize_outages};
+use super::usage::UsageMeter;
+
+const LOAD_TIMEOUT: Duration = Duration::from_hours(2);
+const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Bulk batches in flight for each shard, over all load generators.
+const BULK_BATCHES_PER_SHARD: f64 = 2.0;
+/// The share of the rows that gets the second generation.
+const MIGRATED_FRACTION: f64 = 0.25;
+
+pub struct ScaleRun<'a> {
+    options: &'a Scale,
+    database: ShardedDatabase,
+    workload: Arc<Workload>,
+    monitor: Arc<Monitor>,
+    /// This load generator's share of the rows, and so of the rates.
+    share: f64,
+}
+
+impl<'a> ScaleRun<'a> {
+    pub async fn connect(
+        options: &'a Scale,
+        addresses: &[String],
+        mut dataset: Dataset,
+    ) -> Result<Self> {
+        let config = options.remote.build_grpc_config()?;
+        let name = format!("scale-{}", options.seed);
+        let database =
+            ShardedDatabase::create(addresses, &config, &dataset, name, options.shards).await?;
+        dataset
+            .corpus
+            .select_partition(options.generator_index, options.generator_count);
+        let share = dataset.corpus.get_total_row_count() as f64 / options.rows as f64;
+        let workload = Workload::new(dataset, Box::new(database.clone()));
+        let client = Client::new(addresses, config)?;
+        let monitor = Monitor::new(client, &workload, &database, options.get_phase_duration());
+        Ok(Self {
+            options,
+            database,
+            workload,
+            monitor,
+            share,
+        })
+    }
+
+    /// `nodes` is empty unless the cluster is local.
+    pub async fn build_report(&self, nodes: &mut [LocalNode]) -> Result<ScaleReport> {
+        let mut migration = Migration {
+            workload: &self.workload,
+            database: &self.database,
+            rows_per_s: f64::from(self.options.get_backfill_rate()) * self.share,
+            progress: MigrationProgress::default(),
+        };
+        self.load_rows(&migration).await?;
+        let load_s = self.workload.get_time().as_secs_f64();
+        migration.add_generation().await?;
+
+        self.workload.log_step("measuring the idle cluster");
+        sleep(self.options.get_phase_duration()).await;
+        let meter = UsageMeter::start(nodes)?;
+        sleep(self.options.get_phase_duration()).await;
+        let idle = meter.finish(nodes)?;
+
+        let _watchers = self.monitor.start_watchers();
+        let started_at = self.workload.get_time();
+        let stages = tokio::select! {
+            stages = self.run_stages(nodes) => stages?,
+            Err(error) = self.migrate_tenants(&mut migration) => return Err(error),
+        };
+        let timeline = build_timeline(&self.monitor, started_at..self.workload.get_time());
+        let outages = summarize_outages(&self.monitor);
+        self.monitor.wait_until_healthy().await?;
+
+        self.workload
+            .log_step("checking answers, stored rows and recall");
+        let mut report = ScaleReport {
+            scenario: "scale",
+            valid: false,
+            failed_conditions: Vec::new(),
+            time_to_serve_s: outages
+                .iter()
+                .filter_map(|outage| outage.time_to_serve_s)
+                .reduce(f64::max),
+            rows_per_s: self.options.rows as f64 / load_s,
+            options: self.options.clone(),
+            check: check_run(&self.workload, &[]).await?,
+            migration: migration.progress,
+            idle,
+            stages,
+            outages,
+            timeline,
+        };
+        report.check_conditions();
+        Ok(report)
+    }
+
+    /// Returns once the rows of all load generators are indexed.
+    async fn load_rows(&self, migration: &Migration<'_>) -> Result<()> {
+        ensure!(
+            !migration.has_started().await?,
+            "an earlier run has used the collection of --seed={}; delete it",
+            self.options.seed
+        );
+        self.workload.log_step("loading the rows");
+        let concurrency = f64::from(self.options.shards) * BULK_BATCHES_PER_SHARD * self.share;
+        let mut batches = Vec::from_iter(self.workload.list_bulk_batches());
+        // Most tenants have one shard, so consecutive batches would not load the shards in parallel.
+        batches.sort_by_cached_key(|_| rand::random::<u32>());
+        self.workload
+            .send_batches(batches.into_iter(), concurrency.ceil() as usize, |_| {})
+            .await?;
+
+        self.workload.log_step("waiting until all rows are indexed");
+        let database = &self.workload.database;
+        wait_until(LOAD_TIMEOUT, || async {
+            sleep(LOAD_POLL_INTERVAL).await;
+            // Another load generator has then seen the condition below.
+            if migration.has_started().await? {
+                return Ok(());
+            }
+            for replica_index in 0..database.get_replica_count() {
+                let state = database.get_replica_state(replica_index).await?;
+                ensure!(
+                    state.row_count == self.options.rows && state.unindexed_count == 0,
+                    "the replicas are indexing: {state:?}"
+                );
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Starts with the smallest tenants.
+    async fn migrate_tenants(&self, migration: &mut Migration<'_>) -> Result<()> {
+        let corpus = &self.workload.dataset.corpus;
+        let mut remaining_count = (corpus.get_total_row_count() as f64 * MIGRATED_FRACTION) as u64;
+        for tenant in (0..corpus.get_tenant_count()).rev() {
+            let row_count = corpus.get_row_count(tenant);
+            if migration.rows_per_s > 0.0 && (1..=remaining_count).contains(&row_count) {
+                migration.migrate_tenant(tenant).await?;
+                remaining_count -= row_count;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_stages(&self, nodes: &mut [LocalNode]) -> Result<Vec<Stage>> {
+        let mut stages = Vec::new();
+        for query_rate in self.options.list_query_rates() {
+            stages.push(self.run_stage(nodes, query_rate).await?);
+        }
+        Ok(stages)
+    }
+
+    /// The stage's figures cover the time before the outages that it causes.
+    async fn run_stage(&self, nodes: &mut [LocalNode], query_rate: u32) -> Result<Stage> {
+        let (options, workload) = (self.options, &self.workload);
+        workload.log_step(&format!("sending query_rate={query_rate}"));
+        let take_share = |rate: u32| (f64::from(rate) * self.share).ceil() as u32;
+        let rates = LoadRates {
+            queries_per_s: take_share(query_rate),
+            operations_per_s: take_share(options.get_write_rate()),
+        };
+        let (started_at, meter) = (workload.get_time(), UsageMeter::start(nodes)?);
+        let (load, monitor) = (OpenLoop::start(workload, rates), self.monitor.clone());
+        load.set_routing(move |tenant, tick| monitor.select_replica(tenant, tick));
+        sleep(Duration::from_secs_f64(
+            options.duration_s.unwrap_or(options.phase_s),
+        ))
+        .await;
+        let (window, usage) = (started_at..workload.get_time(), meter.finish(nodes)?);
+        if !nodes.is_empty() {
+            for outage in &options.outages {
+                workload.log_step(&format!("outage={outage:?}"));
+                outage.apply(nodes, options.get_phase_duration()).await?;
+                self.monitor.wait_until_healthy().await?;
+                sleep(options.get_phase_duration().mul_f64(1.1)).await;
+            }
+        }
+        load.stop().await;
+        Ok(Stage::new(&self.monitor, query_rate, &window, usage))
+    }
+}
