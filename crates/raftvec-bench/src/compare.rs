@@ -8,7 +8,7 @@ use raftvec_harness::find_raftvec_binary;
 use serde_json::{Value, json};
 
 use crate::deployment::{Deployment, NodeCores, partition_cores};
-use crate::options::{ClusterSelection, CommonOptions, QdrantOptions};
+use crate::options::{ClusterSelection, CommonOptions, Interface, QdrantOptions};
 use crate::report::print_report;
 use crate::shard_scenario::ShardScenario;
 use crate::system::{Raftvec, System};
@@ -18,7 +18,7 @@ pub struct Compare {
     /// Scenarios with their own options, such as 'restart' 'backlog --operations 5000000'
     #[arg(value_name = "SCENARIO", required = true)]
     scenarios: Vec<String>,
-    /// Another raftvec binary to compare with this build; may be repeated
+    /// Another raftvec binary to compare with this build, over unary calls; may be repeated
     #[arg(long, value_name = "PATH")]
     raftvec_binary: Vec<PathBuf>,
     /// Runs of each scenario on each system
@@ -98,6 +98,11 @@ impl Compare {
             binary: find_raftvec_binary()?,
             interface,
         })];
+        // The `baseline` tag's server has no streams.
+        let interface = match interface {
+            Interface::Grpc => Interface::Unary,
+            other => other,
+        };
         for path in &self.raftvec_binary {
             ensure!(path.is_file(), "--raftvec-binary={path:?} is not a file");
             systems.push(Box::new(Raftvec {

@@ -19,6 +19,8 @@ use crate::system::System;
 #[serde(rename_all = "lowercase")]
 pub enum Interface {
     Grpc,
+    /// gRPC without multiplexed streams
+    Unary,
     Http,
 }
 

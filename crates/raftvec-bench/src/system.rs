@@ -55,9 +55,13 @@ impl System for Raftvec {
         cluster.start_nodes()?;
         cluster.initialize().await?;
         let addresses = cluster.list_grpc_addresses();
-        let database = RaftvecDatabase::create(&addresses, &GrpcConfig::default(), dataset).await?;
+        let config = GrpcConfig {
+            use_unary_calls: self.interface != Interface::Grpc,
+            ..GrpcConfig::default()
+        };
+        let database = RaftvecDatabase::create(&addresses, &config, dataset).await?;
         Ok(match self.interface {
-            Interface::Grpc => Box::new(database),
+            Interface::Grpc | Interface::Unary => Box::new(database),
             Interface::Http => Box::new(HttpDatabase::new(database)?),
         })
     }

@@ -1,20 +1,26 @@
 //! The gRPC implementation of [`NodeConnector`].
 
-use std::collections::HashMap;
 use std::error::Error as _;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::StreamExt;
+use hashbrown::HashMap;
 use parking_lot::RwLock;
+use prost::Message;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::backup_client::BackupClient;
 use raftvec_api::data_client::DataClient;
+use raftvec_api::data_stream_client::DataStreamClient;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    API_KEY_HEADER, Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result,
-    Topology, WriteRequest, WriteResponse,
+    API_KEY_HEADER, DataRequest, DataResponse, Error, ErrorCode, GetTopologyRequest, Node,
+    ReadRequest, ReadResponse, Result, Topology, WriteRequest, WriteResponse, data_request,
+    data_response,
 };
+use raftvec_multiplex::{CallError, MAX_CALL_BYTES, Multiplexer};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -22,6 +28,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, ConnectError, Request, Response, Status};
 
 use crate::NodeConnector;
+use crate::topology::convert_to_read_error;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +36,8 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
+/// Leaves room for the tag and the length that [`DataRequest`] adds.
+const MAX_STREAMED_REQUEST_BYTES: usize = MAX_CALL_BYTES - 8;
 
 /// A channel that adds the API key to each request.
 pub type GrpcChannel = InterceptedService<Channel, ApiKeyInterceptor>;
@@ -44,6 +53,10 @@ pub struct GrpcConfig {
     pub use_peer_address: bool,
     /// Source address of outgoing connections.
     pub local_ip: Option<IpAddr>,
+    /// Sends every read and write as a unary call instead of on a multiplexed stream. It is off
+    /// because a unary call costs several times the CPU (journal 058). Turn it on for a node or a
+    /// proxy that lacks the `DataStream` service.
+    pub use_unary_calls: bool,
 }
 
 /// Builds a channel to `address` (host:port) that connects on first use, reconnects after a
@@ -95,11 +108,49 @@ fn parse_api_key(api_key: &str) -> Result<AsciiMetadataValue> {
     Ok(value)
 }
 
+/// One HTTP/2 connection, and the multiplexed stream on it.
+struct Connection {
+    channel: GrpcChannel,
+    multiplexer: Multiplexer,
+}
+
+impl Connection {
+    fn new(channel: GrpcChannel) -> Self {
+        let client = DataStreamClient::new(channel.clone());
+        let multiplexer = Multiplexer::new(move |calls| {
+            let mut client = client.clone();
+            async move { Ok(client.exchange(calls).await?.into_inner().boxed()) }
+        });
+        Self {
+            channel,
+            multiplexer,
+        }
+    }
+
+    fn get_data_client(&self) -> DataClient<GrpcChannel> {
+        DataClient::new(self.channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+
+    async fn call_on_stream(
+        &self,
+        node: &Node,
+        kind: data_request::Kind,
+    ) -> Result<Option<data_response::Kind>> {
+        let request = DataRequest { kind: Some(kind) }.encode_to_vec();
+        let response = self.multiplexer.call(request.into()).await;
+        let response = response.map_err(|error| convert_call_error(node, error))?;
+        match DataResponse::decode(response).map(|response| response.kind) {
+            Ok(Some(data_response::Kind::Error(error))) => Err(error),
+            result => Ok(result.ok().flatten()),
+        }
+    }
+}
+
 /// Keeps one HTTP/2 connection to each node that it has been asked to reach.
 pub struct GrpcConnector {
     config: GrpcConfig,
     interceptor: ApiKeyInterceptor,
-    channels: RwLock<HashMap<String, GrpcChannel>>,
+    connections: RwLock<HashMap<String, Arc<Connection>>>,
 }
 
 impl GrpcConnector {
@@ -109,47 +160,73 @@ impl GrpcConnector {
         Ok(Self {
             config,
             interceptor: ApiKeyInterceptor(api_key),
-            channels: RwLock::default(),
+            connections: RwLock::default(),
         })
     }
 
     /// Returns a client for the node's Backup service.
     pub fn get_backup_client(&self, node: &Node) -> Result<BackupClient<GrpcChannel>> {
-        Ok(BackupClient::new(self.get_channel(node)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        Ok(
+            BackupClient::new(self.get_connection(node)?.channel.clone())
+                .max_decoding_message_size(MAX_MESSAGE_BYTES),
+        )
     }
 
-    fn get_channel(&self, node: &Node) -> Result<GrpcChannel> {
+    fn get_connection(&self, node: &Node) -> Result<Arc<Connection>> {
         let address = if self.config.use_peer_address {
             &node.peer_address
         } else {
             &node.grpc_address
         };
-        if let Some(channel) = self.channels.read().get(address) {
-            return Ok(channel.clone());
+        if let Some(connection) = self.connections.read().get(address) {
+            return Ok(connection.clone());
         }
         let channel = build_channel(address, self.config.tls.as_ref(), self.config.local_ip)?;
-        let channel = InterceptedService::new(channel, self.interceptor.clone());
-        Ok(self
-            .channels
-            .write()
+        let connection =
+            Connection::new(InterceptedService::new(channel, self.interceptor.clone()));
+        let mut connections = self.connections.write();
+        Ok(connections
             .entry(address.clone())
-            .or_insert(channel)
+            .or_insert(Arc::new(connection))
             .clone())
     }
 
-    fn get_data_client(&self, node: &Node) -> Result<DataClient<GrpcChannel>> {
-        Ok(DataClient::new(self.get_channel(node)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    /// A large request has a call of its own, so that it does not delay the others.
+    fn needs_unary_call(&self, request: &impl Message) -> bool {
+        self.config.use_unary_calls || request.encoded_len() > MAX_STREAMED_REQUEST_BYTES
     }
 }
 
 #[async_trait]
 impl NodeConnector for GrpcConnector {
     async fn write(&self, node: &Node, request: WriteRequest) -> Result<WriteResponse> {
-        convert_response(node, self.get_data_client(node)?.write(request).await)
+        let connection = self.get_connection(node)?;
+        if self.needs_unary_call(&request) {
+            let call = Box::pin(async { connection.get_data_client().write(request).await });
+            return convert_response(node, call.await);
+        }
+        match connection
+            .call_on_stream(node, data_request::Kind::Write(request))
+            .await?
+        {
+            Some(data_response::Kind::Write(response)) => Ok(response),
+            _ => Err(build_malformed_response_error(node)),
+        }
     }
 
     async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
-        convert_response(node, self.get_data_client(node)?.read(request).await)
+        let connection = self.get_connection(node)?;
+        if self.needs_unary_call(&request) {
+            let call = Box::pin(async { connection.get_data_client().read(request).await });
+            return convert_response(node, call.await);
+        }
+        match connection
+            .call_on_stream(node, data_request::Kind::Read(request))
+            .await?
+        {
+            Some(data_response::Kind::Read(response)) => Ok(response),
+            _ => Err(build_malformed_response_error(node)),
+        }
     }
 
     async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology> {
@@ -160,16 +237,35 @@ impl NodeConnector for GrpcConnector {
     }
 
     fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
-        Ok(AdminClient::new(self.get_channel(node)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        Ok(AdminClient::new(self.get_connection(node)?.channel.clone())
+            .max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 }
 
 pub(crate) fn convert_response<T>(node: &Node, response: Result<Response<T>, Status>) -> Result<T> {
-    response.map(Response::into_inner).map_err(|status| {
-        Error::from_status_details(&status).unwrap_or_else(|| {
-            convert_transport_status(status).add_context(format_args!("node {:?}", node.name))
-        })
+    response
+        .map(Response::into_inner)
+        .map_err(|status| convert_status(node, status))
+}
+
+fn convert_status(node: &Node, status: Status) -> Error {
+    Error::from_status_details(&status).unwrap_or_else(|| {
+        convert_transport_status(status).add_context(format_args!("node {:?}", node.name))
     })
+}
+
+/// The status describes the stream. Only the variant tells whether this call may have had an effect.
+fn convert_call_error(node: &Node, error: CallError) -> Error {
+    match error {
+        CallError::NotStarted(status) => convert_to_read_error(convert_status(node, status)),
+        CallError::Interrupted(status) => {
+            Error::outcome_unknown(convert_status(node, status).message)
+        }
+    }
+}
+
+fn build_malformed_response_error(node: &Node) -> Error {
+    Error::outcome_unknown(format!("node {:?} sent a malformed response", node.name))
 }
 
 /// Converts a status that the gRPC layer produced. It is a refusal only if it proves that no

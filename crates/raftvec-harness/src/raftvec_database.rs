@@ -21,8 +21,8 @@ use crate::{
     RowFilter, WriteError, hash_payload,
 };
 
-/// One task on each side drives a connection, so a single one cannot saturate a node's cores.
-const CONNECTIONS_PER_NODE: usize = 4;
+/// One connection cannot carry enough unary calls to saturate a node. One stream can.
+const UNARY_CLIENT_COUNT: usize = 4;
 const STRING_ID_PREFIX: &str = "help-center/passage-";
 
 /// A session on a raftvec collection.
@@ -61,7 +61,12 @@ impl RaftvecDatabase {
         dataset: &Dataset,
         spec: CollectionSpec,
     ) -> Result<(Self, raftvec_api::Collection)> {
-        let clients = (0..CONNECTIONS_PER_NODE)
+        let client_count = if config.use_unary_calls {
+            UNARY_CLIENT_COUNT
+        } else {
+            1
+        };
+        let clients = (0..client_count)
             .map(|_| Client::new(grpc_addresses, config.clone()))
             .collect::<Result<Vec<_>, _>>()?;
         let mut initial_spec = spec.clone();
@@ -97,7 +102,8 @@ impl RaftvecDatabase {
     }
 
     fn select_client(&self) -> &Client {
-        &self.collection.clients[rand::random_range(..CONNECTIONS_PER_NODE)]
+        let clients = &self.collection.clients;
+        &clients[rand::random_range(..clients.len())]
     }
 
     pub(crate) fn copy_session(&self) -> Self {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use raftvec_api::data_server::Data;
-use raftvec_api::{ReadRequest, ReadResponse, Target, WriteRequest, WriteResponse};
+use raftvec_api::{ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse};
 use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
@@ -22,6 +22,31 @@ fn has_route(target: &Option<Target>) -> bool {
     target.as_ref().is_some_and(|target| target.route.is_some())
 }
 
+impl DataService {
+    pub async fn handle_write(
+        &self,
+        caller: &Caller,
+        mut request: WriteRequest,
+    ) -> Result<WriteResponse> {
+        caller.authorize_write(&mut request)?;
+        if !has_route(&request.target) {
+            // The router's future is many times the size of the other branch's.
+            return Box::pin(self.router.write(request, RequestOptions::default())).await;
+        }
+        request.validate()?;
+        self.shards.write(request).await
+    }
+
+    pub async fn handle_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse> {
+        caller.authorize_read(&request)?;
+        if !has_route(&request.target) {
+            return Box::pin(self.router.read(request, RequestOptions::default())).await;
+        }
+        request.validate()?;
+        self.shards.read(request).await
+    }
+}
+
 #[async_trait]
 impl Data for DataService {
     async fn write(
@@ -29,26 +54,13 @@ impl Data for DataService {
         request: Request<WriteRequest>,
     ) -> Result<Response<WriteResponse>, Status> {
         let caller = Caller::from_extensions(request.extensions())?;
-        let mut request = request.into_inner();
-        caller.authorize_write(&mut request)?;
-        Ok(Response::new(if has_route(&request.target) {
-            request.validate()?;
-            self.shards.write(request).await?
-        } else {
-            self.router
-                .write(request, RequestOptions::default())
-                .await?
-        }))
+        let response = self.handle_write(&caller, request.into_inner()).await?;
+        Ok(Response::new(response))
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<ReadResponse>, Status> {
-        Caller::from_extensions(request.extensions())?.authorize_read(request.get_ref())?;
-        let request = request.into_inner();
-        Ok(Response::new(if has_route(&request.target) {
-            request.validate()?;
-            self.shards.read(request).await?
-        } else {
-            self.router.read(request, RequestOptions::default()).await?
-        }))
+        let caller = Caller::from_extensions(request.extensions())?;
+        let response = self.handle_read(&caller, request.into_inner()).await?;
+        Ok(Response::new(response))
     }
 }

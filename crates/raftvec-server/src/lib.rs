@@ -21,6 +21,7 @@ mod node;
 mod read_pool;
 mod shard_machine;
 mod shard_service;
+mod stream_service;
 mod thread_priority;
 mod wait_queue;
 

@@ -37,6 +37,7 @@ use crate::metrics::RequestMetrics;
 use crate::monitoring_routes::{build_metrics_route, build_probe_routes};
 use crate::shard_machine::ShardMachine;
 use crate::shard_service::ShardService;
+use crate::stream_service::create_stream_service;
 use crate::{ClusterNode, NodeConfig};
 
 /// Time that requests in progress get to finish when the node stops.
@@ -60,6 +61,7 @@ pub async fn run_node(
             .map(TlsIdentity::build_peer_client_config),
         api_key: None,
         use_peer_address: true,
+        use_unary_calls: false,
         // Nodes on one machine would otherwise all connect from 127.0.0.1.
         local_ip: Some(listeners.peer.local_addr()?.ip()).filter(|ip| ip.is_loopback()),
     };
@@ -208,10 +210,10 @@ impl Node {
             .transpose()
             .context(INVALID_TLS_MESSAGE)?;
         let http_routes = self.build_http_routes(credentials.api_keys.clone());
-        let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone());
+        let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone(), stop);
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.
-        let peer_routes = self.build_grpc_routes(None);
+        let peer_routes = self.build_grpc_routes(None, stop);
         let get_handler = |service| self.cluster.get_handler(service);
         let peer_server = PeerServer::new(tcp_config, get_handler, stop.clone());
 
@@ -237,7 +239,7 @@ impl Node {
         Ok(servers)
     }
 
-    fn build_grpc_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {
+    fn build_grpc_routes(&self, keys: Option<Arc<KeyStore>>, stop: &CancellationToken) -> Router {
         let data_server =
             DataServer::new(self.data_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let admin_server = AdminServer::new(AdminService {
@@ -250,7 +252,9 @@ impl Node {
             .add_service(admin_server)
             .add_service(backup_server.max_decoding_message_size(MAX_MESSAGE_BYTES));
         let routes = add_admission_layer(routes.into_axum_router(), Protocol::Grpc);
-        add_authentication_layer(routes, Protocol::Grpc, keys)
+        let stream_server = create_stream_service(self.data_service.clone(), stop.clone());
+        let routes = Routes::from(routes).add_service(stream_server);
+        add_authentication_layer(routes.into_axum_router(), Protocol::Grpc, keys)
     }
 
     fn build_http_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {

@@ -15,7 +15,7 @@ use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
 
 use crate::link_throttle::VectorLoad;
 use crate::metrics::{RequestKind, RequestMetrics};
-use crate::read_pool::ReadPool;
+use crate::read_pool::{ReadPool, ReadyRead};
 use crate::{ClusterNode, ShardReplica, get_core_count};
 
 const DEFAULT_MAX_STALENESS_MS: u64 = 2_000;
@@ -23,16 +23,11 @@ const DEFAULT_MAX_STALENESS_MS: u64 = 2_000;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time that a write waits for a majority before its outcome is reported as unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
-const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
-const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ShardService {
     cluster: ClusterNode,
     metrics: Arc<RequestMetrics>,
-    lookup_pool: ReadPool,
-    /// Runs the reads that may visit every item of a tenant, so that they cannot fill the queue
-    /// of the others.
-    scan_pool: ReadPool,
+    read_pool: Arc<ReadPool>,
 }
 
 impl ShardService {
@@ -40,8 +35,7 @@ impl ShardService {
         Self {
             cluster,
             metrics,
-            lookup_pool: ReadPool::new(2 * get_core_count(), LOOKUP_QUEUE_TIMEOUT),
-            scan_pool: ReadPool::new(get_core_count(), SCAN_QUEUE_TIMEOUT),
+            read_pool: ReadPool::new(get_core_count()),
         }
     }
 
@@ -93,16 +87,14 @@ impl ShardService {
             .wait_for_read(select_consistency(&shard, &request), CATCH_UP_TIMEOUT)
             .await
             .map_err(|error| Error::unavailable(error.to_string()))?;
-        let pool = if may_scan(&request) {
-            &self.scan_pool
-        } else {
-            &self.lookup_pool
+        let read = ReadyRead {
+            may_scan: may_scan(&request),
+            shard,
+            request,
+            _permit: permit,
+            arrival_time,
         };
-        pool.run_read(arrival_time.elapsed(), move || {
-            let _permit = permit;
-            shard.machine.shard.read(&request)
-        })
-        .await
+        self.read_pool.run_read(read).await
     }
 
     fn find_replica(&self, target: &Option<Target>) -> Result<Arc<ShardReplica>> {

@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout};
 
 /// Arrivals are refused once the oldest waiter has used the timeout divided by this. Up to this
 /// multiple of the sustainable rate, every admitted request is then served before its timeout.
-const ADMISSION_DELAY_DIVISOR: u32 = 4;
+pub const ADMISSION_DELAY_DIVISOR: u32 = 4;
 
 /// Refuses on arrival, so that an excess request holds no memory and its caller can try elsewhere.
 pub struct WaitQueue {

@@ -297,13 +297,34 @@ async fn rename_that_shard_zero_refuses_reaches_no_other_shard() {
 
 #[tokio::test]
 async fn only_a_connection_that_was_never_established_is_a_refusal() {
+    let config = GrpcConfig {
+        use_unary_calls: true,
+        ..GrpcConfig::default()
+    };
+    assert_eq!(
+        write_to_closing_connection(config).await,
+        ErrorCode::OutcomeUnknown
+    );
+}
+
+#[tokio::test]
+async fn stream_that_was_never_accepted_is_a_refusal() {
+    assert_eq!(
+        write_to_closing_connection(GrpcConfig::default()).await,
+        ErrorCode::Unavailable
+    );
+}
+
+/// Checks that a closed port refuses a write. Returns the code from a port that accepts the
+/// connection and then closes it.
+async fn write_to_closing_connection(config: GrpcConfig) -> ErrorCode {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let node = Node {
         grpc_address: socket.local_addr().unwrap().to_string(),
         ..Default::default()
     };
-    let connector = GrpcConnector::new(GrpcConfig::default()).unwrap();
+    let connector = GrpcConnector::new(config).unwrap();
     let error = connector
         .write(&node, WriteRequest::default())
         .await
@@ -316,5 +337,5 @@ async fn only_a_connection_that_was_never_established_is_a_refusal() {
         connector.write(&node, WriteRequest::default()),
         close_connection
     );
-    assert_eq!(result.unwrap_err().code(), ErrorCode::OutcomeUnknown);
+    result.unwrap_err().code()
 }

@@ -1,0 +1,120 @@
+//! A client's record of the unanswered calls on one stream.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use raftvec_api::{Call, CallBatch, Reply};
+use tokio::sync::oneshot;
+use tonic::Status;
+
+use crate::{CallError, ELEMENT_FRAMING_BYTES, FULL_BATCH_BYTES};
+
+/// With a full batch and one more call, this many ids fit in [`crate::MAX_CALL_BATCH_BYTES`].
+const MAX_BATCH_CANCELLATION_COUNT: usize = 2_048;
+
+pub type ResponseSender = oneshot::Sender<Result<Bytes, CallError>>;
+
+struct PendingCall {
+    sender: ResponseSender,
+    received_fragments: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct PendingCalls {
+    /// Once it is set, the stream takes no new call and sends nothing.
+    pub is_closed: bool,
+    pub last_call_id: u64,
+    /// No call with a greater id has left this record.
+    last_sent_call_id: u64,
+    calls: HashMap<u64, PendingCall>,
+    /// In ascending order of id.
+    unsent_calls: VecDeque<Call>,
+    unsent_cancellations: Vec<u64>,
+}
+
+impl PendingCalls {
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn has_unsent_data(&self) -> bool {
+        !self.unsent_calls.is_empty() || !self.unsent_cancellations.is_empty()
+    }
+
+    /// Queues a call and returns its id.
+    pub fn add_call(&mut self, request: Bytes, sender: ResponseSender) -> u64 {
+        self.last_call_id += 1;
+        let id = self.last_call_id;
+        let call = PendingCall {
+            sender,
+            received_fragments: Vec::new(),
+        };
+        self.calls.insert(id, call);
+        self.unsent_calls.push_back(Call { id, request });
+        id
+    }
+
+    pub fn cancel_call(&mut self, id: u64) {
+        if self.calls.remove(&id).is_none() {
+            return;
+        }
+        match self.unsent_calls.binary_search_by_key(&id, |call| call.id) {
+            Ok(index) => drop(self.unsent_calls.remove(index)),
+            Err(_) => self.unsent_cancellations.push(id),
+        }
+    }
+
+    /// Returns the next message. From now on, the server may have received its calls.
+    pub fn take_batch(&mut self) -> CallBatch {
+        let (mut calls, mut byte_count) = (Vec::new(), 0);
+        while byte_count < FULL_BATCH_BYTES
+            && let Some(call) = self.unsent_calls.pop_front()
+        {
+            byte_count += call.request.len() + ELEMENT_FRAMING_BYTES;
+            self.last_sent_call_id = call.id;
+            calls.push(call);
+        }
+        let cancellation_count = MAX_BATCH_CANCELLATION_COUNT.min(self.unsent_cancellations.len());
+        CallBatch {
+            calls,
+            cancelled_call_ids: Vec::from_iter(
+                self.unsent_cancellations.drain(..cancellation_count),
+            ),
+        }
+    }
+
+    /// Returns the response that `reply` completes, and where to send it.
+    pub fn receive_reply(&mut self, reply: Reply) -> Option<(ResponseSender, Bytes)> {
+        let Entry::Occupied(mut entry) = self.calls.entry(reply.call_id) else {
+            return None;
+        };
+        let fragments = &mut entry.get_mut().received_fragments;
+        if fragments.is_empty() && !reply.has_more {
+            return Some((entry.remove().sender, reply.fragment));
+        }
+        fragments.extend_from_slice(&reply.fragment);
+        let call = (!reply.has_more).then(|| entry.remove())?;
+        Some((call.sender, call.received_fragments.into()))
+    }
+
+    /// Closes the stream, and fails the calls after `last_started_id` as not started.
+    pub fn refuse_calls_after(&mut self, last_started_id: u64, status: &Status) {
+        self.is_closed = true;
+        self.unsent_calls.clear();
+        for (_, call) in self.calls.extract_if(|&id, _| id > last_started_id) {
+            _ = call.sender.send(Err(CallError::NotStarted(status.clone())));
+        }
+    }
+
+    /// Closes the stream, and fails every call.
+    pub fn fail_calls(&mut self, status: &Status) {
+        self.refuse_calls_after(self.last_sent_call_id, status);
+        for (_, call) in self.calls.drain() {
+            _ = call
+                .sender
+                .send(Err(CallError::Interrupted(status.clone())));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! A queue that serves tenants in turn, and bounds each one's delay separately.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+
+use crate::wait_queue::ADMISSION_DELAY_DIVISOR;
+
+/// Identifies a tenant on one shard.
+pub type TenantKey = u64;
+
+struct Waiter<T> {
+    arrival_time: Instant,
+    value: T,
+}
+
+/// A tenant's next value waits for at most one value of each other tenant. A tenant that sends
+/// more than its share therefore delays, and is refused, alone.
+pub struct FairQueue<T> {
+    timeout: Duration,
+    /// No list is empty.
+    waiters: HashMap<TenantKey, VecDeque<Waiter<T>>>,
+    /// The keys of `waiters`, in the order of their next turns.
+    turns: VecDeque<TenantKey>,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            waiters: HashMap::new(),
+            turns: VecDeque::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    /// Returns `value` as an error if the tenant's oldest value has waited too long.
+    pub fn push(&mut self, tenant: TenantKey, value: T, now: Instant) -> Result<(), T> {
+        let waiters = self.waiters.entry(tenant).or_default();
+        match waiters.front() {
+            Some(oldest) if now - oldest.arrival_time > self.timeout / ADMISSION_DELAY_DIVISOR => {
+                return Err(value);
+            }
+            Some(_) => {}
+            None => self.turns.push_back(tenant),
+        }
+        waiters.push_back(Waiter {
+            arrival_time: now,
+            value,
+        });
+        Ok(())
+    }
+
+    /// Returns the next value, as an error if its timeout has expired.
+    pub fn pop(&mut self, now: Instant) -> Option<Result<T, T>> {
+        let Entry::Occupied(mut entry) = self.waiters.entry(*self.turns.front()?) else {
+            unreachable!("every tenant with a turn has waiters");
+        };
+        let Waiter {
+            arrival_time,
+            value,
+        } = entry.get_mut().pop_front()?;
+        let is_expired = now - arrival_time > self.timeout;
+        if entry.get().is_empty() {
+            entry.remove();
+            self.turns.pop_front();
+        } else if !is_expired {
+            self.turns.rotate_left(1);
+        }
+        Some(if is_expired { Err(value) } else { Ok(value) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(4);
+
+    #[test]
+    fn tenants_are_served_in_turn() {
+        let (mut queue, now) = (FairQueue::new(TIMEOUT), Instant::now());
+        for value in [10, 11, 12, 13, 20, 21, 30] {
+            queue.push(value / 10, value, now).unwrap();
+        }
+        let values = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).flatten());
+        assert_eq!(values, [10, 20, 30, 11, 21, 12, 13]);
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn only_the_delayed_tenant_is_refused() {
+        let (mut queue, start) = (FairQueue::new(TIMEOUT), Instant::now());
+        assert_eq!(queue.push(1, 10, start), Ok(()));
+        assert_eq!(queue.push(1, 11, start + TIMEOUT / 2), Err(11));
+        assert_eq!(queue.push(2, 20, start + TIMEOUT), Ok(()));
+        assert_eq!(queue.pop(start + 2 * TIMEOUT), Some(Err(10)));
+        assert_eq!(queue.pop(start + 2 * TIMEOUT), Some(Ok(20)));
+        assert_eq!(queue.push(1, 12, start + 2 * TIMEOUT), Ok(()));
+    }
+}

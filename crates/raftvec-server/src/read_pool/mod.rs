@@ -1,0 +1,191 @@
+//! Evaluates reads, in three lanes by cost.
+//!
+//! Handing a query to another thread and back costs about as much as the query. Queries of a class
+//! that has been measured as cheap therefore run in batches on the runtime's own threads, which
+//! poll their sockets and run all other tasks between two batches. Every other read runs on a
+//! blocking thread, where the operating system can preempt it.
+
+mod cost_table;
+mod fair_queue;
+mod lane;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hashbrown::DefaultHashBuilder;
+use parking_lot::Mutex;
+use raftvec_api::read_request::Operation;
+use raftvec_api::{Error, ReadRequest, ReadResponse, Result};
+use raftvec_replication::ReadPermit;
+use tokio::sync::oneshot;
+
+use self::cost_table::{CostTable, QueryClass};
+use self::fair_queue::TenantKey;
+use self::lane::{Batch, FULL_BATCH_COST, Lane, Scheduling};
+use crate::ShardReplica;
+
+const MAX_INLINE_COST: Duration = Duration::from_millis(1);
+/// A read that waited longer than this for the log counts as delayed.
+const MAX_LOG_WAIT: Duration = Duration::from_millis(30);
+const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+const SCAN_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Queries scan the unlinked vectors, so each doubling from this count on makes a new class.
+const SIGNIFICANT_UNLINKED_COUNT: u64 = 1 << 15;
+
+/// A read that its replica is current enough to answer.
+pub struct ReadyRead {
+    pub shard: Arc<ShardReplica>,
+    pub request: ReadRequest,
+    pub _permit: ReadPermit,
+    /// Whether the read may visit every item of its tenant.
+    pub may_scan: bool,
+    /// When the read began to wait for the log.
+    pub arrival_time: Instant,
+}
+
+struct QueuedRead {
+    read: ReadyRead,
+    /// Set for the queries that may run in [`LaneKind::Inline`].
+    class: Option<QueryClass>,
+    sender: oneshot::Sender<Result<ReadResponse>>,
+}
+
+#[derive(Clone, Copy)]
+enum LaneKind {
+    /// Cheap queries.
+    Inline,
+    /// Other queries that use an index, and reads that may wait for a lock.
+    Lookup,
+    /// Reads that may visit every item of a tenant.
+    Scan,
+}
+
+pub struct ReadPool {
+    /// In the order of [`LaneKind`].
+    lanes: [Mutex<Lane<Box<QueuedRead>>>; 3],
+    costs: CostTable,
+    hasher: DefaultHashBuilder,
+}
+
+impl ReadPool {
+    pub fn new(core_count: usize) -> Arc<Self> {
+        let lanes = [
+            Lane::new(core_count, LOOKUP_QUEUE_TIMEOUT),
+            Lane::new(2 * core_count, LOOKUP_QUEUE_TIMEOUT),
+            Lane::new(core_count, SCAN_QUEUE_TIMEOUT),
+        ];
+        Arc::new(Self {
+            lanes: lanes.map(Mutex::new),
+            costs: CostTable::new(),
+            hasher: DefaultHashBuilder::default(),
+        })
+    }
+
+    /// Queues `read`. It is skipped if the returned future is dropped before its turn.
+    pub fn run_read(
+        self: &Arc<Self>,
+        read: ReadyRead,
+    ) -> impl Future<Output = Result<ReadResponse>> + use<> {
+        let now = Instant::now();
+        let tenant = self.hash_tenant(&read);
+        let class = self.classify_query(&read, tenant);
+        let (kind, estimated_cost) = match class.and_then(|class| self.costs.estimate_cost(class)) {
+            Some(cost) if cost <= MAX_INLINE_COST => (LaneKind::Inline, cost),
+            _ if read.may_scan => (LaneKind::Scan, FULL_BATCH_COST),
+            _ => (LaneKind::Lookup, FULL_BATCH_COST),
+        };
+        let scheduling = Scheduling {
+            tenant,
+            estimated_cost,
+            is_delayed: now - read.arrival_time > MAX_LOG_WAIT,
+        };
+        let (sender, receiver) = oneshot::channel();
+        let queued_read = Box::new(QueuedRead {
+            read,
+            class,
+            sender,
+        });
+        let needs_worker = self.lanes[kind as usize]
+            .lock()
+            .add_read(queued_read, scheduling, now);
+        if let Ok(true) = needs_worker {
+            self.clone().start_worker(kind);
+        }
+        // A read is refused by dropping it, and with it the sender.
+        async {
+            receiver.await.unwrap_or_else(|_| {
+                Err(Error::overloaded(
+                    "too many reads of the tenant wait for a thread",
+                ))
+            })
+        }
+    }
+
+    fn hash_tenant(&self, read: &ReadyRead) -> TenantKey {
+        let tenant = read.request.target.as_ref().map(|target| &target.tenant);
+        self.hasher
+            .hash_one((read.shard.replica.get_group_id(), tenant))
+    }
+
+    fn classify_query(&self, read: &ReadyRead, tenant: TenantKey) -> Option<QueryClass> {
+        let (Some(Operation::Query(query)), false) = (&read.request.operation, read.may_scan)
+        else {
+            return None;
+        };
+        let unlinked_count = read.shard.machine.shard.get_unlinked_count();
+        Some(self.hasher.hash_one((
+            tenant,
+            &query.vector.as_ref()?.generation,
+            query.k.checked_ilog2(),
+            query.filter.is_some(),
+            query.projection,
+            (unlinked_count / SIGNIFICANT_UNLINKED_COUNT).checked_ilog2(),
+        )))
+    }
+
+    fn start_worker(self: Arc<Self>, kind: LaneKind) {
+        if let LaneKind::Inline = kind {
+            tokio::spawn(async move {
+                while self.run_next_batch(kind) {
+                    tokio::task::yield_now().await;
+                }
+            });
+        } else {
+            tokio::task::spawn_blocking(move || while self.run_next_batch(kind) {});
+        }
+    }
+
+    /// Returns whether the calling worker must continue.
+    fn run_next_batch(&self, kind: LaneKind) -> bool {
+        let lane = &self.lanes[kind as usize];
+        let Batch {
+            mut reads,
+            expired_reads,
+        } = lane.lock().take_batch(Instant::now());
+        drop(expired_reads);
+        reads.retain(|queued| !queued.sender.is_closed());
+        reads.sort_by_key(|queued| Arc::as_ptr(&queued.read.shard));
+        let groups = reads.chunk_by(|left, right| Arc::ptr_eq(&left.read.shard, &right.read.shard));
+        let results = Vec::from_iter(groups.flat_map(|group| self.evaluate_reads(group)));
+        for (queued, result) in reads.into_iter().zip(results) {
+            _ = queued.sender.send(result);
+        }
+        !lane.lock().release_idle_worker()
+    }
+
+    /// Evaluates reads of one shard. Each is charged the mean cost. If one makes the batch slow,
+    /// all their classes move to [`LaneKind::Lookup`], where each read is measured alone.
+    fn evaluate_reads(&self, reads: &[Box<QueuedRead>]) -> Vec<Result<ReadResponse>> {
+        let start_time = Instant::now();
+        let shard = &reads[0].read.shard.machine.shard;
+        let results = shard.read_batch(&Vec::from_iter(
+            reads.iter().map(|queued| &queued.read.request),
+        ));
+        let mean_cost = start_time.elapsed() / reads.len() as u32;
+        for class in reads.iter().filter_map(|queued| queued.class) {
+            self.costs.record_cost(class, mean_cost);
+        }
+        results
+    }
+}
