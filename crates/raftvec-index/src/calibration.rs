@@ -15,34 +15,42 @@ const SERVING_COST_RATIO: usize = 30;
 const SHIFTED_SERVING_COST_RATIO: usize = 3;
 /// A calibration is repeated once the changes since reach this fraction of its node count.
 const MAX_AGE: f32 = 0.5;
-/// The beam capacity for queries that the calibration does not describe, in calibrated widths.
-const CONSERVATIVE_FACTOR: f32 = 12.0;
+/// The relative growth of the margin per unit of age. It is about 4% when the graph doubles.
+const MARGIN_GROWTH_PER_AGE: f32 = 0.1;
+/// The margin of the sampled queries is raised to that of the stored rows by at most this factor.
+const MAX_MARGIN_RATIO: f32 = 1.3;
+/// A fixed width has the recall of a margin if it is this multiple of the margin's `hard_width`.
+const FIXED_WIDTH_FACTOR: f32 = 1.5;
+/// A beam's width grows about with this power of its margin.
+pub(crate) const WIDTH_EXPONENT: i32 = 3;
 
-/// When a graph search may stop.
+/// When a graph search may stop, and what that costs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SearchEffort {
-    /// The number of matching nodes that the beam must hold.
-    pub beam_width: f32,
-    /// A query with lower contrast at `beam_width` is hard, and its beam is widened.
-    pub low_contrast: f32,
-    /// The contrast at which the widening stops.
-    pub high_contrast: f32,
+    /// See [`BeamSearch::expand_margin`](crate::graph::BeamSearch::expand_margin).
+    pub margin: f32,
+    /// A lower limit on the width, in addition to that for the rank.
+    pub min_width: f32,
+    /// The mean width of the resulting beams.
+    pub mean_width: f32,
+    /// A query with a wider beam is hard.
+    pub hard_width: f32,
 }
 
 impl SearchEffort {
-    /// Returns whether a hard query may stop with a beam of this contrast and capacity.
-    pub fn suffices_for_hard_query(self, contrast: f32, capacity: usize) -> bool {
-        contrast >= self.high_contrast
-            || (contrast >= self.low_contrast && self.is_conservative(capacity))
+    pub fn scale_margin(self, factor: f32) -> Self {
+        Self {
+            margin: self.margin * factor,
+            ..self.scale_widths(factor.powi(WIDTH_EXPONENT))
+        }
     }
 
-    /// Returns whether any query may stop while the workload is shifted.
-    pub fn suffices_for_shifted_workload(self, contrast: f32, capacity: usize) -> bool {
-        contrast >= self.high_contrast && self.is_conservative(capacity)
-    }
-
-    fn is_conservative(self, capacity: usize) -> bool {
-        capacity as f32 >= CONSERVATIVE_FACTOR * self.beam_width
+    fn scale_widths(self, factor: f32) -> Self {
+        Self {
+            mean_width: self.mean_width * factor,
+            hard_width: self.hard_width * factor,
+            ..self
+        }
     }
 }
 
@@ -65,21 +73,23 @@ impl Calibration {
     }
 
     fn get_effort(&self, k: usize, change_count: u64) -> Option<SearchEffort> {
-        let index = CALIBRATED_KS
-            .iter()
-            .position(|&calibrated_k| calibrated_k >= k)?;
-        let mut effort = self.efforts[index]?;
-        if k < CALIBRATED_KS[index] {
-            // The required width is convex on logarithmic axes, so the chord overestimates it.
-            let lower = self.efforts[index.checked_sub(1)?]?;
-            let weight = (CALIBRATED_KS[index] as f32 / k as f32).log10();
-            effort.beam_width *= (lower.beam_width / effort.beam_width).powf(weight);
-            effort.low_contrast += (lower.low_contrast - effort.low_contrast) * weight;
-            effort.high_contrast += (lower.high_contrast - effort.high_contrast) * weight;
-        }
-        // Even on isotropic data, the required width grows no faster than the graph.
-        effort.beam_width *= 1.0 + self.get_age(change_count);
-        Some(effort)
+        let index = CALIBRATED_KS.iter().rposition(|&lower_k| lower_k <= k)?;
+        let ratio = k as f32 / CALIBRATED_KS[index] as f32;
+        let effort = match (self.efforts[index]?, self.efforts.get(index + 1)) {
+            (lower, Some(Some(upper))) => {
+                let interpolate = |low: f32, high: f32| low * (high / low).powf(ratio.log10());
+                SearchEffort {
+                    margin: interpolate(lower.margin, upper.margin),
+                    mean_width: interpolate(lower.mean_width, upper.mean_width),
+                    hard_width: interpolate(lower.hard_width, upper.hard_width),
+                    ..lower
+                }
+            }
+            // From k = 10 on, the required margin and the width per result fall as k grows.
+            (lower, _) if index > 0 || k == 1 => lower.scale_widths(ratio),
+            _ => return None,
+        };
+        Some(effort.scale_margin(1.0 + MARGIN_GROWTH_PER_AGE * self.get_age(change_count)))
     }
 }
 
@@ -106,9 +116,18 @@ impl Calibrations {
         };
         // A period of easy queries must not lower the effort for the queries that follow it.
         let sampled = calibration.get_effort(k, change_count)?;
+        let margin_ratio = stored.margin / sampled.margin;
+        if margin_ratio <= MAX_MARGIN_RATIO {
+            return Some(sampled.scale_margin(margin_ratio.max(1.0)));
+        }
+        // Queries that are far from all rows need a small margin, and the stored rows' margin
+        // would make their beams very wide. A fixed width protects the other queries instead.
+        let min_width = FIXED_WIDTH_FACTOR * stored.hard_width;
         Some(SearchEffort {
-            beam_width: sampled.beam_width.max(stored.beam_width),
-            ..sampled
+            margin: sampled.margin,
+            min_width,
+            mean_width: sampled.mean_width.max(min_width),
+            hard_width: sampled.hard_width.max(min_width),
         })
     }
 

@@ -4,107 +4,88 @@ use std::collections::BinaryHeap;
 
 use ordered_float::OrderedFloat;
 
-use crate::graph::Candidate;
-use crate::quantizer::{EncodedQuery, Record};
+use crate::graph::iter_set_bits;
+use crate::kernels::find_greater_values;
+use crate::query::{BATCH_LENGTH, EncodedQuery, Estimates, Precision};
+use crate::record::Record;
 use crate::slots::Slots;
 
-const PREFETCH_SLOT_COUNT: usize = 32;
+/// What a [`Collector`] compares, and which slots it may keep.
+#[derive(Clone, Copy)]
+pub(crate) struct Scan<'a> {
+    pub source: &'a Slots,
+    pub query: &'a EncodedQuery,
+    /// Evaluated only for slots that are near enough to be kept.
+    pub accepts: &'a dyn Fn(u32) -> bool,
+}
 
-/// Keeps every slot whose lower bound does not exceed the k-th lowest upper bound. The rerank depth
+/// Keeps every row whose lower bound does not exceed the k-th lowest upper bound. The rerank depth
 /// thus adapts to each query: a few more than `k` if the codes are precise, all rows if not.
-pub(crate) struct Collector<'a> {
-    slots: &'a Slots,
-    query: &'a EncodedQuery,
+pub(crate) struct Collector {
     k: usize,
     /// The `k` lowest upper bounds.
     upper_bounds: BinaryHeap<OrderedFloat<f32>>,
     /// The greatest of `upper_bounds` once there are `k`, and infinite before.
     threshold: f32,
-    /// Slots with their lower bounds.
-    candidates: Vec<(u32, f32)>,
+    /// Rows with their lower bounds.
+    candidates: Vec<(u64, f32)>,
 }
 
-impl<'a> Collector<'a> {
-    pub fn new(slots: &'a Slots, query: &'a EncodedQuery, k: usize) -> Self {
+impl Collector {
+    pub fn new(k: usize) -> Self {
         Self {
-            slots,
-            query,
             k,
-            upper_bounds: BinaryHeap::new(),
+            upper_bounds: BinaryHeap::with_capacity(BATCH_LENGTH),
             threshold: f32::INFINITY,
-            candidates: Vec::new(),
+            candidates: Vec::with_capacity(BATCH_LENGTH),
         }
     }
 
-    /// Scans the searchable slots below `slot_count`. `accepts` is evaluated only for those that are
-    /// near enough to be kept.
-    pub fn scan_table(&mut self, slot_count: u32, accepts: &dyn Fn(u32) -> bool) {
-        self.slots.estimate_all_distances(
-            self.query,
-            slot_count,
-            #[inline(always)]
-            |slot, record, distance| {
-                self.offer_slot(slot, record, distance, accepts);
-            },
-        );
+    /// Scans the searchable slots below `slot_count`.
+    pub fn scan_table(&mut self, scan: Scan, slot_count: u32) {
+        scan.source
+            .visit_searchable(0..slot_count, |slots, records| {
+                self.scan_batch(scan, slots, records);
+            });
     }
 
     /// Like `scan_table`, for slots that need not be contiguous.
-    pub fn scan_list(&mut self, slots: &[u32], accepts: &dyn Fn(u32) -> bool) {
-        for block in slots.chunks(PREFETCH_SLOT_COUNT) {
-            self.slots.prefetch_records(block);
-            self.slots.estimate_distances(
-                self.query,
-                block,
-                #[inline(always)]
-                |slot, record, distance| {
-                    self.offer_slot(slot, record, distance, accepts);
-                },
-            );
-        }
+    pub fn scan_list(&mut self, scan: Scan, slots: &[u32]) {
+        let slots = slots.iter().copied();
+        scan.source
+            .estimate_distances(scan.query, slots, |slots, estimates| {
+                self.offer_slots(scan, slots, estimates);
+            });
     }
 
-    /// Adds slots that are already accepted.
-    pub fn add_matches(&mut self, matches: &[Candidate]) {
-        for &Candidate { slot, distance } in matches {
-            self.offer_slot(slot, self.slots.get_record(slot), distance, &|_| true);
-        }
+    /// Scans at most `BATCH_LENGTH` slots, whose records are `records`.
+    pub fn scan_batch(&mut self, scan: Scan, slots: &[u32], records: &[Record]) {
+        let mut estimates = Estimates::default();
+        scan.query
+            .estimate_distances(Precision::Full, records, &mut estimates);
+        self.offer_slots(scan, slots, &estimates);
     }
 
     #[inline(always)]
-    fn offer_slot(
-        &mut self,
-        slot: u32,
-        record: Record,
-        distance: f32,
-        accepts: &dyn Fn(u32) -> bool,
-    ) {
-        let error = self.query.compute_error_bound(record, distance);
-        if !self.is_beyond_threshold(distance - error) {
-            self.add_if_accepted(slot, distance, error, accepts);
+    fn offer_slots(&mut self, scan: Scan, slots: &[u32], estimates: &Estimates) {
+        let Estimates { distances, errors } = estimates;
+        let lower_bounds = std::array::from_fn(|index| distances[index] - errors[index]);
+        // NaN is not greater, so a slot whose estimate overflowed is reranked.
+        let near_mask = !find_greater_values(&lower_bounds, self.threshold);
+        for index in iter_set_bits(near_mask).take_while(|&index| index < slots.len()) {
+            if !self.is_beyond_threshold(lower_bounds[index]) && (scan.accepts)(slots[index]) {
+                let row = scan.source.get_row(slots[index]);
+                self.candidates.push((row, lower_bounds[index]));
+                self.add_upper_bound(distances[index] + errors[index]);
+            }
         }
     }
 
-    /// False for NaN, so a slot whose estimate overflowed is reranked.
-    #[inline(always)]
     fn is_beyond_threshold(&self, lower_bound: f32) -> bool {
         lower_bound > self.threshold
     }
 
-    #[cold]
-    #[inline(never)]
-    fn add_if_accepted(
-        &mut self,
-        slot: u32,
-        distance: f32,
-        error: f32,
-        accepts: &dyn Fn(u32) -> bool,
-    ) {
-        if !accepts(slot) {
-            return;
-        }
-        self.candidates.push((slot, distance - error));
-        let upper_bound = distance + error;
+    fn add_upper_bound(&mut self, upper_bound: f32) {
         if upper_bound.is_finite() && upper_bound < self.threshold {
             if self.upper_bounds.len() == self.k {
                 self.upper_bounds.pop();
@@ -119,11 +100,9 @@ impl<'a> Collector<'a> {
     }
 
     /// Returns the rows to rerank.
-    pub fn list_rows(&self) -> Vec<u64> {
-        let kept = self
-            .candidates
-            .iter()
-            .filter(|(_, lower_bound)| !self.is_beyond_threshold(*lower_bound));
-        kept.map(|&(slot, _)| self.slots.get_row(slot)).collect()
+    pub fn iter_rows(&self) -> impl Iterator<Item = u64> {
+        let candidates = self.candidates.iter();
+        let kept = candidates.filter(|(_, lower_bound)| !self.is_beyond_threshold(*lower_bound));
+        kept.map(|&(row, _)| row)
     }
 }

@@ -1,20 +1,20 @@
 //! A growable array whose elements never move, so that readers need no lock.
 
 use std::ops::Range;
-use std::ptr::NonNull;
 use std::slice::ChunksExact;
 use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU32, AtomicU64, Ordering};
 
-use memmap2::MmapMut;
 use parking_lot::Mutex;
 
+use crate::chunk_pool::Chunk;
+
 const FIRST_CHUNK_SLOT_COUNT: usize = 4;
-const CHUNK_COUNT: usize = 28;
+/// The size of the chunks doubles after this many. The unused part of the last chunk is resident if
+/// it shares a huge page, and averages 4% of the column.
+const CHUNKS_PER_SIZE: usize = 8;
+const SLOT_BIAS: usize = FIRST_CHUNK_SLOT_COUNT * CHUNKS_PER_SIZE;
 /// Just under 2^30, which leaves two bits of a u32 for flags.
-pub(crate) const MAX_SLOT_COUNT: u32 = get_chunk_start(CHUNK_COUNT) as u32;
-/// Chunks of this size are mapped, so their pages are not resident until they are written.
-const MIN_MAPPED_BYTES: usize = 128 << 10;
-const MIN_HUGE_PAGE_BYTES: usize = 8 << 20;
+pub(crate) const MAX_SLOT_COUNT: u32 = (1 << 30) - SLOT_BIAS as u32;
 
 /// An atomic integer.
 ///
@@ -29,57 +29,65 @@ unsafe impl Element for AtomicU32 {}
 // SAFETY: as for `AtomicU8`.
 unsafe impl Element for AtomicU64 {}
 
-#[derive(Clone)]
-#[repr(C, align(64))]
-struct CacheLine([u8; 64]);
-
-/// Zeroed memory, aligned to a cache line.
-enum Allocation {
-    Heap(Vec<CacheLine>),
-    Mapped(MmapMut),
-}
-
-impl Allocation {
-    fn new(byte_count: usize) -> Self {
-        if byte_count >= MIN_MAPPED_BYTES
-            && let Ok(mapping) = MmapMut::map_anon(byte_count)
-        {
-            #[cfg(target_os = "linux")]
-            if byte_count >= MIN_HUGE_PAGE_BYTES {
-                // Fails on kernels without transparent huge pages, which costs only speed.
-                let _ = mapping.advise(memmap2::Advice::HugePage);
-            }
-            return Self::Mapped(mapping);
-        }
-        Self::Heap(vec![CacheLine([0; 64]); byte_count.div_ceil(64)])
-    }
-
-    fn as_mut_ptr(&mut self) -> *mut u8 {
-        match self {
-            Self::Heap(lines) => lines.as_mut_ptr().cast(),
-            Self::Mapped(mapping) => mapping.as_mut_ptr(),
-        }
-    }
-}
-
-/// Holds `stride` elements per slot, initially zero, in chunks that double in size.
+/// Holds `stride` elements per slot, initially zero, in chunks of geometrically growing size.
 pub(crate) struct Column<T> {
     stride: usize,
-    chunks: [AtomicPtr<T>; CHUNK_COUNT],
-    /// Owns the memory of the non-null prefix of `chunks`.
-    allocations: Mutex<Vec<Allocation>>,
+    /// `directory` has the chunks of the slots below this.
+    reserved_count: AtomicU32,
+    /// The address of each chunk.
+    directory: AtomicPtr<AtomicPtr<T>>,
+    allocations: Mutex<Allocations<T>>,
 }
 
-const fn get_chunk_start(chunk_index: usize) -> usize {
-    (FIRST_CHUNK_SLOT_COUNT << chunk_index) - FIRST_CHUNK_SLOT_COUNT
+struct Allocations<T> {
+    chunks: Vec<Chunk>,
+    /// The last is the current one. Readers may still use the others.
+    directories: Vec<Vec<AtomicPtr<T>>>,
+}
+
+impl<T> Allocations<T> {
+    /// Returns the directory that includes `chunk`.
+    fn add_chunk(&mut self, mut chunk: Chunk) -> &[AtomicPtr<T>] {
+        let old = self.directories.last().map_or(&[][..], Vec::as_slice);
+        if old.len() == self.chunks.len() {
+            let addresses = old.iter().map(|address| address.load(Ordering::Relaxed));
+            let mut new = Vec::from_iter(addresses.map(AtomicPtr::new));
+            new.resize_with(2 * old.len() + 1, AtomicPtr::default);
+            self.directories.push(new);
+        }
+        let directory = &self.directories[self.directories.len() - 1];
+        directory[self.chunks.len()].store(chunk.as_mut_ptr().cast(), Ordering::Relaxed);
+        self.chunks.push(chunk);
+        directory
+    }
+}
+
+fn get_chunk_slots(chunk_index: usize) -> Range<u32> {
+    let slot_count = FIRST_CHUNK_SLOT_COUNT << (chunk_index / CHUNKS_PER_SIZE);
+    let start = (CHUNKS_PER_SIZE + chunk_index % CHUNKS_PER_SIZE) * slot_count - SLOT_BIAS;
+    start as u32..(start + slot_count) as u32
+}
+
+/// Returns the index of the chunk of `slot`, and the slot's index in that chunk.
+#[inline(always)]
+fn locate_slot(slot: u32) -> (usize, usize) {
+    let biased = slot as usize + SLOT_BIAS;
+    let size_bits = biased.ilog2() - CHUNKS_PER_SIZE.ilog2();
+    let size_index = (size_bits - FIRST_CHUNK_SLOT_COUNT.ilog2()) as usize;
+    let chunk_index = size_index * CHUNKS_PER_SIZE + (biased >> size_bits) - CHUNKS_PER_SIZE;
+    (chunk_index, biased & ((1 << size_bits) - 1))
 }
 
 impl<T: Element> Column<T> {
     pub fn new(stride: usize) -> Self {
         Self {
             stride,
-            chunks: Default::default(),
-            allocations: Mutex::default(),
+            reserved_count: AtomicU32::new(0),
+            directory: AtomicPtr::default(),
+            allocations: Mutex::new(Allocations {
+                chunks: Vec::new(),
+                directories: Vec::new(),
+            }),
         }
     }
 
@@ -87,44 +95,83 @@ impl<T: Element> Column<T> {
         self.stride * size_of::<T>()
     }
 
-    fn get_chunk_bytes(&self, chunk_index: usize) -> usize {
-        (FIRST_CHUNK_SLOT_COUNT << chunk_index) * self.get_bytes_per_slot()
-    }
-
     /// Makes the slots below `slot_count` accessible.
     pub fn reserve(&self, slot_count: u32) {
+        let is_reserved = || slot_count <= self.reserved_count.load(Ordering::Acquire);
+        if is_reserved() {
+            return;
+        }
         let mut allocations = self.allocations.lock();
-        while get_chunk_start(allocations.len()) < slot_count as usize {
-            let index = allocations.len();
-            allocations.push(Allocation::new(self.get_chunk_bytes(index)));
-            self.chunks[index].store(allocations[index].as_mut_ptr().cast(), Ordering::Release);
+        while !is_reserved() {
+            let slots = get_chunk_slots(allocations.chunks.len());
+            let chunk = Chunk::new(slots.len(), self.get_bytes_per_slot());
+            let directory = allocations.add_chunk(chunk).as_ptr().cast_mut();
+            self.directory.store(directory, Ordering::Release);
+            self.reserved_count.store(slots.end, Ordering::Release);
         }
     }
 
     /// Returns the elements of a reserved slot.
     #[inline(always)]
     pub fn get(&self, slot: u32) -> &[T] {
-        let chunk_index = (slot as usize / FIRST_CHUNK_SLOT_COUNT + 1).ilog2() as usize;
-        let chunk = self.chunks[chunk_index].load(Ordering::Acquire);
-        assert!(!chunk.is_null(), "slot is not reserved");
-        let offset = (slot as usize - get_chunk_start(chunk_index)) * self.stride;
         // SAFETY: the chunk is aligned, initialized, contains this slot, and lives as long as self.
-        unsafe { std::slice::from_raw_parts(chunk.add(offset), self.stride) }
+        unsafe { std::slice::from_raw_parts(self.get_address(slot), self.stride) }
     }
 
-    /// Returns the reserved slots below `slot_count` and their elements, one chunk at a time.
+    #[inline(always)]
+    fn get_address(&self, slot: u32) -> *const T {
+        let reserved_count = self.reserved_count.load(Ordering::Acquire);
+        assert!(slot < reserved_count, "slot is not reserved");
+        let (chunk_index, slot_index) = locate_slot(slot);
+        // SAFETY: the directory was stored before `reserved_count`, so it has an entry for this
+        // chunk, and it lives as long as self.
+        let chunk = unsafe { &*self.directory.load(Ordering::Acquire).add(chunk_index) };
+        chunk
+            .load(Ordering::Relaxed)
+            .wrapping_add(slot_index * self.stride)
+    }
+
+    /// Returns the reserved `slots` and their elements, one chunk at a time.
     pub fn iter_chunks(
         &self,
-        slot_count: u32,
+        mut slots: Range<u32>,
     ) -> impl Iterator<Item = (Range<u32>, ChunksExact<'_, T>)> {
-        (0..CHUNK_COUNT).map_while(move |index| {
-            let slots =
-                get_chunk_start(index) as u32..slot_count.min(get_chunk_start(index + 1) as u32);
-            let chunk = NonNull::new(self.chunks[index].load(Ordering::Acquire))?;
-            // SAFETY: the chunk is aligned, initialized, contains `slots`, and lives as long as self.
-            let elements =
-                unsafe { std::slice::from_raw_parts(chunk.as_ptr(), slots.len() * self.stride) };
-            Some((slots, elements.chunks_exact(self.stride)))
+        std::iter::from_fn(move || {
+            let start = slots.next()?;
+            slots.start = get_chunk_slots(locate_slot(start).0).end.min(slots.end);
+            let length = (slots.start - start) as usize * self.stride;
+            // SAFETY: as in `get`, for slots that are all in one chunk.
+            let elements = unsafe { std::slice::from_raw_parts(self.get_address(start), length) };
+            Some((start..slots.start, elements.chunks_exact(self.stride)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_distinct_and_zero_in_new_and_reused_chunks() {
+        const SLOT_COUNT: u32 = 100_000;
+        let create_column = || {
+            let column = Column::<AtomicU32>::new(3);
+            for slot in 0..SLOT_COUNT {
+                column.reserve(slot + 1);
+                assert_eq!(column.get(slot)[2].swap(slot + 1, Ordering::Relaxed), 0);
+            }
+            column
+        };
+        let columns = [create_column(), {
+            drop(create_column());
+            create_column()
+        }];
+        for column in columns {
+            let chunks = column.iter_chunks(5..SLOT_COUNT);
+            let actual = chunks
+                .flat_map(|(slots, elements)| slots.zip(elements))
+                .map(|(slot, elements)| (slot, elements[2].load(Ordering::Relaxed)));
+            assert!(actual.eq((5..SLOT_COUNT).map(|slot| (slot, slot + 1))));
+        }
     }
 }

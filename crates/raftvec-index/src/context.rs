@@ -1,6 +1,6 @@
 //! State that all tenants of one index share.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use parking_lot::Mutex;
 
@@ -11,6 +11,8 @@ use crate::planner::CostModel;
 pub(crate) struct Context {
     pub config: IndexConfig,
     pub cost_model: CostModel,
+    /// The bits of the f32 that multiplies the calibrated margins.
+    pub effort_factor: AtomicU32,
     pub file_sizes: FileSizes,
     pub next_table_id: AtomicU64,
     /// Locked for the duration of a save.
@@ -28,6 +30,7 @@ impl Context {
         Self {
             config,
             cost_model: CostModel::new(config.dimension),
+            effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             next_table_id: AtomicU64::new(0),
             save_history: Mutex::default(),

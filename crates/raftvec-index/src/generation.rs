@@ -186,6 +186,13 @@ impl GenerationIndex {
         rerank_rows(self.context.config.metric, query, k, candidates, rows)
     }
 
+    /// Multiplies the calibrated search effort by `factor`, to measure recall against throughput.
+    /// Below 1, the recall promise does not hold.
+    pub fn set_effort_factor(&self, factor: f32) {
+        let effort_factor = &self.context.effort_factor;
+        effort_factor.store(factor.to_bits(), Ordering::Relaxed);
+    }
+
     /// Does a few milliseconds of linking, delete repair or calibration with any recent `rows`.
     ///
     /// Returns false if there is nothing to do now. Searches create work too, so call it

@@ -1,18 +1,24 @@
-//! Distance kernels, chosen at run time. This is the only module with CPU-specific code.
+//! The choice of an instruction set at run time, and small CPU-specific operations.
+
+mod simd;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use std::sync::LazyLock;
 
-/// The length of every code is a multiple of this.
-pub(crate) const CODE_BLOCK_LENGTH: usize = 64;
+pub(crate) use simd::{LANE_COUNT, Line, Simd, SimdOperation};
+
 const FLOAT_LANE_COUNT: usize = 16;
+/// The hardware prefetcher continues a longer sequence.
+const MAX_PREFETCH_LINE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 enum InstructionSet {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Avx2,
+    Avx2(x86::Avx2),
     #[cfg(target_arch = "x86_64")]
-    Avx512Vnni,
+    Avx512(x86::Avx512),
 }
 
 /// An instruction set that this CPU supports. All kernels return identical results.
@@ -20,7 +26,7 @@ enum InstructionSet {
 pub(crate) struct Kernel(InstructionSet);
 
 impl Kernel {
-    const PORTABLE: Self = Self(InstructionSet::Portable);
+    pub const PORTABLE: Self = Self(InstructionSet::Portable);
 
     pub fn get_fastest() -> Self {
         static FASTEST: LazyLock<Kernel> =
@@ -29,47 +35,30 @@ impl Kernel {
     }
 
     /// Lists the supported kernels other than the portable one, slowest first.
-    fn list_accelerated() -> Vec<Self> {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            let mut kernels = vec![Self(InstructionSet::Avx2)];
-            if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni") {
-                kernels.push(Self(InstructionSet::Avx512Vnni));
-            }
-            return kernels;
-        }
-        Vec::new()
+    pub fn list_accelerated() -> Vec<Self> {
+        let instruction_sets: [Option<InstructionSet>; _] = [
+            #[cfg(target_arch = "x86_64")]
+            x86::Avx2::detect_support().map(InstructionSet::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            x86::Avx512::detect_support().map(InstructionSet::Avx512),
+        ];
+        instruction_sets.into_iter().flatten().map(Self).collect()
     }
 
-    /// Passes each item and the inner product of its code with `query` to `consume`.
-    ///
-    /// Components are in -127..=127. The loop is inside the kernel so that the iterator and
-    /// `consume` are inlined into it, and dispatch is paid once per batch.
-    #[inline]
-    pub fn multiply_codes<'a, T>(
-        self,
-        query: &[i8],
-        items: impl Iterator<Item = (T, &'a [i8])>,
-        mut consume: impl FnMut(T, i32),
-    ) {
+    #[inline(always)]
+    pub fn run_simd(self, operation: impl SimdOperation) {
         match self.0 {
-            InstructionSet::Portable => {
-                for (item, code) in items {
-                    let pairs = query.iter().zip(code);
-                    consume(
-                        item,
-                        pairs.map(|(&a, &b)| i32::from(a) * i32::from(b)).sum(),
-                    );
-                }
-            }
-            // SAFETY: `list_accelerated` creates this variant only after detecting AVX2.
+            InstructionSet::Portable => run_portable(operation),
             #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx2 => unsafe { x86::multiply_codes_avx2(query, items, consume) },
-            // SAFETY: `list_accelerated` creates this variant only after detecting both features.
+            InstructionSet::Avx2(simd) => simd.run_inlined(
+                #[inline(always)]
+                || operation.run_with(simd),
+            ),
             #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx512Vnni => unsafe {
-                x86::multiply_codes_vnni(query, items, consume)
-            },
+            InstructionSet::Avx512(simd) => simd.run_inlined(
+                #[inline(always)]
+                || operation.run_with(simd),
+            ),
         }
     }
 
@@ -88,11 +77,18 @@ impl Kernel {
         match self.0 {
             InstructionSet::Portable => operation(),
             // With AVX-512, the compiler turns the rotation into gathers, which are slower.
-            // SAFETY: `list_accelerated` creates the other variants only after detecting AVX2.
             #[cfg(target_arch = "x86_64")]
-            _ => unsafe { x86::run_with_avx2(operation) },
+            InstructionSet::Avx2(simd) | InstructionSet::Avx512(x86::Avx512 { avx2: simd, .. }) => {
+                simd.run_inlined(operation)
+            }
         }
     }
+}
+
+/// Not inlined, so that the other instruction sets do not pay for its stack frame.
+#[inline(never)]
+fn run_portable(operation: impl SimdOperation) {
+    operation.run_with(simd::Portable);
 }
 
 #[inline(always)]
@@ -127,82 +123,47 @@ pub(crate) fn find_equal_words(words: &[u32; 32], expected: u32) -> u32 {
     masks.rfold(0, |result, mask| result << bits_per_mask | mask)
 }
 
-/// Starts loading the first cache lines of `values`. The hardware prefetcher continues from there.
+/// Returns a mask with a bit for each of `values` that is greater than `limit`.
+#[inline(always)]
+pub(crate) fn find_greater_values(values: &[f32; 32], limit: f32) -> u32 {
+    let mut flags = [0; 32];
+    for (flag, &value) in flags.iter_mut().zip(values) {
+        *flag = u8::from(value > limit);
+    }
+    gather_bits::<0>(&flags)
+}
+
+/// Returns bit `BIT` of each of 16 or 32 `bytes`. That of the first byte is the lowest.
+#[inline(always)]
+pub(crate) fn gather_bits<const BIT: i32>(bytes: &[u8]) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    let masks = bytes.as_chunks::<16>().0.iter().map(|&lanes| {
+        use std::arch::x86_64::{_mm_cvtsi32_si128, _mm_movemask_epi8, _mm_sll_epi16};
+        let lanes = bytemuck::must_cast(lanes);
+        // SAFETY: SSE2 is part of x86-64.
+        unsafe { _mm_movemask_epi8(_mm_sll_epi16(lanes, _mm_cvtsi32_si128(7 - BIT))) as u32 }
+    });
+    #[cfg(not(target_arch = "x86_64"))]
+    let masks = bytes.iter().map(|&byte| u32::from(byte >> BIT & 1));
+    let bits_per_mask = bytes.len() / masks.len();
+    masks.rfold(0, |result, mask| result << bits_per_mask | mask)
+}
+
+/// Starts loading the first cache lines of `values`.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 pub(crate) fn prefetch_slice<T>(values: &[T]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in 0..size_of_val(values).div_ceil(64).min(8) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: SSE is part of x86-64, and the address is inside `values`.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().cast::<i8>().add(line * 64)) };
-    }
-}
-
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-
-    use bytemuck::must_cast;
-
-    #[target_feature(enable = "avx2")]
-    pub fn run_with_avx2<T>(operation: impl FnOnce() -> T) -> T {
-        operation()
-    }
-
-    /// `maddubs` needs one unsigned operand, so the query's signs are moved to the code.
-    #[target_feature(enable = "avx2")]
-    pub fn multiply_codes_avx2<'a, T>(
-        query: &[i8],
-        items: impl Iterator<Item = (T, &'a [i8])>,
-        mut consume: impl FnMut(T, i32),
-    ) {
-        let query_blocks = query.as_chunks::<32>().0;
-        for (item, code) in items {
-            let mut sums = _mm256_setzero_si256();
-            for (&a, &b) in query_blocks.iter().zip(code.as_chunks::<32>().0) {
-                let (a, b) = (must_cast(a), must_cast(b));
-                let pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(a), _mm256_sign_epi8(b, a));
-                sums = _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
-            }
-            let lanes: [i32; 8] = must_cast(sums);
-            consume(item, lanes.into_iter().fold(0, i32::wrapping_add));
+    let prefetch_line = |line: usize| {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: SSE is part of x86-64, and a prefetch accepts any address.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().cast::<Line>().wrapping_add(line).cast());
         }
-    }
-
-    /// `dpbusd` needs one unsigned operand, so 128 is added to the code and the accumulator starts
-    /// at -128 times the sum of the query.
-    #[target_feature(enable = "avx512f,avx512vnni")]
-    pub fn multiply_codes_vnni<'a, T>(
-        query: &[i8],
-        items: impl Iterator<Item = (T, &'a [i8])>,
-        mut consume: impl FnMut(T, i32),
-    ) {
-        let query_blocks = query.as_chunks::<64>().0;
-        let offset = _mm512_set1_epi8(i8::MIN);
-        let mut excess = _mm512_setzero_si512();
-        for &block in query_blocks {
-            excess = _mm512_dpbusd_epi32(excess, offset, must_cast(block));
-        }
-        let initial_sums = _mm512_sub_epi32(_mm512_setzero_si512(), excess);
-        let add_product = |sums, (&a, &b): (&[i8; 64], &[i8; 64])| {
-            _mm512_dpbusd_epi32(sums, _mm512_xor_si512(must_cast(b), offset), must_cast(a))
-        };
-        for (item, code) in items {
-            let sums = match (query_blocks, code.as_chunks().0) {
-                // At 128 dimensions, the setup of the unrolled loop would cost more than its body.
-                ([a, b], [c, d]) => add_product(add_product(initial_sums, (a, c)), (b, d)),
-                (_, blocks) => {
-                    let mut sums = initial_sums;
-                    for pair in query_blocks.iter().zip(blocks) {
-                        sums = add_product(sums, pair);
-                    }
-                    sums
-                }
-            };
-            consume(item, _mm512_reduce_add_epi32(sums));
-        }
-    }
+    };
+    prefetch_line(0);
+    let line_count = size_of_val(values).div_ceil(size_of::<Line>());
+    (1..line_count.min(MAX_PREFETCH_LINE_COUNT)).for_each(prefetch_line);
 }
 
 #[cfg(test)]
@@ -210,36 +171,6 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-
-    fn multiply_pair(kernel: Kernel, a: &[i8], b: &[i8]) -> i32 {
-        let mut result = 0;
-        kernel.multiply_codes(a, [((), b)].into_iter(), |(), product| result = product);
-        result
-    }
-
-    #[test]
-    fn code_kernels_agree_on_random_and_extreme_codes() {
-        let mut rng = StdRng::seed_from_u64(1);
-        for length in (CODE_BLOCK_LENGTH..=4096).step_by(CODE_BLOCK_LENGTH) {
-            let mut sample_code = || (0..length).map(|_| rng.random_range(-127..=127)).collect();
-            let codes = [
-                sample_code(),
-                sample_code(),
-                vec![127; length],
-                vec![-127; length],
-            ];
-            for kernel in Kernel::list_accelerated() {
-                for (a, b) in codes.iter().flat_map(|a| codes.iter().map(move |b| (a, b))) {
-                    let expected = multiply_pair(Kernel::PORTABLE, a, b);
-                    assert_eq!(
-                        multiply_pair(kernel, a, b),
-                        expected,
-                        "{kernel:?}, {length}"
-                    );
-                }
-            }
-        }
-    }
 
     #[test]
     fn float_kernels_agree_with_each_other_and_a_sequential_sum() {

@@ -6,6 +6,7 @@
 //! describes the algorithms.
 
 mod calibration;
+mod chunk_pool;
 mod collector;
 mod column;
 mod context;
@@ -16,7 +17,11 @@ mod kernels;
 mod maintenance;
 mod metric;
 mod planner;
+mod products;
 mod quantizer;
+mod query;
+mod recall_curve;
+mod record;
 mod rotation;
 mod search;
 mod slots;

@@ -1,15 +1,21 @@
 //! Execution of a query on one table.
 
-use crate::calibration::SearchEffort;
-use crate::collector::Collector;
-use crate::graph::{BeamSearch, Candidate, Graph};
+use std::sync::atomic::Ordering;
+
+use crate::calibration::Calibrations;
+use crate::collector::{Collector, Scan};
+use crate::graph::{BeamSearch, Graph};
 use crate::kernels::prefetch_slice;
-use crate::quantizer::EncodedQuery;
+use crate::query::EncodedQuery;
 use crate::table::{Table, TableState};
 use crate::workload::QueryReport;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
 
 const RERANK_PREFETCH_COUNT: usize = 16;
+/// Multiplies the margin while the calibration does not describe the queries.
+const SHIFTED_MARGIN_FACTOR: f32 = 1.5;
+/// Limits the effect of a selectivity that was estimated from few matches.
+const MAX_RANK_GROWTH: usize = 4;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -20,9 +26,10 @@ pub(crate) struct SearchRequest<'a, R> {
 }
 
 /// A graph search that a calibration allows.
-#[derive(Clone, Copy)]
 struct GraphPlan {
-    effort: SearchEffort,
+    calibrations: Calibrations,
+    change_count: u64,
+    live_share: f32,
     /// Whether recent queries were harder than the calibrated ones.
     is_workload_shifted: bool,
     linked_count: usize,
@@ -40,7 +47,9 @@ impl<R: RowSource> SearchRequest<'_, R> {
         let slot_count = state.slot_count;
         let plan = self.plan_graph_search(&state);
         let (front, back) = state.link_queue.as_slices();
-        let unlinked = plan.map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
+        let unlinked = plan
+            .as_ref()
+            .map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
         drop(state);
 
         let accepts = |slot| self.accepts_slot(table, slot);
@@ -49,33 +58,41 @@ impl<R: RowSource> SearchRequest<'_, R> {
             is_hard: None,
             cost: 0,
         };
-        let mut collector = Collector::new(graph.slots, &query, self.k);
-        if let Some(mut matches) =
-            plan.and_then(|plan| self.search_graph(table, &graph, &query, plan, &mut report))
+        let mut collector = Collector::new(self.k);
+        let scan = Scan {
+            source: graph.slots,
+            query: &query,
+            accepts: &accepts,
+        };
+        if let Some([accepted, untested]) =
+            plan.and_then(|plan| self.search_graph(table, &graph, &query, &plan, &mut report))
         {
-            collector.add_matches(&matches);
-            if !unlinked.is_empty() {
-                matches.sort_unstable_by_key(|candidate| candidate.slot);
-                let is_new = |slot| {
-                    matches
-                        .binary_search_by_key(&slot, |candidate| candidate.slot)
-                        .is_err()
-                };
-                collector.scan_list(&unlinked, &|slot| is_new(slot) && accepts(slot));
-            }
+            collector.scan_list(
+                Scan {
+                    accepts: &|_| true,
+                    ..scan
+                },
+                &accepted,
+            );
+            collector.scan_list(scan, &untested);
+            // A slot that was collected twice would count as two of the nearest `k`.
+            let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
+            let accepts = &|slot| accepts(slot) && is_new(slot);
+            collector.scan_list(Scan { accepts, ..scan }, &unlinked);
             report.cost += unlinked.len();
         } else {
-            collector.scan_table(slot_count, &accepts);
+            collector.scan_table(scan, slot_count);
             report.cost += slot_count as usize;
         }
-        candidates.extend(collector.list_rows());
+        candidates.extend(collector.iter_rows());
         report
     }
 
     fn plan_graph_search(&self, state: &TableState) -> Option<GraphPlan> {
-        let effort = state.calibrations.get_effort(self.k, state.change_count)?;
         state.is_graph_usable().then(|| GraphPlan {
-            effort,
+            calibrations: state.calibrations.clone(),
+            change_count: state.change_count,
+            live_share: state.get_live_share(),
             is_workload_shifted: state.workload.is_shifted(self.filter.is_some()),
             linked_count: state.slot_count as usize - state.get_unlinked_count(),
         })
@@ -88,58 +105,77 @@ impl<R: RowSource> SearchRequest<'_, R> {
             && self.filter.is_none_or(|filter| filter(row))
     }
 
-    /// Widens the beam until it satisfies `plan`, and returns its matches. Returns `None` as soon as
-    /// a scan is estimated to be cheaper.
+    /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
+    /// is estimated to be cheaper.
+    ///
+    /// If the `k` matches are spread over the nearest `rank` nodes, finding them takes the effort
+    /// of a search for `rank` nodes. The rank is measured on the beam, not on a sample of the
+    /// table, because a filter or a deletion may be correlated with the query.
     fn search_graph(
         &self,
         table: &Table,
         graph: &Graph,
         query: &EncodedQuery,
-        plan: GraphPlan,
+        plan: &GraphPlan,
         report: &mut QueryReport,
-    ) -> Option<Vec<Candidate>> {
+    ) -> Option<[Vec<u32>; 2]> {
         let mut cost_model = table.context.cost_model;
         if self.filter.is_none() {
             cost_model = cost_model.without_filter();
         }
-        let accepts = |slot| self.accepts_slot(table, slot);
-        let is_affordable = |capacity, selectivity| {
-            cost_model.is_graph_cheaper(capacity, plan.linked_count, self.k, selectivity)
+        let max_width = 2 * cost_model.get_break_even_width(plan.linked_count);
+        let effort_factor = f32::from_bits(table.context.effort_factor.load(Ordering::Relaxed));
+        let find_effort = |rank| {
+            let effort = plan.calibrations.get_effort(rank, plan.change_count)?;
+            let effort = effort.scale_margin(effort_factor);
+            cost_model
+                .is_graph_cheaper(effort.mean_width, plan.linked_count, rank)
+                .then_some(effort)
         };
         let mut search = BeamSearch::new(graph, query, None);
-        let mut beam_width = (plan.effort.beam_width.ceil() as usize).max(self.k);
+        let mut rank = (self.k as f32 / plan.live_share) as usize;
         loop {
-            let matches = search.find_matches(beam_width, self.k, accepts, is_affordable)?;
-            report.cost = search.get_capacity() * cost_model.expansion_cost;
-            let contrast = search.compute_contrast(&matches, self.k);
-            let is_hard = *report
-                .is_hard
-                .get_or_insert(contrast < plan.effort.low_contrast);
-            let is_sufficient = if plan.is_workload_shifted {
-                plan.effort
-                    .suffices_for_shifted_workload(contrast, search.get_capacity())
-            } else {
-                !is_hard
-                    || plan
-                        .effort
-                        .suffices_for_hard_query(contrast, search.get_capacity())
-            };
-            if is_sufficient && is_order_reliable(graph, query, &matches) {
-                return Some(matches);
+            let effort = find_effort(rank)?;
+            let mut is_complete = search.expand_margin(rank, effort, max_width);
+            report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
+            if is_complete && plan.is_workload_shifted {
+                let effort = effort.scale_margin(SHIFTED_MARGIN_FACTOR);
+                is_complete = search.expand_margin(rank, effort, max_width);
             }
-            beam_width += beam_width.div_ceil(2);
+            report.cost = search.get_width() * cost_model.expansion_cost;
+            if !is_complete {
+                return None;
+            }
+            search.prefetch_nearest(2 * rank);
+            let width = search.get_width();
+            let indexes = search.iter_match_indexes(|slot| self.accepts_slot(table, slot));
+            rank = match measure_rank(indexes, self.k) {
+                Ok(actual_rank) if actual_rank <= rank + rank / 4 => {
+                    return Some(search.list_possible_matches());
+                }
+                Ok(actual_rank) => actual_rank,
+                Err(match_count) => {
+                    let expected_rank = width * self.k / (match_count + 1);
+                    find_effort(expected_rank)?;
+                    (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
+                }
+            };
         }
     }
 }
 
-/// Returns false if the quantization error exceeds the range of distances in the beam, as it does
-/// for rows that are far from the table's center.
-fn is_order_reliable(graph: &Graph, query: &EncodedQuery, matches: &[Candidate]) -> bool {
-    let [first, .., last] = matches else {
-        return false;
-    };
-    last.distance - first.distance
-        >= 2.0 * query.compute_error_bound(graph.slots.get_record(last.slot), last.distance)
+/// Returns the number of nearest nodes of which the first `k` of `match_indexes` could be a uniform
+/// sample. If there are fewer than `k`, the error is their number.
+fn measure_rank(match_indexes: impl Iterator<Item = usize>, k: usize) -> Result<usize, usize> {
+    let (mut count, mut index_sum, mut last_index) = (0, 0, 0);
+    for index in match_indexes.take(k) {
+        (count, index_sum, last_index) = (count + 1, index_sum + index, index);
+    }
+    if count < k {
+        return Err(count);
+    }
+    // Recall falls with the index, so matches that are all far need more than `last_index`.
+    Ok(1 + last_index.max(2 * index_sum / k))
 }
 
 /// Returns the `k` nearest distinct `candidates` by their original vectors.

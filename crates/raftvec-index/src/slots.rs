@@ -7,13 +7,15 @@
 //! removed all those references and every earlier pin has been dropped. Records are written under
 //! the table's lock, so its holder may read any.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 
 use crate::column::Column;
 use crate::file::{SavedBlocks, SavedRecords};
-use crate::kernels::{Kernel, prefetch_slice};
-use crate::quantizer::{EncodedQuery, Record};
+use crate::kernels::prefetch_slice;
+use crate::query::{BATCH_LENGTH, EncodedQuery, Estimates, Precision};
+use crate::record::Record;
 
 /// The life cycle of a slot. The values are part of the file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, bytemuck::NoUninit)]
@@ -48,7 +50,6 @@ impl SlotState {
 /// Clones share the columns.
 #[derive(Clone)]
 pub(crate) struct Slots {
-    kernel: Kernel,
     pub states: Arc<Column<AtomicU8>>,
     pub rows: Arc<Column<AtomicU64>>,
     pub records: Arc<Column<AtomicU32>>,
@@ -58,7 +59,6 @@ pub(crate) struct Slots {
 impl Slots {
     pub fn new(record_word_count: usize) -> Self {
         Self {
-            kernel: Kernel::get_fastest(),
             states: Column::new(1).into(),
             rows: Column::new(1).into(),
             records: Column::new(record_word_count).into(),
@@ -78,6 +78,10 @@ impl Slots {
         self.states.reserve(slot_count);
         self.rows.reserve(slot_count);
         self.records.reserve(slot_count);
+    }
+
+    pub fn get_code_length(&self) -> usize {
+        self.records.get_bytes_per_slot()
     }
 
     pub fn get_bytes_per_slot(&self) -> usize {
@@ -103,7 +107,7 @@ impl Slots {
 
     pub fn copy_states(&self, slot_count: u32) -> Vec<SlotState> {
         let mut copy = Vec::with_capacity(slot_count as usize);
-        for (_, states) in self.states.iter_chunks(slot_count) {
+        for (_, states) in self.states.iter_chunks(0..slot_count) {
             copy.extend(states.map(|state| SlotState::load(&state[0])));
         }
         copy
@@ -132,24 +136,21 @@ impl Slots {
 
     #[inline(always)]
     pub fn get_record(&self, slot: u32) -> Record<'_> {
-        if let Some(saved) = &self.saved_records
-            && let Some(words) = saved.find_record(slot)
-        {
-            return Record(words);
+        match self.find_saved_record(slot) {
+            Some(record) => record,
+            None => view_record(self.records.get(slot)),
         }
-        view_record(self.records.get(slot))
+    }
+
+    #[inline(always)]
+    fn find_saved_record(&self, slot: u32) -> Option<Record<'_>> {
+        self.saved_records.as_ref()?.find_record(slot).map(Record)
     }
 
     #[inline(always)]
     pub fn prefetch_records(&self, slots: &[u32]) {
-        if self.saved_records.is_some() {
-            return slots
-                .iter()
-                .for_each(|&slot| prefetch_slice(self.get_record(slot).0));
-        }
-        let records = &*self.records;
         for &slot in slots {
-            prefetch_slice(records.get(slot));
+            prefetch_slice(self.get_record(slot).0);
         }
     }
 
@@ -160,78 +161,48 @@ impl Slots {
         prefetch_slice(self.rows.get(slot));
     }
 
-    /// Passes each slot, its record and its estimated distance from `query` to `consume`.
+    /// Passes batches of `slots` and their estimates in full precision to `consume`. Each batch is
+    /// prefetched while the previous one is compared.
     #[inline(always)]
     pub fn estimate_distances(
         &self,
         query: &EncodedQuery,
-        slots: &[u32],
-        consume: impl FnMut(u32, Record, f32),
+        slots: impl Iterator<Item = u32>,
+        mut consume: impl FnMut(&[u32], &Estimates),
     ) {
-        let records = map_inlined(
-            slots.iter(),
-            #[inline(always)]
-            |&slot| (slot, self.get_record(slot)),
-        );
-        self.estimate_record_distances(query, records, consume);
-    }
-
-    /// Like `estimate_distances`, for all searchable slots below `slot_count`.
-    #[inline(always)]
-    pub fn estimate_all_distances(
-        &self,
-        query: &EncodedQuery,
-        slot_count: u32,
-        mut consume: impl FnMut(u32, Record, f32),
-    ) {
-        if self.saved_records.is_some() {
-            let searchable = (0..slot_count).filter(|&slot| self.get_state(slot).is_searchable());
-            let records = searchable.map(|slot| (slot, self.get_record(slot)));
-            return self.estimate_record_distances(query, records, consume);
-        }
-        for ((slots, states), (_, records)) in self
-            .states
-            .iter_chunks(slot_count)
-            .zip(self.records.iter_chunks(slot_count))
-        {
-            let mut items = slots.zip(states).zip(records);
-            let searchable = std::iter::from_fn(
-                #[inline(always)]
-                || {
-                    loop {
-                        let ((slot, state), words) = items.next()?;
-                        if SlotState::load(&state[0]).is_searchable() {
-                            return Some((slot, view_record(words)));
-                        }
-                    }
-                },
-            );
-            self.estimate_record_distances(
-                query,
-                searchable,
-                #[inline(always)]
-                |slot, record, distance| {
-                    consume(slot, record, distance);
-                },
-            );
+        let (mut loading, mut loaded) = (&mut RecordBatch::default(), &mut RecordBatch::default());
+        let (mut slots, mut estimates) = (slots.fuse(), Estimates::default());
+        loaded.load_slots(self, Precision::Full, &mut slots);
+        while loaded.count > 0 {
+            loading.load_slots(self, Precision::Full, &mut slots);
+            query.estimate_distances(Precision::Full, loaded.get_records(), &mut estimates);
+            consume(loaded.get_slots(), &estimates);
+            std::mem::swap(&mut loading, &mut loaded);
         }
     }
 
+    /// Passes the searchable ones of `slots` and their records to `consume`, at most `BATCH_LENGTH`
+    /// at a time.
     #[inline(always)]
-    pub fn estimate_record_distances<'a>(
-        &self,
-        query: &EncodedQuery,
-        records: impl Iterator<Item = (u32, Record<'a>)>,
-        mut consume: impl FnMut(u32, Record, f32),
-    ) {
-        self.multiply_records(
-            query.get_record(),
-            records,
-            #[inline(always)]
-            move |slot, record, product| {
-                consume(slot, record, query.estimate_distance(record, product));
-            },
-        );
+    pub fn visit_searchable(&self, slots: Range<u32>, mut consume: impl FnMut(&[u32], &[Record])) {
+        let (mut batch, mut count) = (RecordBatch::default(), 0);
+        let all_states = self.states.iter_chunks(slots.clone());
+        for ((slots, states), (_, records)) in all_states.zip(self.records.iter_chunks(slots)) {
+            for ((slot, state), words) in slots.zip(states).zip(records) {
+                if !SlotState::load(&state[0]).is_searchable() {
+                    continue;
+                }
+                let record = self
+                    .find_saved_record(slot)
+                    .unwrap_or_else(|| view_record(words));
+                (batch.slots[count], batch.records[count]) = (slot, record);
+                count = (count + 1) % BATCH_LENGTH;
+                if count == 0 {
+                    consume(&batch.slots, &batch.records);
+                }
+            }
+        }
+        consume(&batch.slots[..count], &batch.records[..count]);
     }
 
     /// Passes each item and the squared distance between its slot and `origin` to `consume`.
@@ -239,14 +210,10 @@ impl Slots {
     pub fn estimate_node_distances<T>(
         &self,
         origin: u32,
-        items: impl Iterator<Item = (u32, T)>,
+        items: impl Iterator<Item = (u32, T)> + Clone,
         consume: impl FnMut(T, f32),
     ) {
-        let records = map_inlined(
-            items,
-            #[inline(always)]
-            |(slot, item)| (item, self.get_record(slot)),
-        );
+        let records = items.map(|(slot, item)| (item, self.get_record(slot)));
         self.estimate_squared_distances(self.get_record(origin), records, consume);
     }
 
@@ -255,62 +222,70 @@ impl Slots {
     pub fn estimate_squared_distances<'a, T>(
         &self,
         origin: Record,
-        records: impl Iterator<Item = (T, Record<'a>)>,
+        mut items: impl Iterator<Item = (T, Record<'a>)> + Clone,
         mut consume: impl FnMut(T, f32),
     ) {
-        self.multiply_records(
-            origin,
-            records,
-            #[inline(always)]
-            move |item, record, product| {
-                consume(item, origin.estimate_squared_distance(record, product));
-            },
-        );
-    }
-
-    /// The closures on this path need `inline(always)` to become part of the kernel's loop.
-    #[inline(always)]
-    fn multiply_records<'a, T>(
-        &self,
-        origin: Record,
-        records: impl Iterator<Item = (T, Record<'a>)>,
-        mut consume: impl FnMut(T, Record, i32),
-    ) {
-        let codes = map_inlined(
-            records,
-            #[inline(always)]
-            |(item, record)| ((item, record), record.get_code()),
-        );
-        self.kernel.multiply_codes(
-            origin.get_code(),
-            codes,
-            #[inline(always)]
-            move |(item, record), product| {
-                consume(item, record, product);
-            },
-        );
+        let (query, mut estimates) = (EncodedQuery::from_record(origin), Estimates::default());
+        let (mut records, mut count) = ([Record::default(); BATCH_LENGTH], BATCH_LENGTH);
+        while count == BATCH_LENGTH {
+            count = 0;
+            for (_, record) in items.clone().take(BATCH_LENGTH) {
+                records[count] = record;
+                count += 1;
+            }
+            query.estimate_distances(Precision::Full, &records[..count], &mut estimates);
+            for (&distance, (item, _)) in estimates.distances.iter().zip(&mut items) {
+                consume(item, distance);
+            }
+        }
     }
 }
 
-/// Like `Iterator::map`, whose `next` the compiler leaves as a call in the kernels' loops.
-#[inline(always)]
-fn map_inlined<I: Iterator, T>(
-    items: I,
-    convert: impl FnMut(I::Item) -> T,
-) -> impl Iterator<Item = T> {
-    struct InlinedMap<I, F>(I, F);
+/// Slots with their records, which are prefetched some time before they are compared.
+#[derive(Default)]
+pub(crate) struct RecordBatch<'a> {
+    pub slots: [u32; BATCH_LENGTH],
+    records: [Record<'a>; BATCH_LENGTH],
+    pub count: usize,
+}
 
-    impl<I: Iterator, T, F: FnMut(I::Item) -> T> Iterator for InlinedMap<I, F> {
-        type Item = T;
-
-        #[inline(always)]
-        fn next(&mut self) -> Option<T> {
-            let item = self.0.next()?;
-            Some(self.1(item))
-        }
+impl<'a> RecordBatch<'a> {
+    #[inline(always)]
+    pub fn get_slots(&self) -> &[u32] {
+        &self.slots[..self.count]
     }
 
-    InlinedMap(items, convert)
+    #[inline(always)]
+    pub fn get_records(&self) -> &[Record<'a>] {
+        &self.records[..self.count]
+    }
+
+    /// Replaces the batch with the next `BATCH_LENGTH` of `slots`.
+    #[inline(always)]
+    pub fn load_slots(
+        &mut self,
+        source: &'a Slots,
+        precision: Precision,
+        slots: impl Iterator<Item = u32>,
+    ) {
+        let mut count = 0;
+        for (target, slot) in self.slots.iter_mut().zip(slots) {
+            *target = slot;
+            count += 1;
+        }
+        self.count = count;
+        self.load_records(source, precision);
+    }
+
+    /// Locates the records of the slots, and prefetches the part that `precision` reads.
+    #[inline(always)]
+    pub fn load_records(&mut self, source: &'a Slots, precision: Precision) {
+        let length_shift = u32::from(precision == Precision::Coarse);
+        for (record, &slot) in self.records.iter_mut().zip(&self.slots[..self.count]) {
+            *record = source.get_record(slot);
+            prefetch_slice(&record.0[..record.0.len() >> length_shift]);
+        }
+    }
 }
 
 #[inline(always)]

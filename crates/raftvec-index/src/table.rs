@@ -13,7 +13,8 @@ use crate::calibration::{Calibrations, QuerySource};
 use crate::context::Context;
 use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
-use crate::quantizer::{Quantizer, Record};
+use crate::quantizer::Quantizer;
+use crate::record::Record;
 use crate::slots::{SlotState, Slots};
 use crate::workload::{QueryReport, Workload};
 
@@ -93,6 +94,12 @@ impl TableState {
 
     pub fn get_live_count(&self) -> usize {
         (self.slot_count as usize).saturating_sub(self.free_slots.len() + self.get_dead_count())
+    }
+
+    /// Returns the fraction of the occupied slots whose rows are live. It is positive.
+    pub fn get_live_share(&self) -> f32 {
+        let live_count = self.get_live_count().max(1);
+        live_count as f32 / (live_count + self.get_dead_count()) as f32
     }
 
     pub fn get_unlinked_count(&self) -> usize {

@@ -2,14 +2,16 @@
 
 use std::sync::OnceLock;
 
-use crate::quantizer::Record;
+use crate::chunk_pool::CacheLine;
+use crate::query::BATCH_LENGTH;
+use crate::record::Record;
 use crate::slots::Slots;
 
 #[derive(Default)]
 pub(crate) struct EntryPoints {
     slots: Vec<u32>,
     /// A contiguous copy of their records, so that a scan does not touch a page for each.
-    records: OnceLock<Vec<u32>>,
+    records: OnceLock<Vec<CacheLine>>,
 }
 
 impl EntryPoints {
@@ -24,14 +26,27 @@ impl EntryPoints {
         &self.slots
     }
 
-    pub fn iter_records(&self, source: &Slots) -> impl Iterator<Item = (u32, Record<'_>)> {
-        let records = self.records.get_or_init(|| {
-            Vec::from_iter(self.slots.iter().map(|&slot| source.get_record(slot).0)).concat()
+    /// Passes the slots and their records to `consume`, at most `BATCH_LENGTH` at a time.
+    #[inline(always)]
+    pub fn visit_batches(&self, source: &Slots, mut consume: impl FnMut(&[u32], &[Record])) {
+        // Unlike `get_or_init` alone, this does not wait while a low-priority thread copies.
+        let lines = self.records.get().unwrap_or_else(|| {
+            let lines = self.copy_records(source);
+            self.records.get_or_init(|| lines)
         });
-        let word_count = source.records.get_bytes_per_slot() / size_of::<u32>();
-        self.slots
-            .iter()
-            .copied()
-            .zip(records.chunks_exact(word_count).map(Record))
+        let word_count = source.get_code_length() / size_of::<u32>();
+        let mut records = bytemuck::must_cast_slice(lines).chunks_exact(word_count);
+        let mut batch = [Record::default(); BATCH_LENGTH];
+        for slots in self.slots.chunks(BATCH_LENGTH) {
+            for (record, words) in batch.iter_mut().zip(&mut records) {
+                *record = Record(words);
+            }
+            consume(slots, &batch[..slots.len()]);
+        }
+    }
+
+    fn copy_records(&self, source: &Slots) -> Vec<CacheLine> {
+        let records = Vec::from_iter(self.slots.iter().map(|&slot| source.get_record(slot).0));
+        bytemuck::pod_collect_to_vec(&records.concat())
     }
 }

@@ -3,7 +3,7 @@
 use rand::prelude::*;
 
 use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
-use crate::quantizer::EncodedQuery;
+use crate::query::EncodedQuery;
 
 const LINK_BEAM_WIDTH: usize = 64;
 /// Narrower than any query's beam, so a query expands every node that this search does.

@@ -7,20 +7,22 @@
 mod adjacency;
 mod beam;
 mod entry_points;
+mod frontier;
 mod link;
 mod prune;
 mod repair;
 mod slot_set;
+mod visited_set;
 
 use std::sync::Arc;
 
 pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE, iter_set_bits};
-pub(crate) use beam::{BeamSearch, Candidate};
+pub(crate) use beam::{BeamSearch, get_min_beam_width};
 pub(crate) use entry_points::EntryPoints;
+use frontier::Candidate;
 pub(crate) use slot_set::SlotSet;
 
 use crate::file::InPlaceView;
-use crate::quantizer::EncodedQuery;
 use crate::slots::Slots;
 use crate::table::{Pin, Table, TableState};
 
@@ -41,16 +43,5 @@ impl<'a> Graph<'a> {
             entry_points: state.entry_points.clone(),
             _pin: state.pin.clone(),
         }
-    }
-
-    /// Passes each entry point and its estimated distance from `query` to `consume`.
-    #[inline(always)]
-    fn scan_entry_points(&self, query: &EncodedQuery, mut consume: impl FnMut(u32, f32)) {
-        self.slots.estimate_record_distances(
-            query,
-            self.entry_points.iter_records(self.slots),
-            #[inline(always)]
-            move |slot, _, distance| consume(slot, distance),
-        );
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use super::{Edge, Graph};
-use crate::quantizer::Record;
+use crate::record::Record;
 
 /// Pruning stops below `MAX_DEGREE`, so a list takes several reverse edges before its next pruning.
 pub(super) const PRUNED_DEGREE: usize = 26;

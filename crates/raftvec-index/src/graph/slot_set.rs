@@ -27,14 +27,6 @@ impl SlotSet {
     }
 
     #[inline(always)]
-    pub fn remove(&mut self, slot: u32) {
-        let (index, mask) = locate_bit(slot);
-        if let Some(word) = self.words.get_mut(index) {
-            *word &= !mask;
-        }
-    }
-
-    #[inline(always)]
     pub fn contains(&self, slot: u32) -> bool {
         let (index, mask) = locate_bit(slot);
         self.words.get(index).is_some_and(|word| word & mask != 0)

@@ -129,7 +129,7 @@ impl SerialJobs {
         );
         let measurement = run_job(
             &mut self.measurement,
-            || Measurement::start_if_due(table),
+            || Measurement::start_if_due(table, rows),
             |job| job.run_step(table, rows),
         );
         migration.max(reachability_check).max(measurement)

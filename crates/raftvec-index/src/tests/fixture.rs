@@ -165,7 +165,7 @@ impl Fixture {
             state
                 .calibrations
                 .get_effort(k, state.change_count)?
-                .beam_width,
+                .mean_width,
         )
     }
 

@@ -1,0 +1,163 @@
+//! [`Simd`] for AVX2, and for AVX-512 with VNNI.
+
+use std::arch::x86_64::*;
+
+use bytemuck::must_cast;
+
+use super::simd::{LANE_COUNT, Simd};
+
+/// Exists only if the CPU has AVX2.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Avx2(());
+
+/// Exists only if the CPU has AVX-512 with VNNI.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Avx512 {
+    pub avx2: Avx2,
+    _private: (),
+}
+
+impl Avx2 {
+    pub fn detect_support() -> Option<Self> {
+        is_x86_feature_detected!("avx2").then_some(Self(()))
+    }
+
+    /// Compiles the inlined code of `operation` for this instruction set.
+    #[inline(always)]
+    pub fn run_inlined<T>(self, operation: impl FnOnce() -> T) -> T {
+        #[target_feature(enable = "avx2")]
+        fn run_with_avx2<T>(operation: impl FnOnce() -> T) -> T {
+            operation()
+        }
+        // SAFETY: `self` proves that the CPU has the feature.
+        unsafe { run_with_avx2(operation) }
+    }
+}
+
+impl Avx512 {
+    pub fn detect_support() -> Option<Self> {
+        let is_supported = is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512vl")
+            && is_x86_feature_detected!("avx512vnni");
+        is_supported.then_some(Self {
+            avx2: Avx2::detect_support()?,
+            _private: (),
+        })
+    }
+
+    /// Compiles the inlined code of `operation` for this instruction set.
+    #[inline(always)]
+    pub fn run_inlined<T>(self, operation: impl FnOnce() -> T) -> T {
+        #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
+        fn run_with_avx512<T>(operation: impl FnOnce() -> T) -> T {
+            operation()
+        }
+        // SAFETY: `self` proves that the CPU has the features.
+        unsafe { run_with_avx512(operation) }
+    }
+}
+
+/// Defines methods of [`Simd`] whose bodies use intrinsics of the implementing instruction set.
+macro_rules! define_methods {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) -> $result:ty { $($body:tt)* })*) => {$(
+        #[inline(always)]
+        fn $name(self, $($parameter: $type),*) -> $result {
+            // SAFETY: `self` proves that the CPU has the instructions, and none takes a pointer.
+            unsafe { $($body)* }
+        }
+    )*};
+}
+
+type Pair = [__m256i; 2];
+
+impl Simd for Avx2 {
+    type Vector = Pair;
+
+    define_methods! {
+        fn and_bits(a: Pair, b: Pair) -> Pair {
+            [_mm256_and_si256(a[0], b[0]), _mm256_and_si256(a[1], b[1])]
+        }
+
+        fn xor_bits(a: Pair, b: Pair) -> Pair {
+            [_mm256_xor_si256(a[0], b[0]), _mm256_xor_si256(a[1], b[1])]
+        }
+
+        fn add_lanes(a: Pair, b: Pair) -> Pair {
+            [_mm256_add_epi32(a[0], b[0]), _mm256_add_epi32(a[1], b[1])]
+        }
+
+        fn shift_nibbles(vector: Pair) -> Pair {
+            [_mm256_srli_epi32::<4>(vector[0]), _mm256_srli_epi32::<4>(vector[1])]
+        }
+
+        fn add_products(sums: Pair, unsigned: Pair, signed: Pair) -> Pair {
+            let mut sums = sums;
+            for half in 0..2 {
+                let pairs = _mm256_maddubs_epi16(unsigned[half], signed[half]);
+                let products = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+                sums[half] = _mm256_add_epi32(sums[half], products);
+            }
+            sums
+        }
+
+        fn sum_lanes(vectors: &[Pair; LANE_COUNT]) -> [i32; LANE_COUNT] {
+            let mut sums = [_mm_setzero_si128(); 4];
+            for (sum, [a, b, c, d]) in sums.iter_mut().zip(vectors.as_chunks().0) {
+                let halves = _mm256_hadd_epi32(
+                    _mm256_hadd_epi32(_mm256_add_epi32(a[0], a[1]), _mm256_add_epi32(b[0], b[1])),
+                    _mm256_hadd_epi32(_mm256_add_epi32(c[0], c[1]), _mm256_add_epi32(d[0], d[1])),
+                );
+                let [low, high]: [__m128i; 2] = must_cast(halves);
+                *sum = _mm_add_epi32(low, high);
+            }
+            must_cast(sums)
+        }
+    }
+}
+
+impl Simd for Avx512 {
+    type Vector = __m512i;
+
+    define_methods! {
+        fn and_bits(a: __m512i, b: __m512i) -> __m512i {
+            _mm512_and_si512(a, b)
+        }
+
+        fn xor_bits(a: __m512i, b: __m512i) -> __m512i {
+            _mm512_xor_si512(a, b)
+        }
+
+        fn add_lanes(a: __m512i, b: __m512i) -> __m512i {
+            _mm512_add_epi32(a, b)
+        }
+
+        fn shift_nibbles(vector: __m512i) -> __m512i {
+            _mm512_srli_epi32::<4>(vector)
+        }
+
+        fn add_products(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
+            _mm512_dpbusd_epi32(sums, unsigned, signed)
+        }
+
+        fn sum_lanes(vectors: &[__m512i; LANE_COUNT]) -> [i32; LANE_COUNT] {
+            // Each round merges two vectors into one that has half as many lanes for each source.
+            let mut sums = *vectors;
+            for index in 0..8 {
+                let (a, b) = (sums[2 * index], sums[2 * index + 1]);
+                let (low, high) = (_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+                sums[index] = _mm512_add_epi32(low, high);
+            }
+            for index in 0..4 {
+                let (a, b) = (sums[2 * index], sums[2 * index + 1]);
+                let (low, high) = (_mm512_unpacklo_epi64(a, b), _mm512_unpackhi_epi64(a, b));
+                sums[index] = _mm512_add_epi32(low, high);
+            }
+            for index in [0, 1, 0] {
+                let (a, b) = (sums[2 * index], sums[2 * index + 1]);
+                let even = _mm512_shuffle_i32x4::<0b10_00_10_00>(a, b);
+                sums[index] = _mm512_add_epi32(even, _mm512_shuffle_i32x4::<0b11_01_11_01>(a, b));
+            }
+            must_cast(sums[0])
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Integer inner products of a query's code with blocks of records.
+
+use bytemuck::{Zeroable, must_cast};
+
+use crate::kernels::{LANE_COUNT, Line, Simd};
+use crate::record::{COMPONENT_OFFSET, PARITY_OFFSET, Record, SCALE_BIT_COUNT};
+
+/// Each record has two accumulators, and all those of a block are summed in one operation.
+pub(crate) const BLOCK_LENGTH: usize = LANE_COUNT / 2;
+/// The difference between the components that consecutive coarse nibbles stand for.
+pub(crate) const COARSE_STEP: i32 = 16;
+/// A coarse nibble stands for the middle of its range: `COARSE_STEP * nibble - COARSE_OFFSET`.
+const COARSE_OFFSET: i32 = COMPONENT_OFFSET - COARSE_STEP / 2;
+const NIBBLE_MASK: Line = [15; 64];
+
+/// One value for each record of a block.
+pub(crate) type Block<T> = [T; BLOCK_LENGTH];
+
+/// Like `array::from_fn` for a [`Block`]. A closure would not reliably be inlined, and would then
+/// be compiled without the caller's instruction set.
+macro_rules! map_block {
+    (|$lane:ident| $value:expr) => {
+        map_block!($lane, $value, 0 1 2 3 4 5 6 7)
+    };
+    ($lane:ident, $value:expr, $($index:literal)*) => {
+        [$({
+            let $lane: usize = $index;
+            $value
+        }),*]
+    };
+}
+pub(crate) use map_block;
+
+pub(crate) struct QueryCode {
+    components: Vec<i8>,
+    component_sum: i32,
+    /// The sum of the first `SCALE_BIT_COUNT` components.
+    leading_sum: i32,
+}
+
+impl QueryCode {
+    pub fn new(components: Vec<i8>) -> Self {
+        let sum_components = |code: &[i8]| code.iter().map(|&value| i32::from(value)).sum();
+        Self {
+            component_sum: sum_components(&components),
+            leading_sum: sum_components(&components[..SCALE_BIT_COUNT]),
+            components,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_length(&self) -> usize {
+        self.components.len()
+    }
+
+    /// Returns the components that match the low and the high nibbles of each line of a plane.
+    #[inline(always)]
+    fn get_groups(&self) -> &[[Line; 2]] {
+        let bytes: &[u8] = bytemuck::must_cast_slice(&self.components);
+        bytes.as_chunks().0.as_chunks().0
+    }
+
+    /// Returns the products with the records' coarse codes, and the squared norms of those codes.
+    #[inline(always)]
+    pub fn multiply_coarse<S: Simd>(&self, simd: S, records: &Block<Record>) -> [Block<i32>; 2] {
+        let mut sums = [[S::Vector::zeroed(); BLOCK_LENGTH]; 2];
+        for (index, &group) in self.get_groups().iter().enumerate() {
+            for (lane, record) in records.iter().enumerate() {
+                let nibbles = split_nibbles(simd, record.get_planes().0[index]);
+                for half in 0..2 {
+                    let (nibbles, query) = (nibbles[half], must_cast(group[half]));
+                    let complements = simd.xor_bits(nibbles, must_cast(NIBBLE_MASK));
+                    sums[0][lane] = simd.add_products(sums[0][lane], nibbles, query);
+                    sums[1][lane] = simd.add_products(sums[1][lane], nibbles, complements);
+                }
+            }
+        }
+        let sums: [Block<i32>; 2] = must_cast(simd.sum_lanes(&must_cast(sums)));
+        // (16 n - 120)^2 = 120^2 - 16^2 n (15 - n).
+        let max_squared_norm = self.get_length() as i32 * COARSE_OFFSET.pow(2);
+        [
+            map_block!(|lane| COARSE_STEP * sums[0][lane] - COARSE_OFFSET * self.component_sum),
+            map_block!(|lane| max_squared_norm - COARSE_STEP.pow(2) * sums[1][lane]),
+        ]
+    }
+
+    /// Returns the products with the records' codes.
+    #[inline(always)]
+    pub fn multiply_full<S: Simd>(&self, simd: S, records: &Block<Record>) -> Block<i32> {
+        let mut sums = [[S::Vector::zeroed(); BLOCK_LENGTH]; 2];
+        // Only the first group has fine nibbles that count twice or hold a header bit.
+        let mut doubling_mask = must_cast([[15u8; SCALE_BIT_COUNT], [0; _], [0; _], [0; _]]);
+        let mut code_mask = must_cast([14u8; 64]);
+        for (index, &group) in self.get_groups().iter().enumerate() {
+            for (lane, record) in records.iter().enumerate() {
+                let (coarse, fine) = record.get_planes();
+                let coarse = split_nibbles(simd, coarse[index]);
+                let [low, high] = split_nibbles(simd, fine[index]);
+                let low = simd.add_lanes(low, simd.and_bits(low, doubling_mask));
+                let fine = [low, simd.and_bits(high, code_mask)];
+                for half in 0..2 {
+                    let query = must_cast(group[half]);
+                    sums[0][lane] = simd.add_products(sums[0][lane], coarse[half], query);
+                    sums[1][lane] = simd.add_products(sums[1][lane], fine[half], query);
+                }
+            }
+            (doubling_mask, code_mask) = (S::Vector::zeroed(), must_cast(NIBBLE_MASK));
+        }
+        let [coarse, fine]: [Block<i32>; 2] = must_cast(simd.sum_lanes(&must_cast(sums)));
+        let offset = COMPONENT_OFFSET * self.component_sum + PARITY_OFFSET * self.leading_sum;
+        map_block!(|lane| COARSE_STEP * coarse[lane] + fine[lane] - offset)
+    }
+}
+
+/// Returns the low and the high nibble of each byte.
+#[inline(always)]
+fn split_nibbles<S: Simd>(simd: S, line: Line) -> [S::Vector; 2] {
+    let (bytes, mask) = (must_cast(line), must_cast(NIBBLE_MASK));
+    [
+        simd.and_bits(bytes, mask),
+        simd.and_bits(simd.shift_nibbles(bytes), mask),
+    ]
+}
