@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use prost::Message;
 use raftvec_api::{
     Describe, Description, Filter, GenerationSpec, Item, ItemId, ItemPage, Projection, Scroll,
 };
@@ -15,14 +16,14 @@ use raftvec_client::Session;
 use rayon::prelude::*;
 use tokio::task::JoinHandle;
 
-use crate::REQUEST_TIMEOUT;
 use crate::npy::{is_npy_path, write_header};
 use crate::output_file::OutputFile;
 use crate::row::format_row;
+use crate::{CONCURRENT_READ_COUNT, REQUEST_TIMEOUT};
 
 const PAGE_ITEM_COUNT: u32 = 8_192;
-/// Tenants whose first page is requested before its turn.
-const PREFETCHED_TENANT_COUNT: usize = 8;
+/// Small pages are written together, because waking the formatting threads costs more than one.
+const MIN_GROUP_BYTES: usize = 2 << 20;
 
 /// What [`export_rows`] writes.
 #[derive(Clone, Debug, clap::Args)]
@@ -70,10 +71,17 @@ pub async fn export_rows(
         tenants.push(selected_tenant);
     }
     let mut pages = pin!(read_pages(&session, &tenants, build_scroll(options)));
+    let (mut group, mut group_bytes) = (Vec::new(), 0);
     while let Some((tenant, items)) = pages.try_next().await? {
         progress.inc(items.len() as u64);
-        output.write_items(tenant, items)?;
+        group_bytes += items.iter().map(Item::encoded_len).sum::<usize>();
+        group.extend(items.into_iter().map(|item| (tenant, item)));
+        if group_bytes >= MIN_GROUP_BYTES {
+            output.write_items(std::mem::take(&mut group))?;
+            group_bytes = 0;
+        }
     }
+    output.write_items(group)?;
     output.finish()
 }
 
@@ -104,7 +112,7 @@ fn read_pages<'a>(
             let pages = read_tenant_pages(session.with_tenant(tenant), scroll.clone());
             std::future::ready(pages.map_ok(move |items| (tenant.as_str(), items)))
         })
-        .buffered(PREFETCHED_TENANT_COUNT)
+        .buffered(CONCURRENT_READ_COUNT)
         .flatten()
 }
 
@@ -168,8 +176,8 @@ impl<'a> Output<'a> {
         })
     }
 
-    fn write_items(&mut self, tenant: &str, mut items: Vec<Item>) -> Result<()> {
-        for item in &mut items {
+    fn write_items(&mut self, mut items: Vec<(&str, Item)>) -> Result<()> {
+        for (tenant, item) in &mut items {
             if self.options.missing.is_none() {
                 item.version = 0;
             }
@@ -185,7 +193,9 @@ impl<'a> Output<'a> {
                 item.vectors.clear();
             }
         }
-        let lines = items.par_iter().map(|item| format_row(tenant, item));
+        let lines = items
+            .par_iter()
+            .map(|(tenant, item)| format_row(tenant, item));
         for line in lines.collect::<Result<Vec<_>>>()? {
             self.lines.writer.write_all(&line)?;
         }

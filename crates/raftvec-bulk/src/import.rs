@@ -1,24 +1,21 @@
 //! Checks a whole file, and then stores its rows.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use prost::Message;
-use raftvec_api::{BackfillVector, CollectionSpec, Item};
+use raftvec_api::CollectionSpec;
 use raftvec_client::{Client, Session};
 
+use crate::REQUEST_TIMEOUT;
+use crate::batch::write_rows;
 use crate::row::Row;
 use crate::row_checker::RowChecker;
 use crate::source::read_chunks;
-use crate::{CONCURRENT_REQUEST_COUNT, REQUEST_TIMEOUT};
-
-/// Amortizes the log's fsync, and delays other clients' writes by milliseconds at most.
-const BATCH_BYTES: usize = 512 << 10;
 
 /// What [`import_rows`] reads.
 #[derive(Clone, Debug, clap::Args)]
@@ -108,9 +105,7 @@ async fn store_input(
         if !options.backfill {
             remove_replaced_rows(&mut rows);
         }
-        let mut writes = stream::iter(split_batches(rows))
-            .map(|batch| batch.write(session, options.backfill))
-            .buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        let mut writes = pin!(write_rows(session, rows, options.backfill));
         while let Some((sent_count, stored_count)) = writes.try_next().await? {
             report.stored_count += stored_count;
             report.skipped_count += sent_count.saturating_sub(stored_count);
@@ -127,61 +122,4 @@ fn remove_replaced_rows(rows: &mut Vec<Row>) {
     let reversed_keys = rows.iter().rev().map(|row| (&row.tenant, &row.item.id));
     let mut reversed_flags: Vec<bool> = reversed_keys.map(is_last_row).collect();
     rows.retain(|_| reversed_flags.pop() == Some(true));
-}
-
-/// The items of one request.
-#[derive(Default)]
-struct Batch {
-    tenant: String,
-    items: Vec<Item>,
-    byte_count: usize,
-}
-
-fn split_batches(rows: Vec<Row>) -> Vec<Batch> {
-    let mut batches: Vec<Batch> = Vec::new();
-    let mut open_batch_indexes = BTreeMap::new();
-    for Row { tenant, item, .. } in rows {
-        let batch_index = *open_batch_indexes
-            .entry(tenant)
-            .or_insert_with_key(|tenant| {
-                batches.push(Batch {
-                    tenant: tenant.clone(),
-                    ..Batch::default()
-                });
-                batches.len() - 1
-            });
-        let batch = &mut batches[batch_index];
-        batch.byte_count += item.encoded_len() + size_of::<Item>();
-        batch.items.push(item);
-        if batch.byte_count >= BATCH_BYTES {
-            open_batch_indexes.remove(&batch.tenant);
-        }
-    }
-    batches
-}
-
-impl Batch {
-    /// Returns how many items or backfill vectors were sent, and how many of them were stored.
-    async fn write(self, session: &Session, is_backfill: bool) -> Result<(u64, u64)> {
-        let session = session.with_tenant(self.tenant);
-        let (sent_count, response) = if is_backfill {
-            let vectors: Vec<_> = self
-                .items
-                .into_iter()
-                .flat_map(list_backfill_vectors)
-                .collect();
-            (vectors.len(), session.backfill(vectors).await?)
-        } else {
-            (self.items.len(), session.upsert(self.items).await?)
-        };
-        Ok((sent_count as u64, response.affected_count))
-    }
-}
-
-fn list_backfill_vectors(item: Item) -> impl Iterator<Item = BackfillVector> {
-    item.vectors.into_iter().map(move |vector| BackfillVector {
-        id: item.id.clone(),
-        version: item.version,
-        vector: Some(vector),
-    })
 }

@@ -17,6 +17,8 @@ const BUFFER_BYTES: usize = 1 << 20;
 pub(crate) struct JsonLinesReader {
     input: BufReader<DecodeReaderBytes<ProgressBarIter<File>, Vec<u8>>>,
     line_number: u64,
+    /// The text of the current chunk.
+    bytes: Vec<u8>,
 }
 
 impl JsonLinesReader {
@@ -29,34 +31,37 @@ impl JsonLinesReader {
         Self {
             input: BufReader::with_capacity(BUFFER_BYTES, decoder),
             line_number: 0,
+            bytes: Vec::new(),
         }
     }
 
     /// Returns the next rows, until either limit is reached. At the end it returns none.
     pub fn read_rows(&mut self, max_row_count: usize, max_bytes: usize) -> Result<Vec<Row>> {
-        let (mut bytes, mut lines) = (Vec::new(), Vec::new());
-        while lines.len() < max_row_count && bytes.len() < max_bytes {
-            let start = bytes.len();
-            if self.append_line(&mut bytes)? == 0 {
+        self.bytes.clear();
+        let mut lines = Vec::new();
+        while lines.len() < max_row_count && self.bytes.len() < max_bytes {
+            let start = self.bytes.len();
+            if self.append_line()? == 0 {
                 break;
             }
-            if bytes[start..].trim_ascii().is_empty() {
-                bytes.truncate(start);
+            if self.bytes[start..].trim_ascii().is_empty() {
+                self.bytes.truncate(start);
             } else {
-                lines.push((self.line_number, start..bytes.len()));
+                lines.push((self.line_number, start..self.bytes.len()));
             }
         }
         let rows = lines.into_par_iter().map(|(line_number, range)| {
-            parse_line(line_number, &bytes[range]).with_context(|| format!("line {line_number}"))
+            parse_line(line_number, &self.bytes[range])
+                .with_context(|| format!("line {line_number}"))
         });
         // Collecting the results in order makes the first bad line the reported one.
         rows.collect::<Vec<_>>().into_iter().collect()
     }
 
-    fn append_line(&mut self, bytes: &mut Vec<u8>) -> Result<usize> {
+    fn append_line(&mut self) -> Result<usize> {
         self.line_number += 1;
         let mut input = self.input.by_ref().take(MAX_LINE_BYTES as u64 + 1);
-        let length = input.read_until(b'\n', bytes)?;
+        let length = input.read_until(b'\n', &mut self.bytes)?;
         ensure!(
             length <= MAX_LINE_BYTES,
             "line {} has more than {MAX_LINE_BYTES} bytes; expected one JSON object on each line",

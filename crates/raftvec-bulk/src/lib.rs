@@ -2,6 +2,7 @@
 //!
 //! `docs/data.md` describes the formats and the guarantees.
 
+mod batch;
 mod export;
 mod import;
 mod json_lines;
@@ -19,4 +20,4 @@ pub use import::{ImportOptions, ImportReport, import_rows};
 /// Lets a request outlast a failover, a restart or a long link backlog.
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
 /// The client retries `OVERLOADED` for this many calls to one shard.
-const CONCURRENT_REQUEST_COUNT: usize = 16;
+const CONCURRENT_READ_COUNT: usize = 16;

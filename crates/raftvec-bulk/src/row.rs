@@ -10,6 +10,7 @@ use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
+use serde_path_to_error::Segment;
 
 /// Bytes on each side of a syntax error that its message quotes.
 const EXCERPT_RADIUS: usize = 20;
@@ -89,7 +90,9 @@ impl Row {
 fn describe_error(text: &str, error: &serde_json::Error) -> anyhow::Error {
     let deserializer = &mut serde_json::Deserializer::from_str(text);
     let field = match serde_path_to_error::deserialize::<_, JsonRow>(deserializer) {
-        Err(error) if error.path().iter().len() > 0 => format!("field {}: ", error.path()),
+        Err(error) if matches!(error.path().iter().next(), Some(Segment::Map { .. })) => {
+            format!("field {}: ", error.path())
+        }
         _ => String::new(),
     };
     let location = format!(" at line {} column {}", error.line(), error.column());

@@ -8,7 +8,7 @@ use raftvec_api::{Describe, GenerationSpec, Item, Vector};
 use raftvec_client::Session;
 use rayon::prelude::*;
 
-use crate::CONCURRENT_REQUEST_COUNT;
+use crate::CONCURRENT_READ_COUNT;
 use crate::row::Row;
 
 /// A generation, and whether it is active for one tenant.
@@ -44,7 +44,7 @@ impl<'a> RowChecker<'a> {
                 let generations = self.describe_tenant(tenant).await.context(position)?;
                 anyhow::Ok((tenant.clone(), generations))
             })
-            .buffered(CONCURRENT_REQUEST_COUNT)
+            .buffered(CONCURRENT_READ_COUNT)
             .try_collect()
             .await?;
         self.generations_by_tenant.extend(descriptions);

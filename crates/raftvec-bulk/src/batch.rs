@@ -1,0 +1,101 @@
+//! Groups rows into requests, and sends them concurrently.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::{Stream, StreamExt, stream};
+use prost::Message;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{Backfill, BackfillVector, ErrorCode, Item, Upsert};
+use raftvec_client::Session;
+
+use crate::REQUEST_TIMEOUT;
+use crate::row::Row;
+
+/// Amortizes the log's fsync, and delays other clients' writes by milliseconds at most.
+const BATCH_BYTES: usize = 512 << 10;
+/// The size of the requests in progress, if all have the mean size.
+const CONCURRENT_BYTES: usize = 8 << 20;
+/// A request has one tenant, so alternating tenants give small requests. Many of those must share
+/// each fsync.
+const MAX_CONCURRENT_BATCH_COUNT: usize = 256;
+const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
+
+/// Writes `rows` in any order. For each request, returns how many items or backfill vectors it
+/// held, and how many of them were stored.
+pub(crate) fn write_rows(
+    session: &Session,
+    rows: Vec<Row>,
+    is_backfill: bool,
+) -> impl Stream<Item = Result<(u64, u64)>> {
+    let batches = split_batches(rows);
+    let total_bytes: usize = batches.iter().map(|batch| batch.byte_count).sum();
+    let concurrent_count = CONCURRENT_BYTES * batches.len() / total_bytes.max(1);
+    stream::iter(batches)
+        .map(move |batch| batch.write(session, is_backfill))
+        .buffer_unordered(concurrent_count.clamp(1, MAX_CONCURRENT_BATCH_COUNT))
+}
+
+/// The items of one request.
+#[derive(Default)]
+struct Batch {
+    tenant: String,
+    items: Vec<Item>,
+    byte_count: usize,
+}
+
+fn split_batches(rows: Vec<Row>) -> Vec<Batch> {
+    let mut batches: Vec<Batch> = Vec::new();
+    let mut open_batch_indexes = HashMap::new();
+    for Row { tenant, item, .. } in rows {
+        let batch_index = *open_batch_indexes
+            .entry(tenant)
+            .or_insert_with_key(|tenant| {
+                batches.push(Batch {
+                    tenant: tenant.clone(),
+                    ..Batch::default()
+                });
+                batches.len() - 1
+            });
+        let batch = &mut batches[batch_index];
+        batch.byte_count += item.encoded_len() + size_of::<Item>();
+        batch.items.push(item);
+        if batch.byte_count >= BATCH_BYTES {
+            open_batch_indexes.remove(&batch.tenant);
+        }
+    }
+    batches
+}
+
+impl Batch {
+    async fn write(self, session: &Session, is_backfill: bool) -> Result<(u64, u64)> {
+        let Self { tenant, items, .. } = self;
+        let (sent_count, operation) = if is_backfill {
+            let vectors: Vec<_> = items.into_iter().flat_map(list_backfill_vectors).collect();
+            (vectors.len(), Operation::Backfill(Backfill { vectors }))
+        } else {
+            (items.len(), Operation::Upsert(Upsert { items }))
+        };
+        let (session, start) = (session.with_tenant(tenant), Instant::now());
+        loop {
+            match session.write(operation.clone(), None).await {
+                Err(error)
+                    if error.code() == ErrorCode::Overloaded
+                        && start.elapsed() < REQUEST_TIMEOUT =>
+                {
+                    tokio::time::sleep(OVERLOAD_DELAY).await;
+                }
+                result => return Ok((sent_count as u64, result?.affected_count)),
+            }
+        }
+    }
+}
+
+fn list_backfill_vectors(item: Item) -> impl Iterator<Item = BackfillVector> {
+    item.vectors.into_iter().map(move |vector| BackfillVector {
+        id: item.id.clone(),
+        version: item.version,
+        vector: Some(vector),
+    })
+}
