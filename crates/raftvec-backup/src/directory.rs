@@ -3,8 +3,9 @@
 //! A backup exists once its record does, and the record is written after all its files are
 //! durable. A file is removed only after every record that lists it.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::num::NonZeroUsize;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 const RECORD_VERSION: u32 = 1;
 const RECORD_SUFFIX: &str = ".backup";
+const OWNER_ONLY_MODE: u32 = 0o700;
 const SHARD_PREFIX: &str = "shard-";
 
 /// Describes one backup.
@@ -47,8 +49,11 @@ pub struct BackupDirectory {
 impl BackupDirectory {
     /// Opens or creates the directory for backups, which excludes every other use.
     pub fn open_for_writing(path: &Path) -> Result<Self> {
-        OsFileSystem
-            .create_directories(path)
+        // Opening a shard makes the new directories durable.
+        DirBuilder::new()
+            .recursive(true)
+            .mode(OWNER_ONLY_MODE)
+            .create(path)
             .with_context(|| format!("cannot create {path:?}"))?;
         Self::open(path, File::try_lock)
     }
@@ -68,7 +73,7 @@ impl BackupDirectory {
     }
 
     /// Lists the ids of the complete backups, oldest first.
-    pub fn list_backup_ids(&self) -> Result<Vec<String>> {
+    fn list_backup_ids(&self) -> Result<Vec<String>> {
         self.parse_names(|name| Some(name.strip_suffix(RECORD_SUFFIX)?.to_owned()))
     }
 

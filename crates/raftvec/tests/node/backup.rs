@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use raftvec_api::generation_change::Kind;
 use raftvec_api::{
-    CollectionSpec, Describe, Description, ErrorCode, GenerationSpec, Item, Projection, Scroll,
-    Vector,
+    CollectionSpec, Describe, Description, ErrorCode, FileRange, Filter, GenerationSpec, Item,
+    Node, PayloadFieldType, Projection, Scroll, ShardRoute, ShardSnapshot, Vector,
 };
-use raftvec_client::Session;
+use raftvec_client::{GrpcConfig, GrpcConnector, Session};
 use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -147,7 +147,7 @@ fn flip_bit(path: &Path) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn new_cluster_gets_items_layouts_generations_and_graphs() -> Result<()> {
+async fn new_cluster_gets_items_layouts_generations_and_indexes() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let source = fixture.open_session("passages")?;
     let layout = source
@@ -163,6 +163,9 @@ async fn new_cluster_gets_items_layouts_generations_and_graphs() -> Result<()> {
         .upsert(create_items(0..50))
         .await?;
     source.with_tenant("small").delete(vec![7.into()]).await?;
+    source
+        .create_payload_index("number", PayloadFieldType::Integer)
+        .await?;
     for name in ["dropped", "v2"] {
         source
             .change_generation(Kind::Add(create_generation(name)))
@@ -199,6 +202,8 @@ async fn new_cluster_gets_items_layouts_generations_and_graphs() -> Result<()> {
             .await?,
         layout
     );
+    let filter = Filter::match_any("number", [6_i64, 7, 8]);
+    assert_eq!(restored.with_tenant("small").count(Some(filter)).await?, 2);
     let reuse = restored.change_generation(Kind::Add(create_generation("dropped")));
     assert_eq!(
         reuse.await.unwrap_err().code(),
@@ -375,5 +380,59 @@ async fn failed_restore_stays_hidden_and_resumes_after_a_full_restart() -> Resul
     flip_bit(&fixture.find_data_file(b"RVECGIDX"))?;
     run_command(&command).await?;
     assert!(read_contents(&fixture.open_session("abandoned")?).await? == expected_contents);
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_backup_call_needs_an_admin_key_for_all_tenants() -> Result<()> {
+    let key_file = tempfile::NamedTempFile::new()?;
+    let keys = [
+        ("read-write-key-0123456789", r#"{"role": "read-write"}"#),
+        (
+            "tenant-admin-key-0123456789",
+            r#"{"role": "admin", "tenants": ["acme"]}"#,
+        ),
+    ];
+    fs::write(
+        &key_file,
+        keys.map(|(key, permissions)| format!("{key} {permissions}\n"))
+            .concat(),
+    )?;
+    let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 1))?;
+    cluster.nodes[0].arguments = vec![format!("--api-key-file={}", key_file.path().display())];
+    cluster.start_nodes()?;
+    let node = Node {
+        grpc_address: cluster.nodes[0].grpc_address.to_string(),
+        ..Node::default()
+    };
+    let connect = async || Ok(tokio::net::TcpStream::connect(&node.grpc_address).await?);
+    wait_until(TIMEOUT, connect).await?;
+    for (key, _) in keys {
+        let config = GrpcConfig {
+            api_key: Some(key.to_owned()),
+            ..GrpcConfig::default()
+        };
+        let mut service = GrpcConnector::new(config)?.get_backup_client(&node)?;
+        let statuses = [
+            service
+                .pin_snapshot(ShardRoute::default())
+                .await
+                .unwrap_err(),
+            service.read_range(FileRange::default()).await.unwrap_err(),
+            service
+                .begin_restore(ShardSnapshot::default())
+                .await
+                .unwrap_err(),
+            service.write_range(FileRange::default()).await.unwrap_err(),
+            service
+                .finish_restore(ShardSnapshot::default())
+                .await
+                .unwrap_err(),
+        ];
+        assert_eq!(
+            statuses.map(|status| status.code()),
+            [tonic::Code::PermissionDenied; 5]
+        );
+    }
     Ok(())
 }
