@@ -94,20 +94,33 @@ impl FileRef {
     }
 
     /// Verifies the bytes of a whole stored file in parallel, and names the first defect.
-    pub(crate) fn verify_stored_bytes(&self, stored: &[u8]) -> Result<(), Defect> {
-        verify_trailer(
-            stored
-                .get(self.get_trailer_offset() as usize..)
-                .unwrap_or_default(),
-        )?;
+    pub(crate) fn verify_in_parallel(&self, stored: &[u8]) -> Result<(), Defect> {
+        self.verify_stored_trailer(stored)?;
         (0..self.get_block_count())
             .into_par_iter()
-            .find_first(|&index| {
-                let block_hash = hash_block(&stored[self.get_block_range(index)]);
-                let checksum = self.compute_checksum(index, block_hash);
-                !stored[self.get_checksum_offset(index) as usize..].starts_with(&checksum)
-            })
-            .map_or(Ok(()), |index| Err(Defect::Block(index)))
+            .map(|index| self.verify_stored_block(stored, index))
+            .find_first(Result::is_err)
+            .unwrap_or(Ok(()))
+    }
+
+    /// Like [`Self::verify_in_parallel`], but on the calling thread and so at its priority.
+    pub(crate) fn verify_sequentially(&self, stored: &[u8]) -> Result<(), Defect> {
+        self.verify_stored_trailer(stored)?;
+        (0..self.get_block_count()).try_for_each(|index| self.verify_stored_block(stored, index))
+    }
+
+    fn verify_stored_trailer(&self, stored: &[u8]) -> Result<(), Defect> {
+        let trailer = stored.get(self.get_trailer_offset() as usize..);
+        verify_trailer(trailer.unwrap_or_default())
+    }
+
+    /// `stored` must have a valid trailer, which implies that it is long enough.
+    fn verify_stored_block(&self, stored: &[u8], index: u64) -> Result<(), Defect> {
+        let block_hash = hash_block(&stored[self.get_block_range(index)]);
+        stored[self.get_checksum_offset(index) as usize..]
+            .starts_with(&self.compute_checksum(index, block_hash))
+            .then_some(())
+            .ok_or(Defect::Block(index))
     }
 }
 

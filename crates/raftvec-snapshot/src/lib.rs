@@ -21,5 +21,6 @@ pub use file_system::{
 pub use manifest::{Manifest, SnapshotContents, SnapshotFile};
 pub use record::{read_record, write_record};
 pub use repository::{
-    FileHandle, FileWriter, LoadedFile, PartialFile, Repository, ScrubReport, Snapshot,
+    FileHandle, FileWriter, LoadedFile, PartialFile, PreloadedFile, Repository, ScrubReport,
+    Snapshot,
 };

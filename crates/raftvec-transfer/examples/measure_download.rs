@@ -108,7 +108,7 @@ async fn main() -> Result<()> {
         start_donor(&source, &config).await?,
         start_donor(&source, &config).await?,
     ];
-    let fetcher = Fetcher::new(Arc::new(TcpTransport::new(config)), EXECUTOR);
+    let fetcher = Fetcher::new(Arc::new(TcpTransport::new(config)), EXECUTOR).with_preloading(true);
 
     let directory = tempfile::tempdir_in(receiver_parent)?;
     let target = open_repository(directory.path())?;

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
-use raftvec_snapshot::{Error, FileRef, PartialFile, Repository, Result};
+use raftvec_snapshot::{Error, FileRef, PartialFile, PreloadedFile, Repository, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::donor_pool::DonorPool;
 use crate::executor::join_task;
-use crate::plan::{FileQueues, FileRequest};
+use crate::plan::{FileQueues, FileRequest, separate_local_files};
 use crate::protocol::DonorClient;
-use crate::{BlockingExecutor, Progress};
+use crate::{BlockingExecutor, Fetcher, Progress};
 
 /// Bounds the open files of one queue.
 const MAX_CONCURRENT_FILES: usize = 16;
@@ -25,6 +25,8 @@ const MAX_CONCURRENT_BLOCKS: usize = 32;
 pub(crate) struct DownloadOutcome {
     /// Whether a block is missing that a dead donor may have.
     pub has_lost_donor: bool,
+    /// Empty without [`Fetcher::with_preloading`].
+    pub preloaded_files: Vec<PreloadedFile>,
 }
 
 /// Downloads every block of `queues` that `repository` lacks and a donor supplies.
@@ -32,11 +34,10 @@ pub(crate) struct DownloadOutcome {
 /// A local error stops new requests, and is returned once the outstanding ones have ended. No task
 /// then holds a pin, so the caller can remove the files.
 pub(crate) async fn download_files(
+    fetcher: &Fetcher,
     repository: &Repository,
     clients: Vec<DonorClient>,
     queues: FileQueues,
-    executor: BlockingExecutor,
-    bulk_runtime: Handle,
     progress: &Progress,
 ) -> Result<DownloadOutcome> {
     let lengths = queues.iter().flatten().map(|request| request.file.length);
@@ -44,13 +45,15 @@ pub(crate) async fn download_files(
     let download = Arc::new(Download {
         repository: repository.clone(),
         pool: DonorPool::new(clients),
-        executor,
-        bulk_runtime,
+        executor: fetcher.executor,
+        bulk_runtime: fetcher.transport.get_bulk_runtime(),
+        preloads_files: fetcher.preloads_files,
         progress: progress.clone(),
         outcome: Mutex::default(),
         first_error: Mutex::default(),
     });
     let _probes = download.pool.spawn_probes();
+    let queues = separate_local_files(queues, |file| repository.has_file(file));
     future::join_all(queues.into_iter().map(|queue| download.fetch_queue(queue))).await;
     match download.first_error.lock().take() {
         Some(error) => Err(error),
@@ -63,6 +66,7 @@ struct Download {
     pool: Arc<DonorPool>,
     executor: BlockingExecutor,
     bulk_runtime: Handle,
+    preloads_files: bool,
     progress: Progress,
     outcome: Mutex<DownloadOutcome>,
     first_error: Mutex<Option<Error>>,
@@ -77,13 +81,17 @@ struct OpenFile {
 impl Download {
     async fn fetch_queue(self: &Arc<Self>, queue: Vec<FileRequest>) {
         let block_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BLOCKS));
-        let fetch_file = |request| {
+        let fetch_file = |request: FileRequest| {
             let (download, block_permits) = (self.clone(), block_permits.clone());
             // The blocking work of a task runs on the threads of its runtime.
             let task = self.bulk_runtime.spawn(async move {
+                let file = request.file;
                 download
                     .run_unless_failed(download.fetch_file(request, &block_permits))
                     .await;
+                if download.preloads_files {
+                    download.preload_file(file).await;
+                }
             });
             join_task(AbortOnDropHandle::new(task))
         };
@@ -120,6 +128,16 @@ impl Download {
         self.executor
             .run(move || open_file.partial.finish().map(drop))
             .await
+    }
+
+    /// A failure is left to the restore, which reads the file again.
+    async fn preload_file(&self, file: FileRef) {
+        let repository = self.repository.clone();
+        let result = self
+            .executor
+            .run(move || repository.preload_file(&file))
+            .await;
+        self.outcome.lock().preloaded_files.extend(result);
     }
 
     /// A damaged copy becomes a partial file, of which only the damaged blocks are fetched.

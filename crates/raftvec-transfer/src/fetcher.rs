@@ -26,8 +26,9 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// Its futures are cancel-safe: dropping one stops its requests and keeps the stored blocks.
 #[derive(Clone)]
 pub struct Fetcher {
-    transport: Arc<dyn Transport>,
-    executor: BlockingExecutor,
+    pub(crate) transport: Arc<dyn Transport>,
+    pub(crate) executor: BlockingExecutor,
+    pub(crate) preloads_files: bool,
     pacer: Arc<Pacer>,
 }
 
@@ -37,6 +38,7 @@ impl Fetcher {
         Self {
             transport,
             executor,
+            preloads_files: false,
             pacer: Arc::new(Pacer::new(None)),
         }
     }
@@ -44,6 +46,13 @@ impl Fetcher {
     /// Limits the sum of all paced transfers, in addition to the pacing by queueing delay.
     pub fn with_rate_limit(mut self, max_bytes_per_s: Option<NonZeroU64>) -> Self {
         self.pacer = Arc::new(Pacer::new(max_bytes_per_s));
+        self
+    }
+
+    /// Makes [`Self::fetch_snapshot`] load each file as soon as it is complete. Its result then
+    /// keeps the whole snapshot in memory for the restore, so no other state should be loaded.
+    pub fn with_preloading(mut self, preloads_files: bool) -> Self {
+        self.preloads_files = preloads_files;
         self
     }
 
@@ -101,22 +110,13 @@ impl Fetcher {
                 .run(move || target.begin_download(manifest))
                 .await?;
             let queues = plan_snapshot(&offer.manifest, &offers, donors.len());
-            let runtime = self.transport.get_bulk_runtime();
-            let outcome = download_files(
-                repository,
-                clients,
-                queues,
-                self.executor,
-                runtime,
-                progress,
-            )
-            .await?;
+            let outcome = download_files(self, repository, clients, queues, progress).await?;
             result = match repository.list_missing_files(&offer.manifest).first() {
                 Some(&file) => result.or(Err(TransferError::FileUnavailable { file })),
                 // The snapshot is usable, but fetching another donor's derived files is much
                 // cheaper than recomputing the lost ones.
                 None if outcome.has_lost_donor => Ok(snapshot),
-                None => return Ok(snapshot),
+                None => return Ok(snapshot.with_preloaded_files(outcome.preloaded_files)),
             };
             criteria.failed_snapshots.insert(offer.snapshot_id);
             criteria.resumed_snapshot = Some(offer.snapshot_id);
@@ -137,16 +137,7 @@ impl Fetcher {
     ) -> Result<(), TransferError> {
         let clients = self.create_clients(repository, donors);
         let queues = plan_files(files, donors.len());
-        let runtime = self.transport.get_bulk_runtime();
-        download_files(
-            repository,
-            clients,
-            queues,
-            self.executor,
-            runtime,
-            progress,
-        )
-        .await?;
+        download_files(self, repository, clients, queues, progress).await?;
         match files.iter().find(|file| !repository.has_file(file)) {
             Some(&file) => Err(TransferError::FileUnavailable { file }),
             None => Ok(()),

@@ -92,3 +92,16 @@ pub(crate) fn plan_files(files: &[FileRef], donor_count: usize) -> FileQueues {
         });
     vec![requests.collect()]
 }
+
+/// Moves the local files to a queue of their own, so that verifying them does not delay requests.
+pub(crate) fn separate_local_files(
+    mut queues: FileQueues,
+    is_local: impl Fn(&FileRef) -> bool,
+) -> FileQueues {
+    let mut local_queue = Vec::new();
+    for queue in &mut queues {
+        local_queue.extend(queue.extract_if(.., |request| is_local(&request.file)));
+    }
+    queues.push(local_queue);
+    queues
+}

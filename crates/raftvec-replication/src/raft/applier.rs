@@ -221,13 +221,13 @@ impl Applier {
         self.group.run_blocking(work).await
     }
 
-    /// Makes a peer's downloaded snapshot the newest local one.
+    /// Makes a peer's downloaded snapshot the newest local one. The result keeps its preloaded files.
     pub async fn publish_download(&self, snapshot: Snapshot) -> Result<Snapshot> {
-        let published = self
-            .access_repository(move |repository| repository.publish(snapshot.manifest().clone()))
+        let manifest = snapshot.manifest().clone();
+        self.access_repository(move |repository| repository.publish(manifest))
             .await?;
         self.group.diagnostics.lock().snapshots_installed += 1;
-        Ok(published)
+        Ok(snapshot)
     }
 
     pub async fn remove_snapshots(&self, index_range: Range<u64>) -> Result<()> {

@@ -17,12 +17,11 @@ impl Group {
         minimum_index: u64,
     ) -> Option<Snapshot> {
         let donors = self.list_donor_addresses(extra_donors);
-        let fetch = self.services.fetcher.fetch_snapshot(
-            repository,
-            &donors,
-            minimum_index,
-            &self.transfer_progress,
-        );
+        // A replica with a state has no memory for a second one.
+        let is_empty = self.gate.get_applied_index() == 0 && repository.list_snapshots().is_empty();
+        let fetcher = self.services.fetcher.clone().with_preloading(is_empty);
+        let fetch =
+            fetcher.fetch_snapshot(repository, &donors, minimum_index, &self.transfer_progress);
         self.time_recovery_step("download", fetch)
             .await
             .inspect_err(|error| tracing::warn!(%error, "fetching a snapshot failed"))

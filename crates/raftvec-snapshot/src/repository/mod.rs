@@ -9,6 +9,7 @@ mod download;
 mod file_name;
 mod open;
 mod pins;
+mod preload;
 mod publish;
 mod read;
 mod syncing_file;
@@ -17,15 +18,17 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
 pub use self::download::PartialFile;
 use self::file_name::{FileName, ManifestId};
 use self::pins::PinTable;
 pub use self::pins::{FileHandle, Snapshot};
+pub use self::preload::PreloadedFile;
 pub use self::read::{LoadedFile, ScrubReport};
 pub use self::write::FileWriter;
 use crate::error::WithPath;
@@ -61,6 +64,7 @@ struct State {
     pins: PinTable,
     snapshots: BTreeMap<ManifestId, Snapshot>,
     download: Option<Snapshot>,
+    preloaded_files: BTreeMap<FileRef, Weak<Bytes>>,
     bytes_until_directory_sync: u64,
     quarantine_count: u64,
     manifest_damage: Vec<String>,

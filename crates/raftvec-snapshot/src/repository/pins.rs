@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{FileRef, Manifest};
+use crate::{FileRef, Manifest, PreloadedFile};
 
 /// Protects one data file from garbage collection until its last clone is dropped.
 #[derive(Clone, Debug)]
@@ -22,12 +22,21 @@ impl FileHandle {
 pub struct Snapshot {
     manifest: Arc<Manifest>,
     _handles: Arc<[FileHandle]>,
+    _preloaded_files: Arc<[PreloadedFile]>,
 }
 
 impl Snapshot {
     /// Returns the manifest.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// Makes this value and its later clones keep `files` in memory.
+    pub fn with_preloaded_files(self, files: Vec<PreloadedFile>) -> Self {
+        Self {
+            _preloaded_files: files.into(),
+            ..self
+        }
     }
 }
 
@@ -59,6 +68,7 @@ impl PinTable {
         Snapshot {
             _handles: entries.map(|entry| self.pin_file(entry.file)).collect(),
             manifest: Arc::new(manifest),
+            _preloaded_files: Arc::default(),
         }
     }
 

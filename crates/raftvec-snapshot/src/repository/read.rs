@@ -44,9 +44,20 @@ enum ReadFailure {
 impl Repository {
     /// Reads `file` and verifies its blocks in parallel. A damaged file is quarantined.
     pub fn load_file(&self, file: &FileRef) -> Result<LoadedFile> {
+        match self.take_preloaded_file(file) {
+            Some(loaded) => Ok(loaded),
+            None => self.read_whole_file(file, FileRef::verify_in_parallel),
+        }
+    }
+
+    pub(super) fn read_whole_file(
+        &self,
+        file: &FileRef,
+        verify: fn(&FileRef, &[u8]) -> std::result::Result<(), Defect>,
+    ) -> Result<LoadedFile> {
         let (bytes, handle) = self.read_or_quarantine(file, |path| {
             let mut bytes = self.file_system().read_file(path)?;
-            file.verify_stored_bytes(&bytes)?;
+            verify(file, &bytes)?;
             bytes.truncate(file.length as usize);
             Ok(bytes)
         })?;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftvec_snapshot::{BLOCK_BYTES, OsFileSystem, Repository};
+use raftvec_snapshot::{BLOCK_BYTES, FileRef, OsFileSystem, Repository};
 use raftvec_transfer::{BlockingExecutor, Donor, Fetcher, Progress, ProgressReport, TransferError};
 use raftvec_transport::{MemoryNetwork, Service};
 
@@ -182,4 +182,25 @@ async fn spawned_fetch_works_with_real_files_and_threads() {
     });
     assert_eq!(task.await.unwrap().unwrap().manifest(), &expected);
     assert_eq!(list_unloadable_files(&target, &expected), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn preloaded_files_load_once_from_memory_until_the_snapshot_is_dropped() {
+    let (fixture, [expected, _]) = Fixture::with_shard();
+    let (receiver, repository) = (&fixture.receiver, &fixture.receiver.repository);
+    let (fetcher, donors) = fixture.create_fetcher();
+    let snapshot = fetcher
+        .with_preloading(true)
+        .fetch_snapshot(repository, &donors, 0, &fixture.progress)
+        .await
+        .unwrap();
+    let [index_file, row_file] = [INDEX_FILE, ROW_FILE].map(|index| get_file(&expected, index));
+    receiver.corrupt_block(index_file, 1);
+    receiver.corrupt_block(row_file, 1);
+
+    let loaded = repository.load_file(&index_file).unwrap();
+    assert_eq!(FileRef::compute(&[&loaded.bytes]), index_file);
+    assert!(repository.load_file(&index_file).is_err());
+    drop(snapshot);
+    assert!(repository.load_file(&row_file).is_err());
 }

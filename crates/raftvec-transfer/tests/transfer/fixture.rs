@@ -269,7 +269,7 @@ impl Fixture {
         (fixture, manifests)
     }
 
-    fn create_fetcher(&self) -> (Fetcher, [String; 2]) {
+    pub fn create_fetcher(&self) -> (Fetcher, [String; 2]) {
         let transport = self.network.create_transport(RECEIVER_ADDRESS);
         let addresses = self.donors.each_ref().map(|donor| donor.address.clone());
         (Fetcher::new(transport, BlockingExecutor::Inline), addresses)
