@@ -267,6 +267,7 @@ impl Database for QdrantDatabase {
                 Some(vector_output::Vector::Dense(vector)) => Ok(Row {
                     id,
                     vectors: vec![vector.data],
+                    payload: decode_payload(&point.payload),
                 }),
                 _ => bail!("id={id} has no dense vector"),
             }
