@@ -6,6 +6,7 @@ mod deployment;
 mod failover;
 mod faults;
 mod ingest;
+mod operations;
 mod options;
 #[cfg(feature = "qdrant")]
 mod qdrant;
@@ -36,6 +37,8 @@ enum Command {
     Compare(compare::Compare),
     /// Inject seeded faults under load, and check the history of all clients
     Faults(faults::Faults),
+    /// Time and check get, scroll, count, deletes and backfill, beside another tenant's load
+    Operations(operations::Operations),
     /// Restart a rack of nodes behind one capped link that queries share
     Rack(rack::Rack),
     /// Run a whole deployment with many shards and tenants through node and rack outages
@@ -47,6 +50,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Shard(scenario) => scenario.run(),
         Command::Compare(comparison) => comparison.run(),
         Command::Faults(scenario) => scenario.run(),
+        Command::Operations(scenario) => scenario.run(),
         Command::Rack(scenario) => scenario.run(),
         Command::Scale(scenario) => scenario.run(),
     }

@@ -198,3 +198,13 @@ fn rack_returns_over_the_capped_link() {
     let empty_disk_bytes = report["outages"][1]["link_bytes"].as_u64();
     assert!(empty_disk_bytes > Some(4_000 * 512), "{report}");
 }
+
+#[test]
+fn operations_return_the_expected_items() {
+    let output = run_bench("operations --rows 3000 --phase-s 0.1 --request-size 10 --json");
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let last_step = report["steps"].as_array().unwrap().last().unwrap();
+    assert_eq!(last_step["name"], "delete tenant");
+    assert_positive(last_step, &["item_count", "items_per_s"]);
+}

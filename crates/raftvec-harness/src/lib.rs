@@ -34,7 +34,9 @@ pub use local::{
 };
 pub use migration::{Migration, MigrationProgress};
 pub use open_loop::{LoadRates, OpenLoop};
-pub use payload::{BUCKET_FIELD, LANGUAGE_FIELD, Payload, RowFilter, TEXT_FIELD, hash_payload};
+pub use payload::{
+    BUCKET_COUNT, BUCKET_FIELD, LANGUAGE_FIELD, Payload, RowFilter, TEXT_FIELD, hash_payload,
+};
 pub use query_mix::{QueryMix, QueryParameters};
 pub use raftvec_database::{RaftvecDatabase, is_recovered};
 pub use record::LatencySummary;

@@ -10,6 +10,7 @@ pub const BUCKET_FIELD: &str = "bucket";
 pub const LANGUAGE_FIELD: &str = "language";
 /// The name of a field that no filter uses.
 pub const TEXT_FIELD: &str = "text";
+/// The number of values of [`BUCKET_FIELD`].
 pub const BUCKET_COUNT: u16 = 1_000;
 /// Half of the rows have the first language.
 const LANGUAGES: [&str; 8] = ["en", "en", "en", "en", "de", "de", "fr", "ja"];
@@ -28,7 +29,8 @@ pub struct Payload {
 }
 
 impl Payload {
-    pub(crate) fn new(passage: Passage) -> Self {
+    /// Returns the same payload for the same `passage`.
+    pub fn new(passage: Passage) -> Self {
         let hash = hash_passage(passage);
         Self {
             bucket: get_bucket(hash),

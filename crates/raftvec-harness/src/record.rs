@@ -124,7 +124,8 @@ pub struct LatencySummary {
 }
 
 impl LatencySummary {
-    fn new<'a>(requests: impl Iterator<Item = (Duration, Option<&'a String>)>) -> Self {
+    /// Summarizes the latency and the error, if any, of each request.
+    pub fn new<'a>(requests: impl Iterator<Item = (Duration, Option<&'a String>)>) -> Self {
         let (mut latencies, mut errors) = (Vec::new(), Vec::new());
         for (latency, error) in requests {
             latencies.push(error.map_or(latency, |_| latency.max(FAILURE_LATENCY)));
