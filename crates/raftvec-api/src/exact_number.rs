@@ -4,16 +4,27 @@ use crate::Number;
 use crate::number::Kind;
 
 /// A number as its nearest float and the remainder. The derived order is the numeric one.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(crate) struct ExactNumber {
-    nearest_float: f64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(Rust, packed(2))]
+pub struct ExactNumber {
+    /// The bits of the float's magnitude, with its sign.
+    nearest_float: i64,
     remainder: i16,
 }
 
+impl ExactNumber {
+    /// Returns a number that differs by `step`, which is 1 or -1, with no other number between.
+    pub(crate) fn add_step(mut self, step: i16) -> Self {
+        self.remainder += step;
+        self
+    }
+}
+
 impl From<f64> for ExactNumber {
-    fn from(nearest_float: f64) -> Self {
+    fn from(float: f64) -> Self {
+        let magnitude = float.abs().to_bits() as i64;
         Self {
-            nearest_float,
+            nearest_float: if float < 0.0 { -magnitude } else { magnitude },
             remainder: 0,
         }
     }
@@ -22,10 +33,14 @@ impl From<f64> for ExactNumber {
 impl From<i128> for ExactNumber {
     /// `integer` has at most 64 bits, so the remainder is at most 1,024.
     fn from(integer: i128) -> Self {
+        // Conversions between `i128` and `f64` are slow library calls.
+        if let Ok(small_integer) = i32::try_from(integer) {
+            return f64::from(small_integer).into();
+        }
         let nearest_float = integer as f64;
         Self {
-            nearest_float,
             remainder: (integer - nearest_float as i128) as i16,
+            ..nearest_float.into()
         }
     }
 }

@@ -20,10 +20,11 @@ mod token;
 mod validation;
 
 pub use error::Result;
+pub use exact_number::ExactNumber;
 pub use generated::*;
 pub use payload::{PayloadPath, PayloadValue};
 pub use payload_editor::PayloadEditor;
-pub use predicate::{FilterSubject, Predicate};
+pub use predicate::{Condition, FilterSubject, Predicate, ValueTest};
 
 /// Value of [`ShardCommand::format_version`] that this release writes.
 pub const SHARD_COMMAND_FORMAT_VERSION: u32 = 1;

@@ -8,29 +8,37 @@ use crate::exact_number::ExactNumber;
 use crate::limits::MAX_KEY_BYTES;
 use crate::{Error, Result};
 
-/// A value in a payload, other than null or an array.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum PayloadValue<'a> {
+/// A value in a payload, other than null or an array. `T` represents a string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum PayloadValue<T> {
     /// A string.
-    Text(&'a str),
-    /// A number that an `i64` or a `u64` represents exactly, however it is written.
-    Integer(i128),
-    /// Any other number.
-    Float(f64),
+    Text(T),
+    /// A number, however it is written.
+    Number(ExactNumber),
     /// `true` or `false`.
     Boolean(bool),
     /// A nested object.
     Object,
 }
 
-impl PayloadValue<'_> {
-    /// Returns the value if it is a number.
-    pub(crate) fn as_number(self) -> Option<ExactNumber> {
+impl<T> PayloadValue<T> {
+    /// Returns the value with another representation of its string.
+    #[inline]
+    pub fn map_text<'a, U>(&'a self, convert: impl FnOnce(&'a T) -> U) -> PayloadValue<U> {
         match self {
-            Self::Integer(integer) => Some(integer.into()),
-            Self::Float(float) => Some(float.into()),
-            _ => None,
+            Self::Text(text) => PayloadValue::Text(convert(text)),
+            Self::Number(number) => PayloadValue::Number(*number),
+            Self::Boolean(boolean) => PayloadValue::Boolean(*boolean),
+            Self::Object => PayloadValue::Object,
         }
+    }
+}
+
+impl PayloadValue<String> {
+    /// Returns the value with a borrowed string.
+    #[inline]
+    pub fn as_borrowed(&self) -> PayloadValue<&str> {
+        self.map_text(String::as_str)
     }
 }
 
@@ -50,7 +58,7 @@ impl PayloadPath {
     }
 
     /// Calls `visit` with each value at this path in `payload`, which is valid JSON or empty.
-    pub fn visit_values(&self, payload: &[u8], mut visit: impl FnMut(PayloadValue<'_>)) {
+    pub fn visit_values(&self, payload: &[u8], mut visit: impl FnMut(PayloadValue<&str>)) {
         if payload.is_empty() {
             return;
         }
@@ -90,8 +98,8 @@ struct PathVisitor<'a, F> {
     visit: &'a mut F,
 }
 
-impl<F: FnMut(PayloadValue<'_>)> PathVisitor<'_, F> {
-    fn report_value<E>(self, value: PayloadValue<'_>) -> Result<(), E> {
+impl<F: FnMut(PayloadValue<&str>)> PathVisitor<'_, F> {
+    fn report_value<E>(self, value: PayloadValue<&str>) -> Result<(), E> {
         if self.fields.is_empty() {
             (self.visit)(value);
         }
@@ -106,7 +114,7 @@ impl<F: FnMut(PayloadValue<'_>)> PathVisitor<'_, F> {
     }
 }
 
-impl<'de, F: FnMut(PayloadValue<'_>)> DeserializeSeed<'de> for PathVisitor<'_, F> {
+impl<'de, F: FnMut(PayloadValue<&str>)> DeserializeSeed<'de> for PathVisitor<'_, F> {
     type Value = ();
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
@@ -114,7 +122,7 @@ impl<'de, F: FnMut(PayloadValue<'_>)> DeserializeSeed<'de> for PathVisitor<'_, F
     }
 }
 
-impl<'de, F: FnMut(PayloadValue<'_>)> Visitor<'de> for PathVisitor<'_, F> {
+impl<'de, F: FnMut(PayloadValue<&str>)> Visitor<'de> for PathVisitor<'_, F> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -130,21 +138,15 @@ impl<'de, F: FnMut(PayloadValue<'_>)> Visitor<'de> for PathVisitor<'_, F> {
     }
 
     fn visit_i64<E>(self, value: i64) -> Result<(), E> {
-        self.report_value(PayloadValue::Integer(value.into()))
+        self.report_value(PayloadValue::Number(i128::from(value).into()))
     }
 
     fn visit_u64<E>(self, value: u64) -> Result<(), E> {
-        self.report_value(PayloadValue::Integer(value.into()))
+        self.report_value(PayloadValue::Number(i128::from(value).into()))
     }
 
     fn visit_f64<E>(self, value: f64) -> Result<(), E> {
-        let is_integer =
-            value.fract() == 0.0 && (i64::MIN as f64..u64::MAX as f64).contains(&value);
-        self.report_value(if is_integer {
-            PayloadValue::Integer(value as i128)
-        } else {
-            PayloadValue::Float(value)
-        })
+        self.report_value(PayloadValue::Number(value.into()))
     }
 
     fn visit_str<E>(self, value: &str) -> Result<(), E> {

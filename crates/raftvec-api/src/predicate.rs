@@ -1,7 +1,7 @@
 //! Validates a [`Filter`] and evaluates it on items.
 
 use std::collections::BTreeSet;
-use std::ops::{Bound, RangeBounds};
+use std::ops::RangeInclusive;
 
 use crate::exact_number::ExactNumber;
 use crate::filter::Kind;
@@ -45,24 +45,52 @@ impl Predicate {
         self.root.matches(subject)
     }
 
+    /// Returns the filter's outermost condition.
+    pub fn get_root(&self) -> &Condition {
+        &self.root
+    }
+
+    /// Returns ids among which every match is, if a `has_id` condition requires that.
+    pub fn find_required_ids(&self) -> Option<&BTreeSet<ItemId>> {
+        self.root.find_required_ids()
+    }
+
     /// Lists the generations that `has_vector` conditions name.
     pub fn list_generations(&self) -> impl Iterator<Item = &str> {
         self.generations.iter().map(String::as_str)
     }
 }
 
+/// A part of a [`Predicate`].
 #[derive(Clone, Debug)]
-enum Condition {
+pub enum Condition {
+    /// All operands hold.
     And(Vec<Self>),
+    /// Some operand holds.
     Or(Vec<Self>),
+    /// The operand does not hold.
     Not(Box<Self>),
     /// Some value at the path passes the test.
     AnyValue(PayloadPath, ValueTest),
+    /// The item has one of the ids.
     HasId(BTreeSet<ItemId>),
+    /// The item has a vector of the generation.
     HasVector(String),
 }
 
 impl Condition {
+    fn find_required_ids(&self) -> Option<&BTreeSet<ItemId>> {
+        match self {
+            Self::And(operands) => operands
+                .iter()
+                .filter_map(Self::find_required_ids)
+                .min_by_key(|ids| ids.len()),
+            Self::Or(operands) if operands.len() == 1 => operands[0].find_required_ids(),
+            Self::HasId(ids) => Some(ids),
+            _ => None,
+        }
+    }
+
     fn matches(&self, subject: &impl FilterSubject) -> bool {
         match self {
             Self::And(conditions) => conditions.iter().all(|inner| inner.matches(subject)),
@@ -81,55 +109,49 @@ impl Condition {
     }
 }
 
+/// A condition on one payload value. Its lists are sorted and have no duplicates.
 #[derive(Clone, Debug)]
-enum ValueTest {
-    Exists,
-    In(ValueSet),
-    NotIn(ValueSet),
-    Range(NumberRanges),
+pub enum ValueTest {
+    /// The value is in the list.
+    In(Vec<PayloadValue<String>>),
+    /// The value is not in the list.
+    NotIn(Vec<PayloadValue<String>>),
+    /// The value is a number in the range.
+    Range(RangeInclusive<ExactNumber>),
 }
 
 impl ValueTest {
-    fn matches(&self, value: PayloadValue<'_>) -> bool {
+    /// Returns whether `value` passes the test.
+    pub fn matches(&self, value: PayloadValue<&str>) -> bool {
+        let is_in = |values: &[PayloadValue<String>]| {
+            values
+                .binary_search_by(|other| other.as_borrowed().cmp(&value))
+                .is_ok()
+        };
         match self {
-            Self::Exists => true,
-            Self::In(values) => values.contains(value),
-            Self::NotIn(values) => !values.contains(value),
-            Self::Range(ranges) => value
-                .as_number()
-                .is_some_and(|number| ranges.iter().all(|range| range.contains(&number))),
+            Self::In(values) => is_in(values),
+            Self::NotIn(values) => !is_in(values),
+            Self::Range(range) => {
+                matches!(value, PayloadValue::Number(number) if range.contains(&number))
+            }
         }
     }
 }
 
-#[derive(Clone, Debug, Default)]
-struct ValueSet {
-    texts: BTreeSet<String>,
-    integers: BTreeSet<i128>,
-    booleans: BTreeSet<bool>,
-}
-
-impl ValueSet {
-    fn new(values: &[MatchValue]) -> Result<Self> {
-        let mut set = Self::default();
-        for value in values {
-            match require_field("filter match value", &value.kind)? {
-                match_value::Kind::Text(text) => set.texts.insert(text.clone()),
-                match_value::Kind::Integer(integer) => set.integers.insert((*integer).into()),
-                match_value::Kind::Boolean(boolean) => set.booleans.insert(*boolean),
-            };
-        }
-        Ok(set)
-    }
-
-    fn contains(&self, value: PayloadValue<'_>) -> bool {
-        match value {
-            PayloadValue::Text(text) => self.texts.contains(text),
-            PayloadValue::Integer(integer) => self.integers.contains(&integer),
-            PayloadValue::Boolean(boolean) => self.booleans.contains(&boolean),
-            PayloadValue::Float(_) | PayloadValue::Object => false,
-        }
-    }
+fn compile_values(values: &[MatchValue]) -> Result<Vec<PayloadValue<String>>> {
+    let values = values.iter().map(|value| {
+        Ok(match require_field("filter match value", &value.kind)? {
+            match_value::Kind::Text(text) => PayloadValue::Text(text.clone()),
+            match_value::Kind::Integer(integer) => {
+                PayloadValue::Number(i128::from(*integer).into())
+            }
+            match_value::Kind::Boolean(boolean) => PayloadValue::Boolean(*boolean),
+        })
+    });
+    let mut values = values.collect::<Result<Vec<_>>>()?;
+    values.sort_unstable();
+    values.dedup();
+    Ok(values)
 }
 
 #[derive(Default)]
@@ -147,13 +169,15 @@ impl Compiler {
             Kind::And(list) => Condition::And(self.compile_list(&list.filters, depth + 1)?),
             Kind::Or(list) => Condition::Or(self.compile_list(&list.filters, depth + 1)?),
             Kind::Not(inner) => Condition::Not(Box::new(self.compile_filter(inner, depth + 1)?)),
-            Kind::MatchAny(any) => test_key(&any.key, ValueTest::In(ValueSet::new(&any.values)?))?,
+            Kind::MatchAny(any) => test_key(&any.key, ValueTest::In(compile_values(&any.values)?))?,
             Kind::MatchExcept(except) => test_key(
                 &except.key,
-                ValueTest::NotIn(ValueSet::new(&except.values)?),
+                ValueTest::NotIn(compile_values(&except.values)?),
             )?,
             Kind::Range(range) => test_key(&range.key, ValueTest::Range(compile_range(range)?))?,
-            Kind::IsEmpty(key) => Condition::Not(Box::new(test_key(key, ValueTest::Exists)?)),
+            Kind::IsEmpty(key) => {
+                Condition::Not(Box::new(test_key(key, ValueTest::NotIn(Vec::new()))?))
+            }
             Kind::HasId(list) => {
                 for id in &list.ids {
                     id.validate()
@@ -191,13 +215,10 @@ impl Compiler {
     }
 }
 
-/// The exclusive and the inclusive bounds of a range condition.
-type NumberRanges = [(Bound<ExactNumber>, Bound<ExactNumber>); 2];
-
-fn compile_range(range: &RangeCondition) -> Result<NumberRanges> {
-    let compile_bound = |name: &str, number: Option<Number>, create_bound: fn(_) -> _| {
+fn compile_range(range: &RangeCondition) -> Result<RangeInclusive<ExactNumber>> {
+    let compile_bound = |name: &str, number: Option<Number>, default: f64| {
         let Some(number) = number else {
-            return Ok(Bound::Unbounded);
+            return Ok(ExactNumber::from(default));
         };
         match *require_field(name, &number.kind)? {
             number::Kind::Float(float) if !float.is_finite() => {
@@ -206,17 +227,12 @@ fn compile_range(range: &RangeCondition) -> Result<NumberRanges> {
                     range.key
                 )))
             }
-            kind => Ok(create_bound(kind.into())),
+            kind => Ok(kind.into()),
         }
     };
-    Ok([
-        (
-            compile_bound("gt", range.gt, Bound::Excluded)?,
-            compile_bound("lt", range.lt, Bound::Excluded)?,
-        ),
-        (
-            compile_bound("gte", range.gte, Bound::Included)?,
-            compile_bound("lte", range.lte, Bound::Included)?,
-        ),
-    ])
+    let gt = compile_bound("gt", range.gt, f64::NEG_INFINITY)?;
+    let gte = compile_bound("gte", range.gte, f64::NEG_INFINITY)?;
+    let lt = compile_bound("lt", range.lt, f64::INFINITY)?;
+    let lte = compile_bound("lte", range.lte, f64::INFINITY)?;
+    Ok(gte.max(gt.add_step(1))..=lte.min(lt.add_step(-1)))
 }

@@ -9,9 +9,9 @@ use raftvec_api::read_request::Operation as ReadOperation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::write_request::Operation as WriteOperation;
 use raftvec_api::{
-    CollectionSpec, Count, Filter, GenerationSpec, Get, IdList, Item, ItemId, Metric, Node,
-    Projection, Query, ReadRequest, ReplicaStatus, SessionToken, Target, Upsert, Vector,
-    WriteRequest, item_id,
+    CollectionSpec, Count, ErrorCode, Filter, GenerationSpec, Get, IdList, Item, ItemId, Metric,
+    Node, PayloadFieldType, Projection, Query, ReadRequest, ReplicaStatus, SessionToken, Target,
+    Upsert, Vector, WriteRequest, item_id,
 };
 use raftvec_client::{Client, GrpcConfig, RequestOptions, Session};
 use raftvec_synthetic::Neighbor;
@@ -98,7 +98,27 @@ impl RaftvecDatabase {
             }),
             token: Mutex::new(SessionToken::new(&created.uuid, 0, 0)),
         };
+        if dataset.has_payloads {
+            database.create_payload_indexes().await?;
+        }
         Ok((database, created))
+    }
+
+    async fn create_payload_indexes(&self) -> Result<()> {
+        let session = self.open_session(None);
+        for (key, field_type) in [
+            (BUCKET_FIELD, PayloadFieldType::Integer),
+            (LANGUAGE_FIELD, PayloadFieldType::Keyword),
+        ] {
+            match session.create_payload_index(key, field_type).await {
+                // The `baseline` tag, which comparisons run, has no payload indexes.
+                Err(error) if error.code() != ErrorCode::InvalidArgument => {
+                    return Err(error.into());
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     fn select_client(&self) -> &Client {

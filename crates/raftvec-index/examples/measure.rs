@@ -98,7 +98,7 @@ impl Benchmark {
         filter: Option<&(dyn Fn(u64) -> bool + Sync)>,
     ) {
         let queries = self.generate_vectors(query_count);
-        let row_filter = filter.map(|filter| filter as RowFilter);
+        let row_filter = filter.as_ref().map(|filter| filter as RowFilter);
         let start = get_thread_cpu_seconds();
         let results: Vec<_> = queries
             .iter()

@@ -12,7 +12,7 @@ use crate::maintenance::Progress;
 use crate::search::{SearchRequest, rerank_rows};
 use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
-use crate::{IndexConfig, Neighbor, RowFilter, RowSource};
+use crate::{IndexConfig, Neighbor, RowFilter, RowSource, SlotBlock};
 
 /// Counters of a [`GenerationIndex`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -178,7 +178,7 @@ impl GenerationIndex {
         let tables = tenant.get_tables();
         let mut candidates = Vec::new();
         for table in tables.iter() {
-            let report = request.search_table(table, &mut candidates);
+            let report = request.search_table(table, tables.previous.is_some(), &mut candidates);
             if table.record_query(query, &report) {
                 self.schedule_tenant(&tenant);
             }
@@ -191,6 +191,13 @@ impl GenerationIndex {
     pub fn set_effort_factor(&self, factor: f32) {
         let effort_factor = &self.context.effort_factor;
         effort_factor.store(factor.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Lists the slots of the tenant's rows, for the caller's payload indexes.
+    pub fn list_slot_blocks(&self, tenant: u32) -> Vec<SlotBlock> {
+        let tables = self.get_tenant(tenant).map(|tenant| tenant.get_tables());
+        let tables = tables.iter().flat_map(Tables::iter);
+        tables.flat_map(SlotBlock::split_table).collect()
     }
 
     /// Does a few milliseconds of linking, delete repair or calibration with any recent `rows`.

@@ -11,6 +11,7 @@ mod collector;
 mod column;
 mod context;
 mod file;
+mod filter;
 mod generation;
 mod graph;
 mod kernels;
@@ -22,16 +23,19 @@ mod quantizer;
 mod query;
 mod recall_curve;
 mod record;
+mod reuse_log;
 mod rotation;
 mod search;
 mod slots;
 mod table;
+mod table_filter;
 mod tenant;
 #[cfg(test)]
 mod tests;
 mod workload;
 
 pub use file::{FileId, FileStore, IndexCapture, LoadError, SavedIndex};
+pub use filter::{CandidateEstimate, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
 pub use generation::{GenerationIndex, IndexStatistics};
 pub use metric::{Metric, Neighbor, normalize_vector, search_exact};
 
@@ -54,4 +58,4 @@ pub trait RowSource {
 }
 
 /// A predicate that results must satisfy. It is called only on live rows.
-pub type RowFilter<'a> = &'a dyn Fn(u64) -> bool;
+pub type RowFilter<'a> = &'a dyn SearchFilter;

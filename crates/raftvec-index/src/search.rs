@@ -1,5 +1,6 @@
 //! Execution of a query on one table.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use crate::calibration::Calibrations;
@@ -8,6 +9,7 @@ use crate::graph::{BeamSearch, Graph};
 use crate::kernels::prefetch_slice;
 use crate::query::EncodedQuery;
 use crate::table::{Table, TableState};
+use crate::table_filter::TableFilter;
 use crate::workload::QueryReport;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
 
@@ -16,6 +18,9 @@ const RERANK_PREFETCH_COUNT: usize = 16;
 const SHIFTED_MARGIN_FACTOR: f32 = 1.5;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
+/// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
+/// a search for this many times `k` nodes.
+const MIN_SCAN_TO_TRIAL_RATIO: usize = 16;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -37,7 +42,13 @@ struct GraphPlan {
 
 impl<R: RowSource> SearchRequest<'_, R> {
     /// Adds the rows to rerank to `candidates`.
-    pub fn search_table(&self, table: &Table, candidates: &mut Vec<u64>) -> QueryReport {
+    pub fn search_table(
+        &self,
+        table: &Arc<Table>,
+        is_migrating: bool,
+        candidates: &mut Vec<u64>,
+    ) -> QueryReport {
+        let filter = TableFilter::new(table, self.rows, self.filter, is_migrating);
         let query = table.quantizer.encode_query(self.query);
         // The unlinked slots are listed before the graph is searched, so a row that is linked in
         // between is in at least one of the two.
@@ -52,7 +63,7 @@ impl<R: RowSource> SearchRequest<'_, R> {
             .map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
         drop(state);
 
-        let accepts = |slot| self.accepts_slot(table, slot);
+        let accepts = |slot| filter.accepts_slot(slot);
         let mut report = QueryReport {
             is_filtered: self.filter.is_some(),
             is_hard: None,
@@ -64,8 +75,8 @@ impl<R: RowSource> SearchRequest<'_, R> {
             query: &query,
             accepts: &accepts,
         };
-        if let Some([accepted, untested]) =
-            plan.and_then(|plan| self.search_graph(table, &graph, &query, &plan, &mut report))
+        if let Some([accepted, untested]) = plan
+            .and_then(|plan| self.search_graph(table, &filter, &graph, &query, &plan, &mut report))
         {
             collector.scan_list(
                 Scan {
@@ -80,6 +91,9 @@ impl<R: RowSource> SearchRequest<'_, R> {
             let accepts = &|slot| accepts(slot) && is_new(slot);
             collector.scan_list(Scan { accepts, ..scan }, &unlinked);
             report.cost += unlinked.len();
+        } else if let Some(estimate) = filter.candidate_scan {
+            collector.scan_list(scan, &filter.list_candidates());
+            report.cost += estimate.cost;
         } else {
             collector.scan_table(scan, slot_count);
             report.cost += slot_count as usize;
@@ -98,13 +112,6 @@ impl<R: RowSource> SearchRequest<'_, R> {
         })
     }
 
-    fn accepts_slot(&self, table: &Table, slot: u32) -> bool {
-        let row = table.slots.get_row(slot);
-        table.slots.get_state(slot).is_searchable()
-            && self.rows.is_live(row)
-            && self.filter.is_none_or(|filter| filter(row))
-    }
-
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
     /// is estimated to be cheaper.
     ///
@@ -114,24 +121,34 @@ impl<R: RowSource> SearchRequest<'_, R> {
     fn search_graph(
         &self,
         table: &Table,
+        filter: &TableFilter<R>,
         graph: &Graph,
         query: &EncodedQuery,
         plan: &GraphPlan,
         report: &mut QueryReport,
     ) -> Option<[Vec<u32>; 2]> {
         let mut cost_model = table.context.cost_model;
-        if self.filter.is_none() {
+        if self.filter.is_none() || filter.candidate_scan.is_some() {
             cost_model = cost_model.without_filter();
         }
-        let max_width = 2 * cost_model.get_break_even_width(plan.linked_count);
+        let (scan_cost, rows_per_match) = filter
+            .candidate_scan
+            .map_or((plan.linked_count, 0), |scan| {
+                (scan.cost, scan.rows_per_candidate)
+            });
+        let max_width = 2 * cost_model.get_break_even_width(scan_cost);
         let effort_factor = f32::from_bits(table.context.effort_factor.load(Ordering::Relaxed));
         let find_effort = |rank| {
             let effort = plan.calibrations.get_effort(rank, plan.change_count)?;
             let effort = effort.scale_margin(effort_factor);
             cost_model
-                .is_graph_cheaper(effort.mean_width, plan.linked_count, rank)
+                .is_graph_cheaper(effort.mean_width, scan_cost, rank)
                 .then_some(effort)
         };
+        if rows_per_match > 1 {
+            // The matches may be near the query, so a first beam is tried if it costs little.
+            find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
+        }
         let mut search = BeamSearch::new(graph, query, None);
         let mut rank = (self.k as f32 / plan.live_share) as usize;
         loop {
@@ -148,14 +165,14 @@ impl<R: RowSource> SearchRequest<'_, R> {
             }
             search.prefetch_nearest(2 * rank);
             let width = search.get_width();
-            let indexes = search.iter_match_indexes(|slot| self.accepts_slot(table, slot));
+            let indexes = search.iter_match_indexes(|slot| filter.accepts_slot(slot));
             rank = match measure_rank(indexes, self.k) {
                 Ok(actual_rank) if actual_rank <= rank + rank / 4 => {
                     return Some(search.list_possible_matches());
                 }
                 Ok(actual_rank) => actual_rank,
                 Err(match_count) => {
-                    let expected_rank = width * self.k / (match_count + 1);
+                    let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
                     find_effort(expected_rank)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
                 }

@@ -15,6 +15,7 @@ use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
 use crate::quantizer::Quantizer;
 use crate::record::Record;
+use crate::reuse_log::ReuseLog;
 use crate::slots::{SlotState, Slots};
 use crate::workload::{QueryReport, Workload};
 
@@ -62,6 +63,7 @@ pub(crate) struct TableState {
     pub in_place_view: Option<Arc<InPlaceView>>,
     pub slot_count: u32,
     pub free_slots: Vec<u32>,
+    pub reuse_log: ReuseLog,
     /// Slots that a load found free. They count as deleted until a sweep has checked the edges.
     pub loaded_free_slots: Vec<u32>,
     /// Slots that received a row since the last save.
@@ -159,6 +161,7 @@ impl Table {
         let slot = state
             .free_slots
             .pop()
+            .inspect(|&slot| state.reuse_log.record_reuse(slot, state.slot_count))
             .unwrap_or_else(|| self.add_slot(state));
         self.slots.fill_slot(slot, row, record);
         state.filled_slots.insert(slot);

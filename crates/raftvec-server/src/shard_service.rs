@@ -7,8 +7,8 @@ use prost::Message;
 use raftvec_api::{
     ConditionalUpsert, Error, ErrorCode, ReadRequest, ReadResponse, Result,
     SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, Target, Upsert, Vector,
-    WriteRequest, WriteResponse, generation_change, read_request, shard_command,
-    shard_command_result, write_request,
+    WriteRequest, WriteResponse, generation_change, shard_command, shard_command_result,
+    write_request,
 };
 use raftvec_mutation::Mutation;
 use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
@@ -88,7 +88,7 @@ impl ShardService {
             .await
             .map_err(|error| Error::unavailable(error.to_string()))?;
         let read = ReadyRead {
-            may_scan: may_scan(&request),
+            may_scan: shard.machine.shard.may_scan(&request),
             shard,
             request,
             _permit: permit,
@@ -159,16 +159,6 @@ fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsis
             ),
         },
         _ => ReadConsistency::Linearizable,
-    }
-}
-
-fn may_scan(request: &ReadRequest) -> bool {
-    use read_request::Operation;
-    match &request.operation {
-        Some(Operation::Query(query)) => query.exact || query.filter.is_some(),
-        Some(Operation::Count(count)) => count.filter.is_some(),
-        Some(Operation::Scroll(_)) => true,
-        Some(Operation::Get(_) | Operation::Describe(_)) | None => false,
     }
 }
 

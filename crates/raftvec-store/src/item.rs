@@ -1,7 +1,7 @@
 //! The item table: its record, its keys, and scans of one tenant's items.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use bytemuck::{Pod, Zeroable};
 use raftvec_api::{Error, ItemId, Result, item_id};
@@ -106,12 +106,22 @@ impl Segment<ItemRecord> {
     }
 
     /// Returns the part of the key order from `start` to the end of its tenant.
-    fn find_key_range(&self, start: Key<'_>) -> &[u16] {
+    pub fn find_key_range(&self, start: Key<'_>) -> &[u16] {
         let get_key = |offset: &u16| self.get_key(usize::from(*offset));
         let offsets = &self.key_order[self
             .key_order
             .partition_point(|offset| get_key(offset) < start)..];
         &offsets[..offsets.partition_point(|offset| get_key(offset).tenant_id == start.tenant_id)]
+    }
+
+    /// Returns the part of `offsets`, which is one tenant's part of the key order, that has `id`.
+    pub fn find_id_range<'a>(&self, offsets: &'a [u16], id: Id<'_>) -> &'a [u16] {
+        let get_id = |offset: &u16| self.get_key(usize::from(*offset)).id;
+        let offsets = &offsets[offsets.partition_point(|offset| get_id(offset) < id)..];
+        &offsets[..offsets
+            .iter()
+            .take_while(|offset| get_id(offset) == id)
+            .count()]
     }
 }
 
@@ -182,33 +192,40 @@ impl ItemTable {
         })
     }
 
-    /// Iterates in id order over the live items from `start` to the end of its tenant.
-    pub fn scan_tenant_from(&self, start: Key<'_>) -> impl Iterator<Item = Location> {
+    /// Iterates in id order over the live items from `start` to the end of its tenant that satisfy
+    /// `is_selected`. That is also called on items that the iteration does not reach.
+    pub fn scan_tenant_from(
+        &self,
+        start: Key<'_>,
+        is_selected: impl Fn(Location) -> bool,
+    ) -> impl Iterator<Item = Location> {
         let mut cursors = Vec::new();
         for (segment_index, segment) in self.segments.iter().enumerate() {
-            cursors.extend(self.seek_live_row(segment_index, segment.rows.find_key_range(start)));
+            let offsets = segment.rows.find_key_range(start);
+            cursors.extend(self.seek_live_row(segment_index, offsets, &is_selected));
             let unordered_cursors = segment
                 .iter_unordered_offsets(start.tenant_id)
-                .map(|offset| {
-                    self.create_cursor(
-                        Location {
-                            segment_index,
-                            offset,
-                        },
-                        &[],
-                    )
-                });
+                .map(|offset| Location {
+                    segment_index,
+                    offset,
+                })
+                .filter(|&location| is_selected(location))
+                .map(|location| self.create_cursor(location, &[]));
             cursors.extend(unordered_cursors.filter(|cursor| cursor.id >= start.id));
         }
         let mut heap: BinaryHeap<_> = cursors.into_iter().map(Reverse).collect();
         std::iter::from_fn(move || {
-            let Reverse(cursor) = heap.pop()?;
-            if let Some(next) =
-                self.seek_live_row(cursor.location.segment_index, cursor.remaining_offsets)
-            {
-                heap.push(Reverse(next));
+            let mut first = heap.peek_mut()?;
+            let MergeCursor {
+                location,
+                remaining_offsets,
+                ..
+            } = first.0;
+            match self.seek_live_row(location.segment_index, remaining_offsets, &is_selected) {
+                Some(next) => first.0 = next,
+                None => drop(PeekMut::pop(first)),
             }
-            Some(cursor.location)
+            Some(location)
         })
     }
 
@@ -216,17 +233,18 @@ impl ItemTable {
         &'a self,
         segment_index: usize,
         offsets: &'a [u16],
+        is_selected: impl Fn(Location) -> bool,
     ) -> Option<MergeCursor<'a>> {
         let liveness = &self.segments[segment_index].liveness;
         let mut remaining = offsets.iter();
-        let offset = usize::from(*remaining.find(|&&offset| liveness.is_live(offset.into()))?);
-        Some(self.create_cursor(
-            Location {
+        let location = remaining
+            .by_ref()
+            .map(|&offset| Location {
                 segment_index,
-                offset,
-            },
-            remaining.as_slice(),
-        ))
+                offset: offset.into(),
+            })
+            .find(|&location| is_selected(location) && liveness.is_live(location.offset))?;
+        Some(self.create_cursor(location, remaining.as_slice()))
     }
 
     fn create_cursor<'a>(

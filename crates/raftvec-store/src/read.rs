@@ -7,10 +7,11 @@ use raftvec_api::{
     Describe, Description, Error, Filter, GenerationStatus, Hit, Item, ItemPage, PayloadIndexSpec,
     Projection, Query, QueryResult, Result, Scroll, TenantStatus, Vector,
 };
-use raftvec_index::{Neighbor, RowFilter, search_exact};
+use raftvec_index::{Neighbor, search_exact};
 
+use crate::filter::{ItemFilter, VectorFilter};
 use crate::generation::Generation;
-use crate::item::{Id, Key};
+use crate::item::Id;
 use crate::rows::Location;
 use crate::tenant::{Declaration, Tenant};
 use crate::view::{View, check_complete, require_field};
@@ -55,7 +56,7 @@ impl View {
 
         let mut size = ResponseSize::default();
         let hits = self
-            .find_neighbors(tenant.id, generation, &values, query)?
+            .find_neighbors(&tenant, generation, &values, query)?
             .into_iter()
             .filter_map(|Neighbor { row, score }| {
                 Some((generation.find_item(&self.items, row)?, score))
@@ -90,17 +91,15 @@ impl View {
     }
 
     pub fn scroll_items(&self, tenant_name: &str, scroll: &Scroll) -> Result<ItemPage> {
-        let start = Key {
-            tenant_id: self.get_tenant(tenant_name).id,
-            id: scroll
-                .start_id
-                .as_ref()
-                .map_or(Ok(Id::MIN), |id| Id::from_message(Some(id)))?,
-        };
-        let is_match = self.compile_filter(scroll.filter.as_ref())?;
+        let start_id = scroll
+            .start_id
+            .as_ref()
+            .map_or(Ok(Id::MIN), |id| Id::from_message(Some(id)))?;
+        let tenant = self.get_tenant(tenant_name);
+        let filter = self.create_item_filter(&tenant, scroll.filter.as_ref())?;
         let mut page = ItemPage::default();
         let mut size = ResponseSize::default();
-        for location in self.items.scan_tenant_from(start).filter(is_match) {
+        for location in filter.iter_matches_from(start_id) {
             if page.items.len() == scroll.limit as usize || size.bytes >= SCROLL_PAGE_BYTES {
                 page.next_id = Some(self.items.get_key(location).id.to_message());
                 break;
@@ -116,8 +115,18 @@ impl View {
         if filter.is_none() {
             return Ok(tenant.item_count);
         }
-        let is_match = self.compile_filter(filter)?;
-        Ok(self.items.scan_tenant(tenant.id).filter(is_match).count() as u64)
+        Ok(self
+            .create_item_filter(&tenant, filter)?
+            .iter_matches()
+            .count() as u64)
+    }
+
+    /// Returns whether a query that has a filter takes about a millisecond at most.
+    pub fn is_filtered_query_quick(&self, tenant_name: &str, query: &Query) -> Result<bool> {
+        let vector = require_field("query vector", query.vector.as_ref())?;
+        let generation = &self.generations[self.find_generation(&vector.generation)?];
+        let filter = require_field("filter", query.filter.as_ref())?;
+        VectorFilter::is_quick(self, &self.get_tenant(tenant_name), generation, filter)
     }
 
     /// Describes one tenant, or all if `tenant_name` is empty.
@@ -187,38 +196,36 @@ impl View {
 
     fn find_neighbors(
         &self,
-        tenant_id: u32,
+        tenant: &Tenant,
         generation: &Generation,
         values: &[f32],
         query: &Query,
     ) -> Result<Vec<Neighbor>> {
         let k = query.k as usize;
-        let is_match = self.compile_filter(query.filter.as_ref())?;
-        if query.exact {
-            let matches = self.items.scan_tenant(tenant_id).filter(is_match);
-            let vectors = matches
-                .filter_map(|item| generation.find_vector(&self.items, item))
-                .map(|vector| {
-                    (
-                        generation.vectors.get_row_number(vector),
-                        generation.get_values(vector),
-                    )
-                });
-            let metric = generation.metadata.get_index_config().metric;
-            return Ok(search_exact(metric, values, k, vectors));
+        if query.filter.is_none() && !query.exact {
+            return Ok(generation
+                .index
+                .search(tenant.id, values, k, generation, None));
         }
-        let is_row_match = |row| {
-            generation
-                .find_item(&self.items, row)
-                .is_some_and(|item| is_match(&item))
-        };
-        let row_filter = query
-            .filter
-            .is_some()
-            .then_some::<RowFilter<'_>>(&is_row_match);
-        Ok(generation
-            .index
-            .search(tenant_id, values, k, generation, row_filter))
+        let predicate = self.compile_filter(query.filter.as_ref())?;
+        if !query.exact && !ItemFilter::has_few_ids(self, tenant, &predicate) {
+            let filter = VectorFilter::new(self, tenant, generation, predicate);
+            return Ok(generation
+                .index
+                .search(tenant.id, values, k, generation, Some(&filter)));
+        }
+        let filter = ItemFilter::new(self, tenant, predicate);
+        let vectors = filter
+            .iter_matches()
+            .filter_map(|item| generation.find_vector(&self.items, item))
+            .map(|vector| {
+                (
+                    generation.vectors.get_row_number(vector),
+                    generation.get_values(vector),
+                )
+            });
+        let metric = generation.metadata.get_index_config().metric;
+        Ok(search_exact(metric, values, k, vectors))
     }
 
     /// Copies an item, so that a slow client keeps no segment alive.

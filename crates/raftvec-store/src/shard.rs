@@ -160,6 +160,24 @@ impl Shard {
         requests.iter().map(|request| self.read(request)).collect()
     }
 
+    /// Returns whether the time of a read may grow with its tenant's size to many milliseconds.
+    pub fn may_scan(&self, request: &ReadRequest) -> bool {
+        let tenant = request.target.as_ref().map_or("", |target| &target.tenant);
+        let is_quick = |query| {
+            self.published_view
+                .load()
+                .is_filtered_query_quick(tenant, query)
+        };
+        match &request.operation {
+            Some(Operation::Query(query)) => {
+                query.exact || query.filter.is_some() && is_quick(query) == Ok(false)
+            }
+            Some(Operation::Count(count)) => count.filter.is_some(),
+            Some(Operation::Scroll(_)) => true,
+            Some(Operation::Get(_) | Operation::Describe(_)) | None => false,
+        }
+    }
+
     /// Returns whether the tenant has been declared or written on this shard. From then on, its
     /// layout never changes. The empty name is always known.
     pub fn has_tenant(&self, name: &str) -> bool {
@@ -200,11 +218,17 @@ impl Shard {
         }
         // A clone, unlike the published view, does not delay removals while this low-priority
         // thread waits for a core.
+        let clone_view = || View::clone(&self.published_view.load());
+        let payload_indexes = self.published_view.load().payload_indexes.clone();
+        payload_indexes.review_fields(&self.published_view.load());
+        let did_index_payloads = payload_indexes.index_next_block(clone_view);
         let generations = self.published_view.load().generations.clone();
         let outcomes = generations
             .iter()
             .map(|generation| generation.index.run_maintenance(generation));
-        outcomes.fold(false, |did_any_work, did_work| did_any_work | did_work)
+        outcomes.fold(did_index_payloads, |did_any_work, did_work| {
+            did_any_work | did_work
+        })
     }
 
     /// Returns whether the last entry left compaction unfinished. Any further entry continues it.
@@ -225,6 +249,7 @@ impl Shard {
             item_count: view.items.live.row_count as u64,
             tenant_count: view.tenants.len() as u64,
             row_bytes: view.items.total_bytes as u64,
+            index_bytes: view.payload_indexes.get_memory_bytes(),
             ..ShardStatistics::default()
         };
         for generation in &view.generations {

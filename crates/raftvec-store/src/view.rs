@@ -13,6 +13,7 @@ use raftvec_api::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardConfig;
+use crate::filter::{ItemFilter, PayloadIndexes};
 use crate::generation::{Generation, GenerationMetadata};
 use crate::item::ItemTable;
 use crate::rows::{Location, Table};
@@ -42,6 +43,7 @@ pub(crate) struct View {
     /// Names that can never be used again.
     pub dropped_generations: OrdSet<String>,
     pub indexed_keys: IndexedKeys,
+    pub payload_indexes: Arc<PayloadIndexes>,
     pub tenants: TenantTable,
 }
 
@@ -54,6 +56,7 @@ impl View {
             generations: Vec::new(),
             dropped_generations: OrdSet::new(),
             indexed_keys: IndexedKeys::default(),
+            payload_indexes: Arc::default(),
             tenants: TenantTable::default(),
         };
         for spec in &config.spec.generations {
@@ -171,21 +174,29 @@ impl View {
         })
     }
 
-    /// Returns a function that tests whether the live item at a location matches `filter`.
-    pub fn compile_filter(&self, filter: Option<&Filter>) -> Result<impl Fn(&Location) -> bool> {
-        let predicate = filter.map(Predicate::compile).transpose()?;
-        for name in predicate.iter().flat_map(Predicate::list_generations) {
+    /// Checks `filter` against the generations. Without one, the predicate matches every item.
+    pub fn compile_filter(&self, filter: Option<&Filter>) -> Result<Predicate> {
+        let predicate = Predicate::compile(filter.unwrap_or(&Filter::and([])))?;
+        for name in predicate.list_generations() {
             self.find_generation(name)
                 .map_err(|error| error.add_context("filter"))?;
         }
-        Ok(move |&location: &Location| {
-            let item = StoredItem {
-                view: self,
-                location,
-            };
-            predicate
-                .as_ref()
-                .is_none_or(|predicate| predicate.matches(&item))
+        Ok(predicate)
+    }
+
+    pub fn create_item_filter<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        filter: Option<&Filter>,
+    ) -> Result<ItemFilter<'a>> {
+        Ok(ItemFilter::new(self, tenant, self.compile_filter(filter)?))
+    }
+
+    /// Tests the live item at `location` without any index.
+    pub fn matches_item(&self, predicate: &Predicate, location: Location) -> bool {
+        predicate.matches(&StoredItem {
+            view: self,
+            location,
         })
     }
 }

@@ -187,7 +187,7 @@ impl Fixture {
         let matching = self
             .rows
             .iter_live()
-            .filter(|&(row, _)| filter.is_none_or(|filter| filter(row)));
+            .filter(|&(row, _)| filter.is_none_or(|filter| filter.matches_row(row)));
         search_exact(self.config.metric, &self.prepare_vector(query), k, matching)
     }
 
@@ -208,10 +208,8 @@ impl Fixture {
             let actual = self.search(query, k, filter);
             let rows: HashSet<u64> = actual.iter().map(|neighbor| neighbor.row).collect();
             assert_eq!((actual.len(), rows.len()), (expected.len(), expected.len()));
-            assert!(
-                rows.iter()
-                    .all(|&row| self.rows.is_live(row) && filter.is_none_or(|filter| filter(row)))
-            );
+            assert!(rows.iter().all(|&row| self.rows.is_live(row)
+                && filter.is_none_or(|filter| filter.matches_row(row))));
             // Scores are compared because rows at equal distances are interchangeable.
             let scores: HashSet<u32> = expected
                 .iter()

@@ -16,28 +16,32 @@ use crate::view::require_field;
 
 impl ItemWriter<'_> {
     pub fn upsert_conditionally(&mut self, upsert: &ConditionalUpsert) -> Result<usize> {
-        let is_match = self.view.compile_filter(upsert.condition.as_ref())?;
+        let condition = self.view.compile_filter(upsert.condition.as_ref())?;
         let mut selected = Vec::new();
         for item in &upsert.items {
             // Skipped items are checked too, so that all shards of a batch reach the same verdict.
             let id = self.check_item(item, &mut vec![None; self.view.generations.len()])?;
             let is_selected = match self.find_item(id) {
-                Some(existing) => upsert.mode() != UpsertMode::InsertOnly && is_match(&existing),
+                Some(existing) => {
+                    upsert.mode() != UpsertMode::InsertOnly
+                        && self.view.matches_item(&condition, existing)
+                }
                 None => upsert.mode() != UpsertMode::UpdateOnly,
             };
             selected.extend(is_selected.then(|| item.clone()));
         }
-        drop(is_match);
         self.upsert_items(&selected)
     }
 
     pub fn update_vectors(&mut self, update: &UpdateVectors) -> Result<usize> {
-        let is_match = self.view.compile_filter(update.condition.as_ref())?;
+        let condition = self.view.compile_filter(update.condition.as_ref())?;
         // Repetitions of an id are merged, because each replacement copies the item.
         let mut selected = BTreeMap::<_, BTreeMap<_, _>>::new();
         for entry in &update.items {
             let id = Id::from_message(entry.id.as_ref())?;
-            let location = self.find_item(id).filter(&is_match);
+            let location = self
+                .find_item(id)
+                .filter(|&item| self.view.matches_item(&condition, item));
             for vector in &entry.vectors {
                 let generation_index = self.view.check_vector(vector);
                 let generation_index =
@@ -48,7 +52,6 @@ impl ItemWriter<'_> {
                 }
             }
         }
-        drop(is_match);
         for (&location, vectors) in &selected {
             let location = self.detach_vectors(location, |index| vectors.contains_key(&index));
             for (&generation_index, vector) in vectors {

@@ -93,13 +93,8 @@ impl ItemWriter<'_> {
 
     /// Returns the live items that match `filter`, in an order that is the same on all replicas.
     pub fn find_matches(&self, filter: &Filter) -> Result<Vec<Location>> {
-        let is_match = self.view.compile_filter(Some(filter))?;
-        Ok(self
-            .view
-            .items
-            .scan_tenant(self.tenant.id)
-            .filter(is_match)
-            .collect())
+        let filter = self.view.create_item_filter(&self.tenant, Some(filter))?;
+        Ok(filter.list_sorted_matches())
     }
 
     pub fn delete_tenant(&mut self) -> usize {

@@ -86,6 +86,7 @@ impl SnapshotLoader<'_> {
             items,
             dropped_generations: stored.dropped_generations.clone(),
             indexed_keys: stored.indexed_keys.clone(),
+            payload_indexes: Arc::default(),
             tenants: stored.tenants.clone(),
         };
         self.convert_result(check_tenants(&view))?;

@@ -4,6 +4,7 @@ mod compaction;
 mod concurrency;
 mod crashes;
 mod deduplication;
+mod filters;
 mod fuzz;
 mod generations;
 mod items;

@@ -219,6 +219,11 @@ fn run_seed(seed: u64) {
                 leader.check_reads(&follower.shard);
                 assert_eq!(follower.get_digest(), leader.replica.get_digest());
             }
+            // Reads meet indexes of different ages while maintenance is unfinished.
+            12..16 => {
+                leader.replica.shard.run_index_maintenance();
+                leader.check_reads(&leader.replica.shard.clone());
+            }
             _ => {}
         }
     }

@@ -1,0 +1,251 @@
+//! The runs of rows that indexes cover, and which of their rows an index is current for.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use raftvec_api::PayloadPath;
+use raftvec_index::SlotBlock;
+
+use super::value_index::{ValueIndex, ValueIndexBuilder};
+use crate::generation::Generation;
+use crate::rows::Location;
+use crate::view::View;
+
+/// An index is updated once one row in this many has changed, even if no read uses it.
+const ROWS_PER_CHANGED_ROW: usize = 16;
+/// An unindexed row costs a read about as much as this many indexed rows cost an update.
+const UNINDEXED_ROW_COST: usize = 4;
+/// Rows are located in groups, so that their cache misses overlap.
+const READ_GROUP_ROW_COUNT: usize = 32;
+
+/// A sequence of blocks.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Space {
+    /// The item segments of all tenants. Counts, scrolls, exact queries and writes use them.
+    Items,
+    /// The slots of one tenant's vector index. Queries use them.
+    Slots { generation_id: u64, tenant_id: u32 },
+}
+
+impl Space {
+    pub fn list_blocks(self, view: &View) -> Vec<Block<'_>> {
+        let Self::Slots {
+            generation_id,
+            tenant_id,
+        } = self
+        else {
+            let indexes = 0..view.items.segments.len();
+            return Vec::from_iter(indexes.map(|index| Block::from_segment(view, index)));
+        };
+        let mut generations = view.generations.iter();
+        let Some(generation) = generations.find(|other| other.metadata.id == generation_id) else {
+            return Vec::new();
+        };
+        let blocks = generation.index.list_slot_blocks(tenant_id).into_iter();
+        Vec::from_iter(blocks.map(|slots| Block::from_slots(view, generation, slots)))
+    }
+}
+
+/// Identifies a block in its space: a table id and a first slot, or zero and a first row number.
+pub(super) type BlockId = (u64, u64);
+
+/// Up to 65,536 rows as one view sees them. A row is addressed by its offset in the block.
+pub(super) struct Block<'a> {
+    pub id: BlockId,
+    pub row_count: usize,
+    pub view: &'a View,
+    source: RowSource<'a>,
+}
+
+enum RowSource<'a> {
+    Segment(usize),
+    Slots(&'a Generation, SlotBlock),
+}
+
+enum RowState {
+    Live(Location),
+    /// Neither the view nor a later one sees the row.
+    Dead,
+    /// The vector index already has a row that only later views see.
+    Future,
+}
+
+impl<'a> Block<'a> {
+    pub fn from_segment(view: &'a View, segment_index: usize) -> Self {
+        let row_numbers = &view.items.segments[segment_index].rows.row_numbers;
+        Self {
+            id: (0, row_numbers.get(0)),
+            row_count: row_numbers.len(),
+            view,
+            source: RowSource::Segment(segment_index),
+        }
+    }
+
+    pub fn from_slots(view: &'a View, generation: &'a Generation, slots: SlotBlock) -> Self {
+        Self {
+            id: (slots.get_table_id(), slots.get_slots().start.into()),
+            row_count: slots.get_slots().len(),
+            view,
+            source: RowSource::Slots(generation, slots),
+        }
+    }
+
+    /// Returns a value from which [`Self::list_replaced_offsets`] can later tell what has changed.
+    fn get_revision(&self) -> u64 {
+        match &self.source {
+            &RowSource::Segment(segment_index) => self.view.items.get_row_number(Location {
+                segment_index,
+                offset: self.row_count - 1,
+            }),
+            RowSource::Slots(_, slots) => slots.get_reuse_count(),
+        }
+    }
+
+    /// Lists the offsets whose rows differ from those that `index` was built from. Returns `None`
+    /// if they are unknown.
+    fn list_replaced_offsets(&self, index: &BlockIndex) -> Option<Vec<u16>> {
+        // An index omits the rows that were dead when it was built, and an earlier view may see them.
+        if index.applied_index > self.view.applied_index || index.row_count > self.row_count {
+            return None;
+        }
+        match &self.source {
+            // Compaction only removes rows, so it moves the last indexed row if it removes any.
+            &RowSource::Segment(segment_index) => {
+                let offset = index.row_count - 1;
+                let row_number = self.view.items.get_row_number(Location {
+                    segment_index,
+                    offset,
+                });
+                (row_number == index.revision).then(Vec::new)
+            }
+            RowSource::Slots(_, slots) => slots.list_reused_offsets(index.revision),
+        }
+    }
+
+    fn locate_row(&self, offset: u16) -> RowState {
+        let location = match &self.source {
+            &RowSource::Segment(segment_index) => {
+                let offset = usize::from(offset);
+                let is_live = self.view.items.segments[segment_index]
+                    .liveness
+                    .is_live(offset);
+                is_live.then_some(Location {
+                    segment_index,
+                    offset,
+                })
+            }
+            RowSource::Slots(generation, slots) => match slots.get_row(offset) {
+                Some(row) if row >= generation.vectors.next_row_number => return RowState::Future,
+                row => row.and_then(|row| generation.find_item(&self.view.items, row)),
+            },
+        };
+        location.map_or(RowState::Dead, RowState::Live)
+    }
+}
+
+/// A [`ValueIndex`] and the state of its block when it was built.
+pub(super) struct BlockIndex {
+    pub values: ValueIndex,
+    /// Positive. Rows from this offset on are unindexed.
+    pub row_count: usize,
+    pub applied_index: u64,
+    revision: u64,
+    /// Rows whose values were too large, or whose state was [`RowState::Future`].
+    skipped_offsets: Vec<u16>,
+    future_row_count: usize,
+    /// What unindexed rows have cost the reads that used this index, in indexed rows of an update.
+    read_cost: AtomicUsize,
+}
+
+impl BlockIndex {
+    /// Indexes `path` in `block`. It parses only the rows that `previous` is not current for.
+    pub fn build(block: &Block<'_>, path: &PayloadPath, previous: Option<&Self>) -> Self {
+        let is_current = previous.map_or_else(Vec::new, |index| index.mark_current_rows(block));
+        let mut builder = ValueIndexBuilder::new(previous.map(|index| &index.values));
+        let (mut skipped_offsets, mut future_row_count) = (Vec::new(), 0);
+        let offsets = Vec::from_iter((0..=u16::MAX).take(block.row_count));
+        let mut states = Vec::new();
+        for group in offsets.chunks(READ_GROUP_ROW_COUNT) {
+            states.extend(group.iter().map(|&offset| {
+                (is_current.get(usize::from(offset)) != Some(&true))
+                    .then(|| block.locate_row(offset))
+            }));
+            for (&offset, state) in group.iter().zip(states.drain(..)) {
+                match state {
+                    None => builder.copy_row(offset),
+                    Some(RowState::Dead) => {}
+                    Some(RowState::Future) => {
+                        future_row_count += 1;
+                        skipped_offsets.push(offset);
+                    }
+                    Some(RowState::Live(location)) => {
+                        if !builder.parse_row(offset, path, block.view.items.get_payload(location))
+                        {
+                            skipped_offsets.push(offset);
+                        }
+                    }
+                }
+            }
+        }
+        Self {
+            values: builder.build(block.row_count),
+            row_count: block.row_count,
+            applied_index: block.view.applied_index,
+            revision: block.get_revision(),
+            skipped_offsets,
+            future_row_count,
+            read_cost: AtomicUsize::new(0),
+        }
+    }
+
+    /// Lists offsets in `block`, among them all below `row_count` that the index is not current for.
+    /// Returns `None` if it is current for none.
+    pub fn list_stale_offsets(&self, block: &Block<'_>) -> Option<Vec<u16>> {
+        let mut offsets = block.list_replaced_offsets(self)?;
+        offsets.extend(&self.skipped_offsets);
+        Some(offsets)
+    }
+
+    /// Records a read that met unindexed rows. Returns whether such reads have now cost as much as
+    /// an update would, which bounds the sum of both costs at twice the optimum.
+    pub fn record_read(&self, unindexed_count: usize) -> bool {
+        self.read_cost
+            .fetch_add(unindexed_count * UNINDEXED_ROW_COST, Relaxed);
+        self.has_costly_reads()
+    }
+
+    pub fn is_update_due(&self, block: &Block<'_>) -> bool {
+        if self.applied_index > block.view.applied_index {
+            return false;
+        }
+        block.list_replaced_offsets(self).is_none_or(|replaced| {
+            let mut changed_count = replaced.len() + block.row_count - self.row_count;
+            if self.applied_index < block.view.applied_index {
+                changed_count += self.future_row_count;
+            }
+            changed_count * ROWS_PER_CHANGED_ROW > block.row_count || self.has_costly_reads()
+        })
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.values.get_memory_bytes() + size_of_val(&*self.skipped_offsets)
+    }
+
+    fn has_costly_reads(&self) -> bool {
+        self.read_cost.load(Relaxed) > self.row_count
+    }
+
+    /// Returns by offset whether the index is current for the row. It may omit the last rows.
+    fn mark_current_rows(&self, block: &Block<'_>) -> Vec<bool> {
+        let Some(stale_offsets) = self.list_stale_offsets(block) else {
+            return Vec::new();
+        };
+        let mut is_current = vec![true; self.row_count];
+        for offset in stale_offsets {
+            if let Some(flag) = is_current.get_mut(usize::from(offset)) {
+                *flag = false;
+            }
+        }
+        is_current
+    }
+}

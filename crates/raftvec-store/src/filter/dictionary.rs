@@ -1,0 +1,152 @@
+//! A compact list of payload values. A value's *code* is its index in the list.
+
+use std::ops::Range;
+
+use raftvec_api::{PayloadValue, ValueTest};
+use smallvec::SmallVec;
+
+/// A longer text is stored as an object: a value that exists, and equals no value of a filter.
+const MAX_TEXT_BYTES: usize = 256;
+
+/// Ascending ranges of codes that are neither empty nor adjacent.
+#[derive(Default)]
+pub(super) struct CodeSet(SmallVec<[Range<u32>; 2]>);
+
+impl CodeSet {
+    pub fn as_ranges(&self) -> &[Range<u32>] {
+        &self.0
+    }
+
+    #[inline]
+    pub fn contains(&self, code: u32) -> bool {
+        let index = self.0.partition_point(|range| range.end <= code);
+        self.0.get(index).is_some_and(|range| range.start <= code)
+    }
+
+    /// Returns the other codes below `code_count`.
+    pub fn compute_complement(&self, code_count: u32) -> Self {
+        let starts = [0].into_iter().chain(self.0.iter().map(|range| range.end));
+        let ends = self.0.iter().map(|range| range.start).chain([code_count]);
+        starts.zip(ends).map(|(start, end)| start..end).collect()
+    }
+}
+
+impl FromIterator<Range<u32>> for CodeSet {
+    /// `ranges` must be ascending and disjoint.
+    fn from_iter<T: IntoIterator<Item = Range<u32>>>(ranges: T) -> Self {
+        let mut set = Self::default();
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+            match set.0.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => set.0.push(range),
+            }
+        }
+        set
+    }
+}
+
+/// Returns whether `test` gives the same result on a value and on its [`to_stored_value`].
+pub(super) fn is_indexable(test: &ValueTest) -> bool {
+    match test {
+        ValueTest::In(values) | ValueTest::NotIn(values) => {
+            let mut values = values.iter().map(PayloadValue::as_borrowed);
+            values.all(|value| to_stored_value(value) == value)
+        }
+        ValueTest::Range(_) => true,
+    }
+}
+
+pub(super) fn to_stored_value(value: PayloadValue<&str>) -> PayloadValue<&str> {
+    match value {
+        PayloadValue::Text(text) if text.len() > MAX_TEXT_BYTES => PayloadValue::Object,
+        _ => value,
+    }
+}
+
+/// A text is a range of [`Dictionary::texts`].
+type Entry = PayloadValue<Range<u32>>;
+
+#[derive(Clone, Default)]
+pub(super) struct Dictionary {
+    entries: Vec<Entry>,
+    texts: String,
+}
+
+impl Dictionary {
+    pub fn len(&self) -> u32 {
+        self.entries.len() as u32
+    }
+
+    pub fn get_value(&self, code: u32) -> PayloadValue<&str> {
+        self.resolve_entry(&self.entries[code as usize])
+    }
+
+    /// Appends `value`, and returns its code.
+    pub fn push_value(&mut self, value: PayloadValue<&str>) -> u32 {
+        self.entries.push(value.map_text(|text| {
+            let start = self.texts.len() as u32;
+            self.texts.push_str(text);
+            start..self.texts.len() as u32
+        }));
+        self.len() - 1
+    }
+
+    /// Returns the sorted dictionary of the distinct values of `used_codes`, and the new code by old
+    /// code.
+    pub fn sort_values(&self, used_codes: impl Iterator<Item = u32>) -> (Self, Vec<u32>) {
+        let mut is_used = vec![false; self.entries.len()];
+        used_codes.for_each(|code| is_used[code as usize] = true);
+        let codes = (0..self.len()).filter(|&code| is_used[code as usize]);
+        let mut values = Vec::from_iter(codes.map(|code| (self.get_value(code), code)));
+        // The stable sort takes linear time on the prefix that an earlier call sorted.
+        values.sort_by_key(|&(value, _)| value);
+        let (mut sorted, mut new_codes) = (Self::default(), vec![0; self.entries.len()]);
+        for equal_values in values.chunk_by(|left, right| left.0 == right.0) {
+            let new_code = sorted.push_value(equal_values[0].0);
+            for &(_, code) in equal_values {
+                new_codes[code as usize] = new_code;
+            }
+        }
+        sorted.entries.shrink_to_fit();
+        sorted.texts.shrink_to_fit();
+        (sorted, new_codes)
+    }
+
+    /// Returns the codes of the values that pass `test`. The dictionary must be sorted.
+    pub fn find_codes(&self, test: &ValueTest) -> CodeSet {
+        match test {
+            ValueTest::In(values) | ValueTest::NotIn(values)
+                if values.len() > self.entries.len() =>
+            {
+                let codes = (0..self.len()).filter(|&code| test.matches(self.get_value(code)));
+                codes.map(|code| code..code + 1).collect()
+            }
+            ValueTest::In(values) => self.find_values(values),
+            ValueTest::NotIn(values) => self.find_values(values).compute_complement(self.len()),
+            ValueTest::Range(range) => {
+                let [first, last] = [*range.start(), *range.end()].map(PayloadValue::Number);
+                CodeSet::from_iter([self.find_range(first, last)])
+            }
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.entries) + self.texts.len()
+    }
+
+    fn find_values(&self, values: &[PayloadValue<String>]) -> CodeSet {
+        let values = values.iter().map(PayloadValue::as_borrowed);
+        values.map(|value| self.find_range(value, value)).collect()
+    }
+
+    fn find_range(&self, first: PayloadValue<&str>, last: PayloadValue<&str>) -> Range<u32> {
+        let entries = &self.entries;
+        let start = entries.partition_point(|entry| self.resolve_entry(entry) < first);
+        let end = entries.partition_point(|entry| self.resolve_entry(entry) <= last);
+        start as u32..end as u32
+    }
+
+    fn resolve_entry(&self, entry: &Entry) -> PayloadValue<&str> {
+        entry.map_text(|range| &self.texts[range.start as usize..range.end as usize])
+    }
+}

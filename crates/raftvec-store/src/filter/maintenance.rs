@@ -1,0 +1,114 @@
+//! Decides which fields are indexed, and builds their indexes one block at a time.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use raftvec_api::PayloadPath;
+
+use super::block::Space;
+use super::registry::{PayloadIndexes, Priority};
+use crate::view::{IndexedKeys, View};
+
+const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps reviews to about a hundredth of a core on a shard with very many tenants.
+const REVIEW_INTERVAL_PER_TENANT: Duration = Duration::from_micros(200);
+/// An undeclared field is dropped after this many reviews without a read: an hour or more.
+const MAX_IDLE_REVIEW_COUNT: u32 = 3_600;
+/// A smaller tenant's slots are indexed only once a query needs them.
+const MIN_EAGER_ITEM_COUNT: u64 = 256;
+
+/// The last pass over all fields.
+pub(super) struct Review {
+    time: Instant,
+    applied_index: u64,
+    indexed_keys: IndexedKeys,
+}
+
+impl PayloadIndexes {
+    /// If a review is due, adds the declared fields, drops the obsolete ones, and schedules the rest.
+    pub fn review_fields(&self, view: &View) {
+        let Some(mut last_review) = self.last_review.try_lock() else {
+            return;
+        };
+        let interval =
+            MIN_REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_TENANT * view.tenants.len() as u32);
+        if last_review.as_ref().is_some_and(|review| {
+            review.time.elapsed() < interval
+                && Arc::ptr_eq(&review.indexed_keys, &view.indexed_keys)
+        }) {
+            return;
+        }
+        let previous = last_review.replace(Review {
+            time: Instant::now(),
+            applied_index: view.applied_index,
+            indexed_keys: view.indexed_keys.clone(),
+        });
+        let previous_paths = previous
+            .as_ref()
+            .map(|review| parse_keys(&review.indexed_keys));
+        self.update_fields(view, &previous_paths.unwrap_or_default());
+        if previous.is_none_or(|review| review.applied_index != view.applied_index) {
+            for field in self.fields.read().values().flatten() {
+                self.schedule_field(field, Priority::Background);
+            }
+        }
+    }
+
+    /// Indexes one block, and returns whether any needed it. `load_view` returns the newest view.
+    pub fn index_next_block(&self, load_view: impl FnOnce() -> View) -> bool {
+        let view = std::cell::LazyCell::new(load_view);
+        while let Some((field, priority)) = self.take_scheduled_field() {
+            let blocks = field.space.list_blocks(&view);
+            let Some(block) = field.claim_block(&blocks) else {
+                field.drop_obsolete_indexes(&blocks, view.applied_index);
+                continue;
+            };
+            // Other threads take the remaining blocks meanwhile.
+            self.schedule_field(&field, priority);
+            field.index_claimed_block(block);
+            return true;
+        }
+        false
+    }
+
+    fn update_fields(&self, view: &View, previous_paths: &[PayloadPath]) {
+        let (paths, spaces) = (parse_keys(&view.indexed_keys), list_spaces(view));
+        self.fields.write().retain(|space, fields| {
+            fields.retain(|field| {
+                paths.contains(&field.path)
+                    || !previous_paths.contains(&field.path)
+                        && field.idle_review_count.fetch_add(1, Relaxed) < MAX_IDLE_REVIEW_COUNT
+            });
+            spaces.contains_key(space) && !fields.is_empty()
+        });
+        for (space, _) in spaces.into_iter().filter(|&(_, is_eager)| is_eager) {
+            for path in &paths {
+                self.find_or_add_field(space, path, usize::MAX);
+            }
+        }
+    }
+}
+
+/// Keys are validated before they enter the log, so there is no error to report.
+fn parse_keys(keys: &IndexedKeys) -> Vec<PayloadPath> {
+    keys.keys()
+        .flat_map(|key| PayloadPath::parse(key))
+        .collect()
+}
+
+/// Returns all spaces, each with whether its declared keys are indexed before a read needs them.
+fn list_spaces(view: &View) -> HashMap<Space, bool> {
+    let mut spaces = HashMap::from([(Space::Items, true)]);
+    for generation in &view.generations {
+        spaces.extend(view.tenants.values().map(|tenant| {
+            let space = Space::Slots {
+                generation_id: generation.metadata.id,
+                tenant_id: tenant.id,
+            };
+            (space, tenant.item_count >= MIN_EAGER_ITEM_COUNT)
+        }));
+    }
+    spaces
+}

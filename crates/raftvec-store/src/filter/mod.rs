@@ -1,0 +1,19 @@
+//! Evaluates filters with payload indexes. `docs/filters.md` describes the design.
+//!
+//! An index covers one payload key in one [`Block`](block::Block) of rows. It is derived data that
+//! maintenance builds. A row that no index covers is tested by parsing its payload, so results never
+//! depend on which indexes exist.
+
+mod block;
+mod block_filter;
+mod dictionary;
+mod field;
+mod item_filter;
+mod maintenance;
+mod registry;
+mod value_index;
+mod vector_filter;
+
+pub(crate) use item_filter::ItemFilter;
+pub(crate) use registry::PayloadIndexes;
+pub(crate) use vector_filter::VectorFilter;

@@ -1,0 +1,149 @@
+//! The filter of a query that searches the vector index.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use raftvec_api::{Condition, Filter, Predicate, Result};
+use raftvec_index::{CandidateEstimate, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
+
+use super::block::{Block, Space};
+use super::block_filter::BlockFilter;
+use super::dictionary::is_indexable;
+use super::registry::IndexedFilter;
+use crate::generation::Generation;
+use crate::tenant::Tenant;
+use crate::view::View;
+
+/// Payloads that are parsed in about half a millisecond.
+const MAX_QUICKLY_PARSED_COUNT: usize = 2_048;
+/// Vector values whose codes are scanned in about a millisecond.
+const MAX_QUICKLY_SCANNED_VALUE_COUNT: u64 = 16 << 20;
+
+pub(crate) struct VectorFilter<'a> {
+    view: &'a View,
+    generation: &'a Generation,
+    predicate: Predicate,
+    indexed: IndexedFilter,
+}
+
+impl<'a> VectorFilter<'a> {
+    pub fn new(
+        view: &'a View,
+        tenant: &Tenant,
+        generation: &'a Generation,
+        predicate: Predicate,
+    ) -> Self {
+        Self {
+            indexed: IndexedFilter::new(
+                view,
+                tenant,
+                &predicate,
+                get_space(tenant, generation),
+                true,
+            ),
+            view,
+            generation,
+            predicate,
+        }
+    }
+
+    /// Returns whether a search with `filter` takes about a millisecond at most, whatever it matches.
+    pub fn is_quick(
+        view: &View,
+        tenant: &Tenant,
+        generation: &Generation,
+        filter: &Filter,
+    ) -> Result<bool> {
+        let value_count = tenant.item_count * u64::from(generation.metadata.spec.dimension);
+        if value_count > MAX_QUICKLY_SCANNED_VALUE_COUNT {
+            return Ok(false);
+        }
+        let space = get_space(tenant, generation);
+        let root = Predicate::compile(filter)?;
+        Ok(
+            count_parsed_payloads(view, space, root.get_root(), tenant.item_count as usize)
+                <= MAX_QUICKLY_PARSED_COUNT,
+        )
+    }
+}
+
+fn get_space(tenant: &Tenant, generation: &Generation) -> Space {
+    Space::Slots {
+        generation_id: generation.metadata.id,
+        tenant_id: tenant.id,
+    }
+}
+
+/// Estimates from earlier reads how many payloads testing all `row_count` rows would parse.
+fn count_parsed_payloads(
+    view: &View,
+    space: Space,
+    condition: &Condition,
+    row_count: usize,
+) -> usize {
+    let count_inner = |inner| count_parsed_payloads(view, space, inner, row_count);
+    match condition {
+        Condition::And(operands) | Condition::Or(operands) => {
+            operands.iter().map(count_inner).sum()
+        }
+        Condition::Not(inner) => count_inner(inner),
+        Condition::AnyValue(path, test) if is_indexable(test) => {
+            let field = view.payload_indexes.find_field(space, path);
+            field.map_or(row_count, |field| {
+                field.unindexed_count.load(Relaxed).min(row_count)
+            })
+        }
+        Condition::AnyValue(..) | Condition::HasId(_) | Condition::HasVector(_) => row_count,
+    }
+}
+
+impl SearchFilter for VectorFilter<'_> {
+    fn matches_row(&self, row: u64) -> bool {
+        let item = self.generation.find_item(&self.view.items, row);
+        item.is_some_and(|item| self.view.matches_item(&self.predicate, item))
+    }
+
+    fn bind_table(&self, blocks: Vec<SlotBlock>) -> Option<Box<dyn SlotFilter + '_>> {
+        let convert_block = |slots| Block::from_slots(self.view, self.generation, slots);
+        let blocks = Vec::from_iter(blocks.into_iter().map(convert_block));
+        Some(Box::new(TableFilter(
+            self.indexed.bind_blocks(self.view, &blocks),
+        )))
+    }
+}
+
+/// The filter of each block of one table.
+struct TableFilter<'a>(Vec<BlockFilter<'a>>);
+
+impl SlotFilter for TableFilter<'_> {
+    fn test_slot(&self, slot: u32) -> Option<bool> {
+        let block = self.0.get((slot / SLOTS_PER_BLOCK) as usize)?;
+        block.test_row((slot % SLOTS_PER_BLOCK) as u16)
+    }
+
+    fn estimate_candidates(&self) -> CandidateEstimate {
+        CandidateEstimate {
+            visited_count: self.0.iter().map(BlockFilter::estimate_visited_count).sum(),
+            candidate_count: self
+                .0
+                .iter()
+                .map(BlockFilter::estimate_candidate_count)
+                .sum(),
+        }
+    }
+
+    fn list_candidates(&self) -> Vec<u32> {
+        let blocks = self.0.iter().zip((0..).step_by(SLOTS_PER_BLOCK as usize));
+        let mut slots = Vec::with_capacity(self.estimate_candidates().candidate_count as usize);
+        for (block, first_slot) in blocks.clone() {
+            let offsets = block.list_indexed_candidates().into_iter();
+            slots.extend(offsets.map(|offset| first_slot + u32::from(offset)));
+        }
+        // A scan tests only the slots that are nearer than its results so far, so those whose tests
+        // are slow go last.
+        for (block, first_slot) in blocks {
+            let offsets = block.iter_unindexed_offsets();
+            slots.extend(offsets.map(|offset| first_slot + u32::from(offset)));
+        }
+        slots
+    }
+}
