@@ -108,6 +108,13 @@ def test_last_row_of_an_id_wins_across_batches_and_chunks(create_collection):
     assert [row["vector"][0] for row in target.export_rows()] == list(range(133_000, 140_000))
 
 
+def test_uuid_is_normalized_in_an_id_but_not_in_a_tenant(create_collection):
+    target, text = create_collection(), "0123456789ABCDEF" * 2
+    target.import_rows([{"id": text, "tenant": text, "vector": {"v1": [1, 2, 3]}}])
+    [row] = target.export_rows()
+    assert (row["id"], row["tenant"]) == ("01234567-89ab-cdef-0123-456789abcdef", text)
+
+
 def test_text_as_editors_save_it_is_read(create_collection):
     target = create_collection()
     encodings = ["utf-16", "utf-8", "utf-8-sig"]

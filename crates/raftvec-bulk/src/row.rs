@@ -75,8 +75,10 @@ impl Row {
                 None => String::new(),
             },
             item: Item {
-                id: Some(ItemId {
-                    kind: Some(row.id.0),
+                id: Some(match row.id.0 {
+                    item_id::Kind::Number(number) => ItemId::from(number),
+                    // This normalizes the spelling of a UUID.
+                    item_id::Kind::Text(text) => ItemId::from(text),
                 }),
                 vectors: row.vector.map(|vectors| vectors.0).unwrap_or_default(),
                 payload: Bytes::copy_from_slice(payload.as_bytes()),
