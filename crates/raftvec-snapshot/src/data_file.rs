@@ -11,7 +11,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Unit of verification and transfer. A file's last block may be shorter.
 pub const BLOCK_BYTES: usize = 1 << 20;
@@ -159,8 +160,9 @@ pub(crate) enum Defect {
     Length(u64),
 }
 
+/// Unlike `xxhash_rust`, `twox_hash` selects AVX2 at run time.
 pub(crate) fn hash_block(data: &[u8]) -> u64 {
-    xxh3_64(data)
+    XxHash3_64::oneshot(data)
 }
 
 /// Verifies the bytes at a file's trailer offset. Bytes after the trailer are never used.

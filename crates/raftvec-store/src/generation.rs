@@ -147,18 +147,18 @@ impl Generation {
     /// Returns the location in `vectors` of the vector of the item at `item`.
     pub fn find_vector(&self, items: &ItemTable, item: Location) -> Option<Location> {
         let item_row_number = items.get_row_number(item);
-        self.find_candidate_vector(item, item_row_number)
+        self.vectors
+            .find_live_row(self.get_candidate_row_number(item, item_row_number))
             .filter(|&vector| self.vectors.get_record(vector).item_row_number == item_row_number)
     }
 
-    /// Returns the only live vector that can belong to an item, without reading either row.
-    pub fn find_candidate_vector(&self, item: Location, item_row_number: u64) -> Option<Location> {
+    /// Returns the number of the only vector row that can belong to an item, without reading a row.
+    pub fn get_candidate_row_number(&self, item: Location, item_row_number: u64) -> u64 {
         let cells = self.vector_row_numbers[item.segment_index].get();
-        let row_number = cells
+        cells
             .map(|cells| cells[item.offset].load(Relaxed))
-            .filter(|&row_number| row_number != UNSET_CELL);
-        self.vectors
-            .find_live_row(row_number.unwrap_or(item_row_number))
+            .filter(|&row_number| row_number != UNSET_CELL)
+            .unwrap_or(item_row_number)
     }
 
     /// Returns the location in `items` of the item that has the vector row `row_number`.

@@ -16,6 +16,7 @@ mod id_map;
 mod index_appends;
 mod index_removal;
 mod item;
+mod prefetch;
 mod read;
 mod rows;
 mod shard;

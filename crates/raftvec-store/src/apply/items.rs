@@ -8,6 +8,7 @@ use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
 use crate::index_removal::IndexRemoval;
 use crate::item::{Id, Key};
+use crate::prefetch::prefetch_value;
 use crate::rows::Location;
 use crate::tenant::Tenant;
 use crate::view::{View, require_field};
@@ -60,6 +61,9 @@ impl ItemWriter<'_> {
         }
         self.prefetch_items(&ids);
         for ((item, id), vectors) in items.iter().zip(ids).zip(vectors.chunks(generation_count)) {
+            for vector in vectors.iter().flatten() {
+                prefetch_value(&*vector.values);
+            }
             let location = self.replace_item(id, self.view.applied_index, &item.payload);
             for (generation_index, vector) in vectors.iter().enumerate() {
                 if let Some(vector) = vector {
@@ -172,19 +176,15 @@ impl ItemWriter<'_> {
     /// Deleting an item's rows takes a chain of cache misses. This overlaps the chains of `ids`.
     fn prefetch_items(&self, ids: &[Id<'_>]) {
         let tenant_id = self.tenant.id;
-        let find_row = |&id| self.id_map.find_candidate_row(Key { tenant_id, id });
-        // A loop of its own is short enough for the processor to overlap its iterations.
-        let row_numbers = Vec::from_iter(ids.iter().filter_map(find_row));
-        for row_number in row_numbers {
-            let Some(item) = self.view.items.find_live_row(row_number) else {
-                continue;
-            };
-            self.view.items.prefetch_row(item);
-            for generation in &self.view.generations {
-                if let Some(vector) = generation.find_candidate_vector(item, row_number) {
-                    generation.vectors.prefetch_row(vector);
-                }
-            }
+        let keys = ids.iter().map(|&id| Key { tenant_id, id });
+        let row_numbers = self.id_map.find_candidate_rows(keys);
+        let items = self.view.items.prefetch_rows(row_numbers.into_iter());
+        for generation in &self.view.generations {
+            let find_vector =
+                |&(row_number, item)| generation.get_candidate_row_number(item, row_number);
+            generation
+                .vectors
+                .prefetch_rows(items.iter().map(find_vector));
         }
     }
 

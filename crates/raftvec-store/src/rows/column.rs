@@ -134,18 +134,6 @@ impl<T: Pod> Column<T> {
         bytemuck::cast_slice(self)
     }
 
-    /// Starts loading the element at `index`, if there is one, into the cache.
-    pub fn prefetch_element(&self, index: usize) {
-        if let Some(_element) = self.get(index) {
-            // SAFETY: every x86-64 processor has SSE, and a prefetch has no visible effect.
-            #[cfg(target_arch = "x86_64")]
-            unsafe {
-                use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-                _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_element).cast());
-            }
-        }
-    }
-
     #[inline]
     pub fn push(&mut self, element: T) {
         self.extend_from_slice(&[element]);

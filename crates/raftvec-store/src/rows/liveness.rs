@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::prefetch::prefetch_element;
+
 /// A set bit marks a dead row. Rows beyond the last word are live, so an append changes nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Liveness {
@@ -15,6 +17,13 @@ impl Liveness {
     pub fn is_live(&self, offset: usize) -> bool {
         let word = self.dead_words.get(offset / 64);
         word.is_none_or(|word| word & (1 << (offset % 64)) == 0)
+    }
+
+    /// Starts loading what [`Self::mark_dead`] uses: the bit, and the reference count before the words.
+    #[inline]
+    pub fn prefetch_bit(&self, offset: usize) {
+        prefetch_element(&self.dead_words, 0);
+        prefetch_element(&self.dead_words, offset / 64);
     }
 
     /// Lists the rows that died since `previous`. Returns `None` if the bitmap is smaller than that

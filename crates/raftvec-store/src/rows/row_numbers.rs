@@ -2,6 +2,7 @@
 
 use super::column::Column;
 use super::{ParseResult, ensure};
+use crate::prefetch::prefetch_element;
 
 const NUMBERS_PER_RANK_WORD: u64 = u32::BITS as u64;
 
@@ -82,6 +83,13 @@ impl RowNumbers {
         let bit = 1 << (distance % NUMBERS_PER_RANK_WORD);
         let offset = word.first_offset + (word.presence_bits & (bit - 1)).count_ones();
         (word.presence_bits & bit != 0).then_some(offset as usize)
+    }
+
+    /// Starts loading what [`Self::find_offset`] reads.
+    #[inline]
+    pub(super) fn prefetch_offset(&self, row_number: u64) {
+        let word_index = row_number.wrapping_sub(self.first) / NUMBERS_PER_RANK_WORD;
+        prefetch_element(&self.rank_words, word_index as usize);
     }
 
     /// `row_number` must exceed all others.

@@ -4,7 +4,8 @@ use std::sync::OnceLock;
 
 use bytemuck::Pod;
 use raftvec_snapshot::FileRef;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::column::Column;
 use super::row_data::RowData;
@@ -131,6 +132,6 @@ impl<R: Record> Segment<R> {
     pub(super) fn compute_checksum(&self, offset: usize) -> u32 {
         let record = bytemuck::bytes_of(&self.records[offset]);
         let seed = xxh3_64_with_seed(record, self.row_numbers.get(offset));
-        (seed ^ xxh3_64(self.get_data(offset))) as u32
+        (seed ^ XxHash3_64::oneshot(self.get_data(offset))) as u32
     }
 }

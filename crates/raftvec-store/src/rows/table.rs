@@ -8,6 +8,7 @@ use super::column::Column;
 use super::segment_directory::SegmentDirectory;
 use super::spare_columns::take_column;
 use super::{Liveness, ParseResult, Record, Segment, ensure};
+use crate::prefetch::{prefetch_element, prefetch_value};
 
 /// Where a row is stored. Compaction changes a row's location, but never its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +81,14 @@ impl<R: Record> TableSegment<R> {
             rows: Arc::new(rows),
             liveness,
         }
+    }
+
+    fn prefetch_row(&self, offset: usize) {
+        self.liveness.prefetch_bit(offset);
+        prefetch_element(self.rows.row_numbers.as_listed(), offset);
+        prefetch_element(&self.rows.records, offset);
+        prefetch_element(&self.rows.checksums, offset);
+        prefetch_element(&self.rows.data.ends, offset);
     }
 
     pub fn iter_live_offsets(&self) -> impl Iterator<Item = usize> {
@@ -166,11 +175,7 @@ impl<R: Record> Table<R> {
     /// Returns `None` if the row is dead, compacted away or not yet appended.
     #[inline]
     pub fn find_live_row(&self, row_number: u64) -> Option<Location> {
-        let undecided = self.directory.find_undecided_segments(row_number);
-        let start_count = undecided.start
-            + self.segments[undecided]
-                .partition_point(|segment| segment.first_row_number <= row_number);
-        let segment_index = start_count.checked_sub(1)?;
+        let segment_index = self.find_segment(row_number)?;
         let segment = &self.segments[segment_index];
         let offset = segment.rows.row_numbers.find_offset(row_number)?;
         segment.liveness.is_live(offset).then_some(Location {
@@ -179,16 +184,48 @@ impl<R: Record> Table<R> {
         })
     }
 
-    /// Starts loading everything but the data of the row at `location` into the cache.
-    pub fn prefetch_row(&self, location: Location) {
-        let segment = self.get_segment(location);
-        segment
-            .row_numbers
-            .as_listed()
-            .prefetch_element(location.offset);
-        segment.records.prefetch_element(location.offset);
-        segment.checksums.prefetch_element(location.offset);
-        segment.data.ends.prefetch_element(location.offset);
+    /// Starts loading everything but the data of the rows with `row_numbers` into the cache. Returns
+    /// the number and the location of those that are stored, live or not.
+    ///
+    /// Finding a row is a chain of cache misses. Each loop starts the same step for all rows.
+    pub fn prefetch_rows(&self, row_numbers: impl Iterator<Item = u64>) -> Vec<(u64, Location)> {
+        let mut rows = Vec::with_capacity(row_numbers.size_hint().0);
+        rows.extend(row_numbers.filter_map(|row_number| {
+            let segment_index = self.find_segment(row_number)?;
+            prefetch_value(&*self.segments[segment_index].rows);
+            Some((
+                row_number,
+                Location {
+                    segment_index,
+                    offset: 0,
+                },
+            ))
+        }));
+        for &(row_number, location) in &rows {
+            self.get_segment(location)
+                .row_numbers
+                .prefetch_offset(row_number);
+        }
+        rows.retain_mut(|(row_number, location)| {
+            let segment = &self.segments[location.segment_index];
+            let Some(offset) = segment.rows.row_numbers.find_offset(*row_number) else {
+                return false;
+            };
+            location.offset = offset;
+            segment.prefetch_row(offset);
+            true
+        });
+        rows
+    }
+
+    /// Returns the index of the only segment that can have `row_number`.
+    #[inline]
+    fn find_segment(&self, row_number: u64) -> Option<usize> {
+        let undecided = self.directory.find_undecided_segments(row_number);
+        let start_count = undecided.start
+            + self.segments[undecided]
+                .partition_point(|segment| segment.first_row_number <= row_number);
+        start_count.checked_sub(1)
     }
 
     /// Appends a row whose data is the concatenation of `data_parts`.
