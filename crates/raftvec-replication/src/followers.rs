@@ -45,7 +45,7 @@ impl Followers {
     /// Pins the log from `first_index` for each of `node_ids`. A new leader does not know what an
     /// absent follower lacks, and that follower is usually the previous leader.
     pub fn pin_retained_log(&self, node_ids: BTreeSet<NodeId>, first_index: u64) {
-        let next_index = first_index.max(self.first_retained_index.load(Ordering::Relaxed));
+        let next_index = first_index.max(self.get_first_retained_index());
         for node_id in node_ids {
             self.set_pin(node_id, next_index);
         }
@@ -79,7 +79,11 @@ impl Followers {
     }
 
     pub fn is_retained(&self, index: u64) -> bool {
-        index >= self.first_retained_index.load(Ordering::Relaxed)
+        index >= self.get_first_retained_index()
+    }
+
+    pub fn get_first_retained_index(&self) -> u64 {
+        self.first_retained_index.load(Ordering::Relaxed)
     }
 
     pub fn set_disk_full(&self, node_id: NodeId, is_disk_full: bool) {

@@ -121,11 +121,7 @@ impl Instance {
                 encode_message(&self.confirm_read_index().await?)
             }
             RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
-            RaftRequest::AnnounceStart => {
-                self.followers.start_announcements.notify_waiters();
-                self.raft.trigger().reset_backoff([source]).await?;
-                encode_message(&self.raft.trigger().heartbeat().await?)
-            }
+            RaftRequest::AnnounceStart => encode_message(&self.handle_announcement(source).await?),
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
+use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use raftvec_rejoin::Rejoin;
@@ -14,7 +14,6 @@ use crate::error::Failure;
 use crate::failure_detector::FailureDetector;
 use crate::followers::Followers;
 use crate::group::Group;
-use crate::protocol::RaftRequest;
 use crate::raft::{Applier, LogPosition, Raft, RaftLog, Vote, start_raft};
 use crate::read_index::ReadRounds;
 use crate::recovery::BackgroundLoad;
@@ -34,6 +33,8 @@ pub(crate) struct Instance {
     pub read_rounds: ReadRounds,
     /// One permit for each byte that may wait in a proposal.
     pub proposal_capacity: Semaphore,
+    /// The first entry that the leader could send when this replica started.
+    pub leader_first_index: watch::Sender<Option<u64>>,
     /// The newest request of a leader to install a snapshot.
     pub snapshot_offer: watch::Sender<Option<SnapshotOffer>>,
     /// Locked while a snapshot is saved or the log is trimmed.
@@ -74,6 +75,7 @@ impl Instance {
             followers,
             failure_detector,
             read_rounds: ReadRounds::default(),
+            leader_first_index: watch::Sender::new(None),
             snapshot_offer: watch::Sender::new(None),
             save_history: tokio::sync::Mutex::default(),
         })
@@ -84,10 +86,26 @@ impl Instance {
         tokio::select! {
             biased;
             failure = self.track_leader() => failure,
-            Err(failure) = self.load_and_serve(background_load) => failure,
+            Err(failure) = self.recover_and_serve(background_load) => failure,
             never = self.run_read_rounds() => match never {},
             ((), never) = join(self.announce_start(), self.monitor_leader()) => match never {},
             never = self.monitor_disk_health() => match never {},
+        }
+    }
+
+    async fn recover_and_serve(
+        &self,
+        mut background_load: Option<BackgroundLoad>,
+    ) -> Result<Infallible, Failure> {
+        if background_load.is_some()
+            && self.expects_snapshot_offer().await
+            && self.install_instead_of_loading().await?
+        {
+            background_load = None;
+        }
+        tokio::select! {
+            biased;
+            result = self.load_and_serve(background_load) => result,
             never = self.install_offered_snapshots() => match never {},
         }
     }
@@ -114,17 +132,6 @@ impl Instance {
             never = self.scrub_snapshots() => match never {},
             never = self.repair_quarantined_files() => match never {},
         }
-    }
-
-    /// Ends the leader's backoff. If the message is lost, the leader's next retry finds the replica.
-    async fn announce_start(&self) {
-        let group = &self.group;
-        let timeout = group.host.config.get_request_timeout();
-        let peers = group.list_peers().into_iter();
-        join_all(
-            peers.map(|peer| group.call_peer::<()>(peer, RaftRequest::AnnounceStart, timeout)),
-        )
-        .await;
     }
 
     /// Publishes each change of leader until Raft stops.

@@ -62,7 +62,8 @@ pub(crate) enum RaftRequest {
     ReadIndex { is_catching_up: bool },
     /// A long poll. The response is a `bool`: whether the receiver still leads with this vote.
     WatchLeader(Vote),
-    /// Tells a leader that the sender's Raft has started. The response is `()`.
+    /// Tells a leader that the sender's Raft has started. The response is an `Option<u64>`: on the
+    /// leader, the first log index that it can send.
     AnnounceStart,
 }
 

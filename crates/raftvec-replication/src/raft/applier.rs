@@ -42,9 +42,17 @@ pub(crate) struct Applier {
     /// The position of the newest durable snapshot.
     newest_snapshot: Mutex<SnapshotMeta>,
     total_apply_duration: Mutex<Duration>,
-    /// While the state loads beside a running Raft, the position at which the load ends. Raft sees
-    /// it as applied, and its later changes wait until it is cleared.
-    load_target: watch::Sender<Option<SnapshotMeta>>,
+    load_state: watch::Sender<LoadState>,
+}
+
+/// The progress of a load beside a running Raft.
+#[derive(Clone, PartialEq)]
+enum LoadState {
+    /// Raft sees this position, at which the load ends, as applied. Its later changes wait.
+    Pending(SnapshotMeta),
+    /// The state stays empty until Raft installs a snapshot, which covers the entries before it.
+    Cancelled,
+    Finished,
 }
 
 impl Applier {
@@ -62,26 +70,34 @@ impl Applier {
             position: Mutex::default(),
             newest_snapshot: Mutex::default(),
             total_apply_duration: Mutex::default(),
-            load_target: watch::Sender::new(None),
+            load_state: watch::Sender::new(LoadState::Finished),
         }
     }
 
     /// Lets Raft start before the state has been loaded from `snapshot` and replayed to `target`.
     pub fn begin_background_load(&self, snapshot: SnapshotMeta, target: SnapshotMeta) {
         *self.newest_snapshot.lock() = snapshot;
-        self.load_target.send_replace(Some(target));
+        self.load_state.send_replace(LoadState::Pending(target));
+    }
+
+    /// The load must not have started. Unless Raft then installs a snapshot, the instance must stop.
+    pub fn cancel_background_load(&self) {
+        self.load_state.send_replace(LoadState::Cancelled);
     }
 
     pub fn finish_background_load(&self) {
-        self.load_target.send_replace(None);
+        self.load_state.send_replace(LoadState::Finished);
     }
 
     pub fn is_loading(&self) -> bool {
-        self.load_target.borrow().is_some()
+        *self.load_state.borrow() != LoadState::Finished
     }
 
-    pub async fn wait_until_loaded(&self) -> Result<()> {
-        let load = wait_for_value(&self.load_target, Option::is_none);
+    /// Waits until the load has finished or is cancelled.
+    pub async fn wait_for_load(&self) -> Result<()> {
+        let load = wait_for_value(&self.load_state, |state| {
+            !matches!(state, LoadState::Pending(_))
+        });
         let result = self.instance_token.run_until_cancelled(load).await;
         result.map(drop).ok_or_else(Failure::from_stopped_instance)
     }
@@ -264,10 +280,10 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        let load_target = self.load_target.borrow().clone();
-        let position = match load_target {
-            Some(position) => position,
-            None => self.access_state(|_, position| position.clone()).await?,
+        let load_state = self.load_state.borrow().clone();
+        let position = match load_state {
+            LoadState::Pending(position) => position,
+            _ => self.access_state(|_, position| position.clone()).await?,
         };
         Ok((position.last_log_id, position.last_membership))
     }
@@ -276,7 +292,11 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
-        self.wait_until_loaded().await?;
+        self.wait_for_load().await?;
+        if *self.load_state.borrow() == LoadState::Cancelled {
+            while stream.try_next().await?.is_some() {}
+            return Ok(());
+        }
         loop {
             let (mut entries, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
             while byte_count < MAX_APPLY_BYTES
@@ -315,6 +335,7 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
             .ok_or_else(|| io::Error::other(format!("snapshot {meta} was not downloaded")))?;
         let snapshot = self.publish_download(snapshot).await?;
         self.replace_state(Some(snapshot)).await?;
+        self.finish_background_load();
         self.group.gate.close();
         let (log, meta) = (self.log.clone(), meta.clone());
         Ok(self

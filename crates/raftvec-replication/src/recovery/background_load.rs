@@ -1,6 +1,6 @@
 //! Loading the local state while Raft already runs.
 //!
-//! The replica receives its missing entries, or downloads a peer's snapshot, during the load. Its
+//! The replica receives its missing entries during the load. Its
 //! acknowledgements and votes depend only on the log, so they are valid even if the snapshot proves
 //! damaged. Raft then stops, and [`LocalState::load`] repairs the snapshot.
 

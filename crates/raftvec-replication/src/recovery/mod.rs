@@ -1,5 +1,6 @@
 //! The steps between opening a replica and letting it vote.
 
+mod announcement;
 mod background_load;
 mod history;
 mod local_state;

@@ -138,7 +138,12 @@ impl LocalState {
     async fn fetch_peer_snapshot(&self) -> Option<Snapshot> {
         let purged_index = self.log.get_first_index().saturating_sub(1);
         self.group
-            .fetch_snapshot(&self.applier.repository, BTreeSet::new(), purged_index)
+            .fetch_snapshot(
+                &self.applier.repository,
+                BTreeSet::new(),
+                purged_index,
+                false,
+            )
             .await
     }
 

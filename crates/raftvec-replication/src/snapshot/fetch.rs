@@ -9,17 +9,23 @@ use crate::group::Group;
 
 impl Group {
     /// Downloads a snapshot at or after `minimum_index` from the known peers and `extra_donors`.
-    /// After a failure, the next call resumes the download.
+    /// After a failure, the next call resumes the download. `is_load_deferred` says that no local
+    /// snapshot is loaded until it ends.
     pub async fn fetch_snapshot(
         &self,
         repository: &Repository,
         extra_donors: BTreeSet<NodeId>,
         minimum_index: u64,
+        is_load_deferred: bool,
     ) -> Option<Snapshot> {
         let donors = self.list_donor_addresses(extra_donors);
         // A replica with a state has no memory for a second one.
         let is_empty = self.gate.get_applied_index() == 0 && repository.list_snapshots().is_empty();
-        let fetcher = self.services.fetcher.clone().with_preloading(is_empty);
+        let fetcher = self
+            .services
+            .fetcher
+            .clone()
+            .with_preloading(is_empty || is_load_deferred);
         let fetch =
             fetcher.fetch_snapshot(repository, &donors, minimum_index, &self.transfer_progress);
         self.time_recovery_step("download", fetch)

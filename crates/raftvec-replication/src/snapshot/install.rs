@@ -12,6 +12,7 @@ use raftvec_snapshot::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaPhase;
+use crate::error::Failure;
 use crate::group::wait_for_value;
 use crate::handler::Rejection;
 use crate::instance::Instance;
@@ -84,7 +85,49 @@ impl Instance {
         }
     }
 
-    async fn reach_offered_position(&self, offer: &SnapshotOffer) -> Result<(), Rejection> {
+    /// Installs the offered snapshot instead of loading the outdated local one, which saves that
+    /// load's time and memory. After `Ok(false)` the load must run, and an ordinary installation
+    /// resumes the download.
+    pub async fn install_instead_of_loading(&self) -> Result<bool, Failure> {
+        let download = match self.download_before_load().await {
+            Ok(download) => download,
+            Err(error) => {
+                tracing::warn!(%error, "the expected snapshot was not downloaded");
+                self.group
+                    .enter_recovery_phase(ReplicaPhase::LoadingSnapshot);
+                return Ok(false);
+            }
+        };
+        self.applier.cancel_background_load();
+        let reason = match self.install_download(download).await {
+            Ok(()) if !self.applier.is_loading() => return Ok(true),
+            Ok(()) => "Raft ignored the downloaded snapshot".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        Err(Failure::Recoverable(reason))
+    }
+
+    async fn download_before_load(&self) -> Result<Snapshot, Rejection> {
+        let offer = wait_for_value(&self.snapshot_offer, Option::is_some);
+        let offer_timeout = self.group.host.config.get_request_timeout();
+        let offer = tokio::time::timeout(offer_timeout, offer).await;
+        let offer = offer.ok().flatten().ok_or("the leader made no offer")?;
+        self.group
+            .enter_recovery_phase(ReplicaPhase::FetchingSnapshot);
+        let later_leader = wait_for_value(&self.group.leader_vote, |vote| *vote > Some(offer.vote));
+        tokio::select! {
+            biased;
+            // It may still have the entries.
+            _ = later_leader => Err("the leader changed".into()),
+            download = self.fetch_offered_snapshot(&offer, true) => download,
+        }
+    }
+
+    async fn fetch_offered_snapshot(
+        &self,
+        offer: &SnapshotOffer,
+        is_load_deferred: bool,
+    ) -> Result<Snapshot, Rejection> {
         let donors = offer
             .meta
             .last_membership
@@ -94,20 +137,24 @@ impl Instance {
             &self.applier.repository,
             donors.collect(),
             offer.get_index(),
+            is_load_deferred,
         );
+        Ok(fetch.await.ok_or("no peer provided a snapshot")?)
+    }
+
+    async fn reach_offered_position(&self, offer: &SnapshotOffer) -> Result<(), Rejection> {
         let download = tokio::select! {
             biased;
             // A later leader may still have the entries.
             () = self.group.gate.wait_for_applied_index(offer.get_index()) => return Ok(()),
-            download = fetch => download,
+            download = self.fetch_offered_snapshot(offer, false) => download?,
         };
-        self.install_download(download.ok_or("no peer provided a snapshot")?)
-            .await
+        self.install_download(download).await
     }
 
     async fn install_download(&self, download: Snapshot) -> Result<(), Rejection> {
         // The installation purges the log that the load replays.
-        self.applier.wait_until_loaded().await?;
+        self.applier.wait_for_load().await?;
         let meta = Applier::decode_position(&download)?;
         let offer_vote = self
             .snapshot_offer

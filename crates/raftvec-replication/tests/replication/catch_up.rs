@@ -40,6 +40,29 @@ async fn returning_replica_waits_for_no_heartbeat_or_backoff() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_behind_the_trimmed_log_loads_only_the_downloaded_snapshot() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.write_and_save(25).await;
+    let outdated_index = cluster.get_status(follower).snapshot_index;
+    cluster.write_commands(3).await;
+    cluster.kill_node(follower).await;
+    cluster.write_until_trimmed().await;
+    cluster.start_node(follower);
+    cluster.assert_converged().await;
+    let restored_indexes = cluster.nodes[&follower]
+        .state
+        .restored_indexes
+        .lock()
+        .clone();
+    assert!(
+        outdated_index > 0 && matches!(restored_indexes[..], [index] if index > outdated_index),
+        "restored_indexes={restored_indexes:?}, outdated_index={outdated_index}"
+    );
+    assert_eq!(cluster.get_status(follower).repair_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_leader_keeps_the_log_for_its_absent_predecessor() {
     let mut cluster = Cluster::start().await;
     for (node_id, node) in &cluster.nodes {

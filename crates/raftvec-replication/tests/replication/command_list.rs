@@ -15,6 +15,8 @@ pub struct CommandList {
     pub commands: Mutex<Vec<Bytes>>,
     /// The number of commands that this process applied from the log.
     pub applied_count: Mutex<usize>,
+    /// The log index of each snapshot that this process began to restore.
+    pub restored_indexes: Mutex<Vec<u64>>,
     /// Derived data that differs between replicas.
     pub index: Mutex<Option<Bytes>>,
     pub recovery_work: Arc<Mutex<RecoveryWork>>,
@@ -68,6 +70,9 @@ impl StateMachine for CommandList {
 
     fn restore(&self, repository: &Repository, manifest: &Manifest) -> Result<()> {
         self.reset();
+        self.restored_indexes
+            .lock()
+            .push(manifest.last_applied_index);
         for entry in &manifest.contents.files {
             let bytes = repository.load_file(&entry.file).map(|file| file.bytes);
             if entry.is_derived {
