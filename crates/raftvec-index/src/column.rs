@@ -62,6 +62,11 @@ impl<T> Allocations<T> {
     }
 }
 
+/// Returns the first slot of the chunk of `slot`.
+pub(crate) fn get_chunk_start(slot: u32) -> u32 {
+    get_chunk_slots(locate_slot(slot).0).start
+}
+
 fn get_chunk_slots(chunk_index: usize) -> Range<u32> {
     let slot_count = FIRST_CHUNK_SLOT_COUNT << (chunk_index / CHUNKS_PER_SIZE);
     let start = (CHUNKS_PER_SIZE + chunk_index % CHUNKS_PER_SIZE) * slot_count - SLOT_BIAS;

@@ -15,7 +15,7 @@ use super::save::Checkpoint;
 use super::section::strip_signature;
 use super::{BlockId, Content, FileStore, InPlaceView, Root, TableHeader};
 use crate::RowSource;
-use crate::column::MAX_SLOT_COUNT;
+use crate::column::{MAX_SLOT_COUNT, get_chunk_start};
 use crate::context::Context;
 use crate::graph::EntryPoints;
 use crate::slots::SlotState;
@@ -68,11 +68,15 @@ impl<'a> LoadedTables<'a> {
                 id: header.table_id,
                 ..Table::new(context.clone(), header.center.clone())
             };
-            table.slots.reserve(header.slot_count);
+            table.slots.reserve(get_chunk_start(header.slot_count));
             table.adjacency.reserve(header.get_list_count());
             tables.insert(table.id, (header, Arc::new(table)));
         }
         check_equal("distinct table count", tables.len(), headers.len())?;
+        // The replay appends to each table's last chunk. Adjacent chunks share their page faults.
+        for (header, table) in tables.values() {
+            table.slots.reserve(header.slot_count);
+        }
         Ok(Self(tables))
     }
 
