@@ -52,8 +52,10 @@ impl Compare {
         });
         let scenarios = scenarios.collect::<Result<Vec<_>>>()?;
         let mut candidates = self.list_candidates()?;
-        let (node_cores, runtime) =
-            partition_cores(ClusterSelection::default().get_local_node_count())?;
+        let (node_cores, runtime) = partition_cores(
+            ClusterSelection::default().get_local_node_count(),
+            self.options.cores_per_node.into(),
+        )?;
         let mut failure_count = 0;
         for repetition in 1..=self.repetitions {
             for (line, scenario) in self.scenarios.iter().zip(&scenarios) {

@@ -14,18 +14,17 @@ use crate::report::{BulkLoad, Report};
 use crate::system::System;
 use crate::testbed::{Scenario, Testbed};
 
-const CORES_PER_NODE: usize = 4;
 const MIN_LOAD_GENERATOR_CORE_COUNT: usize = 2;
 
 /// The cores of each node. A node without any is not pinned.
 pub type NodeCores = Vec<Vec<usize>>;
 
 /// Gives each node its own cores and the returned runtime the rest, if there are enough.
-pub fn partition_cores(node_count: usize) -> Result<(NodeCores, Runtime)> {
+pub fn partition_cores(node_count: usize, cores_per_node: usize) -> Result<(NodeCores, Runtime)> {
     // The checks run after the measurement, so their threads start before this one is pinned.
     rayon::ThreadPoolBuilder::new().build_global()?;
     let mut cores = list_allowed_cores()?;
-    let node_core_count = node_count * CORES_PER_NODE;
+    let node_core_count = node_count * cores_per_node;
     let node_cores = if cores.len() < node_core_count + MIN_LOAD_GENERATOR_CORE_COUNT {
         eprintln!(
             "warning: the nodes and the load generator share {} cores",
@@ -34,7 +33,7 @@ pub fn partition_cores(node_count: usize) -> Result<(NodeCores, Runtime)> {
         vec![Vec::new(); node_count]
     } else {
         pin_current_thread(&cores.split_off(node_core_count))?;
-        cores.chunks(CORES_PER_NODE).map(Vec::from).collect()
+        cores.chunks(cores_per_node).map(Vec::from).collect()
     };
     Ok((node_cores, Runtime::new()?))
 }

@@ -51,6 +51,9 @@ pub struct CommonOptions {
     /// The API for queries and writes to a local raftvec cluster
     #[arg(long, value_enum, default_value_t = Interface::Grpc)]
     pub interface: Interface,
+    /// Cores that each node of a one-shard cluster is pinned to, if two remain for the load generator
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    pub cores_per_node: u16,
     /// Seed of the data, the queries and the writes
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -93,6 +96,7 @@ impl CommonOptions {
             format!("--tenants={}", self.tenants),
             format!("--dimension={}", self.dimension),
             format!("--seed={}", self.seed),
+            format!("--cores-per-node={}", self.cores_per_node),
             format!("--phase-s={}", self.phase_s),
             format!("--generations={}", self.generations),
             format!("--interface={:?}", self.interface).to_lowercase(),

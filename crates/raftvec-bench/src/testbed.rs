@@ -151,7 +151,10 @@ impl Testbed<'_> {
 /// Runs `scenario` and prints its report.
 pub fn run_scenario(scenario: &impl Scenario) -> Result<()> {
     let (options, selection) = (scenario.get_options(), scenario.select_cluster());
-    let (node_cores, runtime) = partition_cores(selection.get_local_node_count())?;
+    let (node_cores, runtime) = partition_cores(
+        selection.get_local_node_count(),
+        options.cores_per_node.into(),
+    )?;
     if node_cores.is_empty() {
         ensure!(
             selection.qdrant == QdrantOptions::default(),
