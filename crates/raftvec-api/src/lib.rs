@@ -11,6 +11,7 @@ mod generated {
     tonic::include_proto!("raftvec.v1");
 }
 mod item;
+mod json_scanner;
 pub mod limits;
 mod payload;
 mod payload_editor;

@@ -96,6 +96,9 @@ fn generate_payload() -> impl Strategy<Value = Value> {
         (-4..4).prop_map(|half| json!(f64::from(half) / 2.0)),
         (-2..2).prop_map(|integer| json!(integer)),
         "[xy\"]".prop_map(Value::from),
+        r#"[x!#é"\\\[\]{},: ]{0,40}"#.prop_map(Value::from),
+        any::<bool>().prop_map(Value::from),
+        Just(json!(-1e-300)),
     ];
     let value = leaf.prop_recursive(3, 12, 3, |inner| {
         prop_oneof![
@@ -179,6 +182,19 @@ proptest! {
     fn predicate_agrees_with_reference(filter in generate_filter(), payload in generate_payload()) {
         let expected = evaluate_reference(&filter, &payload);
         prop_assert_eq!(evaluate_filter(&filter, &payload.to_string()), expected);
+        prop_assert_eq!(evaluate_filter(&filter, &format!(" {payload:#}\r\n")), expected);
+    }
+
+    #[test]
+    fn damaged_payload_causes_no_panic(
+        payload in generate_payload(),
+        offsets: [prop::sample::Index; 2],
+        byte in prop::sample::select(&b"[]{}\"\\,0\xff"[..]),
+    ) {
+        let mut bytes = payload.to_string().into_bytes();
+        *offsets[0].get_mut(&mut bytes) = byte;
+        bytes.truncate(offsets[1].index(bytes.len() + 1));
+        raftvec_api::PayloadPath::parse("a.b").unwrap().visit_values(&bytes, |_| {});
     }
 
     #[test]

@@ -1,0 +1,172 @@
+//! Finds the values at a path in JSON text that is known to be valid.
+//!
+//! It skips the other values without checking them, which a parser such as `serde_json` cannot do
+//! (journal 064). On invalid text it ends early or reports arbitrary values, but does not panic.
+
+use std::borrow::Cow;
+
+use crate::PayloadValue;
+
+/// Each method returns `None` if the text is invalid.
+pub(crate) struct JsonScanner<'a> {
+    text: &'a [u8],
+    position: usize,
+}
+
+/// A string with its quotes.
+struct StringLiteral<'a> {
+    text: &'a [u8],
+    has_escape: bool,
+}
+
+impl StringLiteral<'_> {
+    #[inline(always)]
+    fn decode(&self) -> Option<Cow<'_, [u8]>> {
+        if !self.has_escape {
+            return Some(self.text[1..self.text.len() - 1].into());
+        }
+        let decoded: String = serde_json::from_slice(self.text).ok()?;
+        Some(decoded.into_bytes().into())
+    }
+}
+
+impl<'a> JsonScanner<'a> {
+    pub fn new(text: &'a [u8]) -> Self {
+        Self { text, position: 0 }
+    }
+
+    /// Consumes the next value, and calls `visit` with the values at the path `fields` in it.
+    pub fn visit_value(
+        &mut self,
+        fields: &[String],
+        visit: &mut dyn FnMut(PayloadValue<&str>),
+    ) -> Option<()> {
+        let mut array_depth = 0_usize;
+        loop {
+            match (self.read_token_start()?, fields) {
+                (b'[', _) => array_depth += 1,
+                (b']', _) => array_depth = array_depth.checked_sub(1)?,
+                (b'{', [field, rest @ ..]) => self.visit_object(field, rest, visit)?,
+                (b'{', []) => {
+                    self.skip_value(b'{')?;
+                    visit(PayloadValue::Object);
+                }
+                (b'"', []) => visit(PayloadValue::Text(
+                    str::from_utf8(&self.read_string()?.decode()?).ok()?,
+                )),
+                (_, []) => parse_literal(self.read_literal())
+                    .into_iter()
+                    .for_each(&mut *visit),
+                (first_byte, _) => self.skip_value(first_byte)?,
+            }
+            if array_depth == 0 {
+                return Some(());
+            }
+        }
+    }
+
+    /// Consumes the rest of an object, and descends into its `field`.
+    fn visit_object(
+        &mut self,
+        field: &str,
+        rest: &[String],
+        visit: &mut dyn FnMut(PayloadValue<&str>),
+    ) -> Option<()> {
+        while self.read_token_start()? == b'"' {
+            if self.read_string()?.decode()? == field.as_bytes() {
+                self.visit_value(rest, visit)?;
+            } else {
+                let first_byte = self.read_token_start()?;
+                self.skip_value(first_byte)?;
+            }
+        }
+        Some(())
+    }
+
+    /// Consumes the rest of the value that starts with `byte`.
+    #[inline(always)]
+    fn skip_value(&mut self, mut byte: u8) -> Option<()> {
+        let mut depth = 0_usize;
+        loop {
+            match byte {
+                b'[' | b'{' => depth += 1,
+                b']' | b'}' => depth = depth.checked_sub(1)?,
+                b'"' => _ = self.read_string()?,
+                _ => _ = self.read_literal(),
+            }
+            if depth == 0 {
+                return Some(());
+            }
+            byte = self.read_token_start()?;
+        }
+    }
+
+    /// Consumes whitespace, separators and one more byte, which it returns.
+    #[inline(always)]
+    fn read_token_start(&mut self) -> Option<u8> {
+        loop {
+            let byte = *self.text.get(self.position)?;
+            self.position += 1;
+            if !matches!(byte, 0..=b' ' | b',' | b':') {
+                return Some(byte);
+            }
+        }
+    }
+
+    /// Consumes the rest of a string.
+    #[inline(always)]
+    fn read_string(&mut self) -> Option<StringLiteral<'a>> {
+        let (start, mut has_escape) = (self.position - 1, false);
+        loop {
+            self.position += find_quote_or_backslash(self.text.get(self.position..)?)? + 1;
+            if self.text[self.position - 1] == b'"' {
+                let text = &self.text[start..self.position];
+                return Some(StringLiteral { text, has_escape });
+            }
+            has_escape = true;
+            self.position += 1;
+        }
+    }
+
+    /// Consumes the rest of a number, `true`, `false` or `null`, and returns all of it.
+    #[inline(always)]
+    fn read_literal(&mut self) -> &'a [u8] {
+        let start = self.position - 1;
+        let rest = self.text[self.position..].iter();
+        self.position += rest
+            .take_while(|byte| !matches!(byte, 0..=b' ' | b',' | b']' | b'}'))
+            .count();
+        &self.text[start..self.position]
+    }
+}
+
+/// Most strings end within two words, which take less time to test than a call of `memchr2`.
+#[inline(always)]
+fn find_quote_or_backslash(text: &[u8]) -> Option<usize> {
+    const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
+    for (index, &bytes) in text.as_chunks().0.iter().enumerate().take(2) {
+        // The lowest byte that has its high bit set in the result is the first that equals `byte`.
+        let mark_bytes = |byte: u8| {
+            let differences = u64::from_le_bytes(bytes) ^ (LOW_BITS * u64::from(byte));
+            differences.wrapping_sub(LOW_BITS) & !differences & (LOW_BITS << 7)
+        };
+        let marks = mark_bytes(b'"') | mark_bytes(b'\\');
+        if marks != 0 {
+            return Some(8 * index + marks.trailing_zeros() as usize / 8);
+        }
+    }
+    memchr::memchr2(b'"', b'\\', text)
+}
+
+/// Returns `None` for `null`.
+fn parse_literal(literal: &[u8]) -> Option<PayloadValue<&str>> {
+    if let [first_byte @ (b't' | b'f'), ..] = literal {
+        return Some(PayloadValue::Boolean(*first_byte == b't'));
+    }
+    let literal = str::from_utf8(literal).ok()?;
+    let exact_range = i128::from(i64::MIN)..=u64::MAX.into();
+    Some(PayloadValue::Number(match literal.parse::<i128>() {
+        Ok(integer) if exact_range.contains(&integer) => integer.into(),
+        _ => literal.parse::<f64>().ok()?.into(),
+    }))
+}
