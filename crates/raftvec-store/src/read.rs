@@ -99,7 +99,7 @@ impl View {
         let filter = self.create_item_filter(&tenant, scroll.filter.as_ref())?;
         let mut page = ItemPage::default();
         let mut size = ResponseSize::default();
-        for location in filter.iter_matches_from(start_id) {
+        for location in filter.iter_matches_from(start_id, scroll.limit as usize) {
             if page.items.len() == scroll.limit as usize || size.bytes >= SCROLL_PAGE_BYTES {
                 page.next_id = Some(self.items.get_key(location).id.to_message());
                 break;

@@ -157,6 +157,16 @@ impl<'a> Node<'a> {
         }
     }
 
+    fn is_exact(&self) -> bool {
+        match self {
+            Self::All(operands) | Self::Any(operands) => {
+                operands.iter().all(|(operand, _)| operand.is_exact())
+            }
+            Self::HasAnyCode(..) | Self::HasNoCode(..) => true,
+            Self::Unknown => false,
+        }
+    }
+
     #[inline]
     fn test_row(&self, offset: u16) -> Option<bool> {
         match self {
@@ -277,6 +287,11 @@ impl<'a> BlockFilter<'a> {
             offsets.retain(|&offset| self.is_indexed(offset));
         }
         offsets
+    }
+
+    /// Returns whether every live row of [`Self::list_indexed_candidates`] matches.
+    pub fn is_exact(&self) -> bool {
+        self.root.is_exact()
     }
 
     /// Iterates over the other rows for which [`Self::test_row`] is not false.

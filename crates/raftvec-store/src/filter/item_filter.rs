@@ -1,13 +1,17 @@
 //! Finds the items of a tenant that match a filter, for counts, scrolls, exact queries and writes.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::rc::Rc;
+
 use raftvec_api::Predicate;
 use rayon::prelude::*;
 
 use super::block::Space;
 use super::block_filter::BlockFilter;
 use super::registry::IndexedFilter;
-use crate::item::{Id, Key};
-use crate::rows::Location;
+use crate::item::{Id, ItemRecord, Key};
+use crate::rows::{Location, Segment};
 use crate::tenant::Tenant;
 use crate::view::View;
 
@@ -15,8 +19,8 @@ use crate::view::View;
 const MAX_ITEMS_PER_TENANT_ITEM: u64 = 64;
 /// The search for an id in a segment takes about as long as testing this many rows.
 const ID_SEARCH_COST: usize = 16;
-/// A scroll sorts up to this many candidates, instead of walking the key order to find them.
-const MAX_SORTED_CANDIDATE_COUNT: f32 = 2_048.0;
+/// Sorting a match takes about as long as passing this many rows in key order.
+const SORTED_MATCH_COST: f32 = 4.0;
 /// Fewer rows are tested in about the time that it takes to wake other threads.
 const MIN_PARALLEL_ROW_COUNT: f32 = 16_384.0;
 
@@ -72,21 +76,30 @@ impl<'a> ItemFilter<'a> {
             .collect()
     }
 
-    /// Iterates in id order over the matches from `start_id` on.
-    pub fn iter_matches_from(&self, start_id: Id<'a>) -> Box<dyn Iterator<Item = Location> + '_> {
+    /// Iterates in id order over the matches from `start_id` on. It is planned for `limit` of them.
+    pub fn iter_matches_from(
+        &self,
+        start_id: Id<'a>,
+        limit: usize,
+    ) -> Box<dyn Iterator<Item = Location> + '_> {
         let (items, filters) = (&self.view.items, self.bind_segments());
-        if self.estimate_candidate_count(&filters) <= MAX_SORTED_CANDIDATE_COUNT
+        let candidate_count = self.estimate_candidate_count(&filters);
+        let rows_per_candidate = self.tenant.item_count as f32 / candidate_count.max(1.0);
+        if candidate_count * SORTED_MATCH_COST
+            <= (limit + filters.len()) as f32 * rows_per_candidate
             || Self::has_few_ids(self.view, self.tenant, &self.predicate)
         {
             let filters = filters.iter().enumerate();
             let matches =
                 filters.flat_map(|(index, filter)| self.list_segment_matches(index, filter));
-            let mut matches = Vec::from_iter(matches.map(|item| (items.get_key(item).id, item)));
-            matches.retain(|&(id, _)| id >= start_id);
-            matches.sort_unstable();
-            return Box::new(matches.into_iter().map(|(_, item)| item));
+            let entries = matches.map(|item| (items.get_key(item).id, item));
+            let mut heap =
+                BinaryHeap::from_iter(entries.filter(|&(id, _)| id >= start_id).map(Reverse));
+            return Box::new(std::iter::from_fn(move || {
+                heap.pop().map(|Reverse((_, item))| item)
+            }));
         }
-        let filters = std::rc::Rc::<[_]>::from(filters);
+        let filters = Rc::<[_]>::from(filters);
         let test_item =
             move |item: Location| filters[item.segment_index].test_row(item.offset as u16);
         let is_candidate = {
@@ -120,53 +133,66 @@ impl<'a> ItemFilter<'a> {
         segment_index: usize,
         filter: &BlockFilter<'_>,
     ) -> impl Iterator<Item = Location> + use<> {
-        let liveness = &self.view.items.segments[segment_index].liveness;
+        let segment = &self.view.items.segments[segment_index];
         let to_location = move |offset: u16| Location {
             segment_index,
             offset: offset.into(),
         };
-        let mut offsets = self.list_candidates(segment_index, filter);
-        offsets.retain(|&offset| {
-            liveness.is_live(offset.into())
-                && self.resolve_test(filter.test_row(offset), to_location(offset))
-        });
+        let is_only_tenant = self.is_only_tenant();
+        let is_visible = |&offset: &u16| {
+            segment.liveness.is_live(offset.into())
+                && (is_only_tenant
+                    || segment.rows.records[usize::from(offset)].tenant_id == self.tenant.id)
+        };
+        let is_match = |&offset: &u16| {
+            let indexed_result = filter.test_row(offset);
+            indexed_result != Some(false)
+                && is_visible(&offset)
+                && self.resolve_test(indexed_result, to_location(offset))
+        };
+        let mut offsets;
+        if let Some(candidates) =
+            self.select_by_key(&segment.rows, filter.estimate_visited_count() as usize)
+        {
+            offsets = candidates;
+            offsets.retain(is_match);
+        } else {
+            offsets = filter.list_indexed_candidates();
+            if filter.is_exact() {
+                offsets.retain(is_visible);
+            } else {
+                offsets.retain(is_match);
+            }
+            offsets.extend(filter.iter_unindexed_offsets().filter(is_match));
+        }
         offsets.into_iter().map(to_location)
     }
 
-    /// Lists rows of the tenant that include all matches, from the cheapest of three sources: the
-    /// ids that the filter requires, the payload indexes, and the segment's key order.
-    fn list_candidates(&self, segment_index: usize, filter: &BlockFilter<'_>) -> Vec<u16> {
-        let (segment, tenant_id) = (
-            &self.view.items.segments[segment_index].rows,
-            self.tenant.id,
-        );
-        let index_cost = filter.estimate_visited_count().ceil() as usize;
-        let list_indexed_rows = || {
-            let mut offsets = filter.list_indexed_candidates();
-            offsets.extend(filter.iter_unindexed_offsets());
-            offsets
-        };
-        let retain_tenant_rows = |mut offsets: Vec<u16>| {
-            offsets.retain(|&offset| segment.records[usize::from(offset)].tenant_id == tenant_id);
-            offsets
-        };
-        if !segment.is_sealed || index_cost < ID_SEARCH_COST {
-            return retain_tenant_rows(list_indexed_rows());
+    fn is_only_tenant(&self) -> bool {
+        self.tenant.item_count == self.view.items.live.row_count as u64
+    }
+
+    /// Lists the rows with the required ids or the tenant's rows, if that costs less than testing
+    /// `max_cost` rows.
+    fn select_by_key(&self, segment: &Segment<ItemRecord>, max_cost: usize) -> Option<Vec<u16>> {
+        let required_ids = self.predicate.find_required_ids();
+        if !segment.is_sealed
+            || max_cost < ID_SEARCH_COST
+            || required_ids.is_none() && self.is_only_tenant()
+        {
+            return None;
         }
         let tenant_offsets = segment.find_key_range(Key {
-            tenant_id,
+            tenant_id: self.tenant.id,
             id: Id::MIN,
         });
-        match self.predicate.find_required_ids() {
-            Some(ids) if ids.len() * ID_SEARCH_COST < index_cost.min(tenant_offsets.len()) => {
-                let ids = ids.iter().flat_map(|id| Id::from_message(Some(id)));
-                ids.flat_map(|id| segment.find_id_range(tenant_offsets, id))
-                    .copied()
-                    .collect()
-            }
-            _ if tenant_offsets.len() == segment.get_row_count() => list_indexed_rows(),
-            _ if index_cost < tenant_offsets.len() => retain_tenant_rows(list_indexed_rows()),
-            _ => tenant_offsets.to_vec(),
-        }
+        let is_cheapest =
+            |ids: &&BTreeSet<_>| ids.len() * ID_SEARCH_COST < max_cost.min(tenant_offsets.len());
+        let Some(ids) = required_ids.filter(is_cheapest) else {
+            return (tenant_offsets.len() < max_cost).then(|| tenant_offsets.to_vec());
+        };
+        let ids = ids.iter().flat_map(|id| Id::from_message(Some(id)));
+        let offsets = ids.flat_map(|id| segment.find_id_range(tenant_offsets, id));
+        Some(offsets.copied().collect())
     }
 }
