@@ -40,11 +40,11 @@ impl State {
 /// Changes the items of one tenant, and keeps the id map, the indexes and the counts consistent.
 pub(super) struct ItemWriter<'a> {
     /// A copy of the tenant's record, which is stored when the operation ends.
-    tenant: Tenant,
+    pub tenant: Tenant,
     pub view: &'a mut View,
-    id_map: &'a mut IdMap,
+    pub id_map: &'a mut IdMap,
     index_appends: &'a mut IndexAppends,
-    index_removals: &'a mut Vec<IndexRemoval>,
+    pub index_removals: &'a mut Vec<IndexRemoval>,
     /// A reusable buffer for one decoded vector.
     values: Vec<f32>,
 }
@@ -79,11 +79,6 @@ impl ItemWriter<'_> {
         Ok(self.delete_items(&locations))
     }
 
-    pub fn delete_matches(&mut self, filter: &Filter) -> Result<usize> {
-        let locations = self.find_matches(filter)?;
-        Ok(self.delete_items(&locations))
-    }
-
     /// Returns the distinct live items among `ids`, in ascending order of location.
     pub fn find_items(&self, ids: &[ItemId]) -> Result<Vec<Location>> {
         let ids = ids.iter().map(|id| Id::from_message(Some(id)));
@@ -99,22 +94,6 @@ impl ItemWriter<'_> {
     pub fn find_matches(&self, filter: &Filter) -> Result<Vec<Location>> {
         let filter = self.view.create_item_filter(&self.tenant, Some(filter))?;
         Ok(filter.list_sorted_matches())
-    }
-
-    pub fn delete_tenant(&mut self) -> usize {
-        let tenant_id = self.tenant.id;
-        let locations: Vec<_> = self.view.items.scan_tenant(tenant_id).collect();
-        if locations.is_empty() {
-            // The record is not stored and so keeps its id, which the indexes must then keep too.
-            return 0;
-        }
-        let earlier_removal_count = self.index_removals.len();
-        let deleted_count = self.delete_items(&locations);
-        // Dropping the tenant's graphs whole avoids repairing them row by row.
-        self.index_removals.truncate(earlier_removal_count);
-        self.index_removals.push(IndexRemoval::Tenant { tenant_id });
-        self.tenant.release_id();
-        deleted_count
     }
 
     pub fn backfill_vectors(&mut self, entries: &[BackfillVector]) -> Result<usize> {
@@ -288,7 +267,7 @@ impl ItemWriter<'_> {
         copy
     }
 
-    fn delete_items(&mut self, locations: &[Location]) -> usize {
+    pub fn delete_items(&mut self, locations: &[Location]) -> usize {
         for &location in locations {
             self.id_map.remove_item(&self.view.items, location);
             self.delete_rows(location);

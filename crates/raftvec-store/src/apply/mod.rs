@@ -1,6 +1,7 @@
 //! Applies log entries. Every operation finishes its checks before its first change, so a refused
 //! write changes nothing.
 
+mod bulk_deletes;
 mod edits;
 mod generations;
 mod items;

@@ -4,6 +4,8 @@ use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
+use rayon::prelude::*;
+
 use super::column::Column;
 use super::segment_directory::SegmentDirectory;
 use super::spare_columns::take_column;
@@ -89,6 +91,16 @@ impl<R: Record> TableSegment<R> {
         prefetch_element(&self.rows.records, offset);
         prefetch_element(&self.rows.checksums, offset);
         prefetch_element(&self.rows.data.ends, offset);
+    }
+
+    /// Returns the totals of the row, which must be live.
+    #[inline]
+    fn delete_row(&mut self, offset: usize) -> RowTotals {
+        debug_assert!(self.liveness.is_live(offset));
+        self.liveness.mark_dead(offset);
+        let totals = RowTotals::from_row(&self.rows, offset);
+        self.live -= totals;
+        totals
     }
 
     pub fn iter_live_offsets(&self) -> impl Iterator<Item = usize> {
@@ -260,12 +272,25 @@ impl<R: Record> Table<R> {
 
     /// The row at `location` must be live.
     pub fn delete_row(&mut self, location: Location) {
-        let segment = &mut self.segments[location.segment_index];
-        debug_assert!(segment.liveness.is_live(location.offset));
-        segment.liveness.mark_dead(location.offset);
-        let totals = RowTotals::from_row(&segment.rows, location.offset);
-        segment.live -= totals;
-        self.live -= totals;
+        self.live -= self.segments[location.segment_index].delete_row(location.offset);
+    }
+
+    /// Deletes the live rows whose records satisfy `is_match`, on all cores. Returns their numbers
+    /// by segment.
+    pub fn delete_rows_where(&mut self, is_match: impl Fn(&R) -> bool + Sync) -> Vec<Vec<u64>> {
+        let row_numbers = self.segments.par_iter_mut().map(|segment| {
+            let mut row_numbers = Vec::new();
+            for offset in 0..segment.rows.get_row_count() {
+                if segment.liveness.is_live(offset) && is_match(&segment.rows.records[offset]) {
+                    segment.delete_row(offset);
+                    row_numbers.push(segment.rows.row_numbers.get(offset));
+                }
+            }
+            row_numbers
+        });
+        let row_numbers = row_numbers.collect();
+        self.live = self.segments.iter().map(|segment| segment.live).sum();
+        row_numbers
     }
 
     /// The first segment grows by doubling, so a small table stays small. Later ones expect to
