@@ -25,6 +25,7 @@ use tenant::{Tenant, build_generation_spec};
 
 const COLLECTION: &str = "operations";
 const NODE_COUNT: usize = 3;
+const CORES_PER_NODE: usize = 4;
 /// The mean size of a tenant in production.
 const MAX_PROBED_ROW_COUNT: u64 = 16_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(2);
@@ -140,7 +141,7 @@ impl Run {
 impl Operations {
     pub fn run(&self) -> Result<()> {
         let dataset = Arc::new(Dataset::new(self.seed, self.rows, 2, self.dimension, 2)?);
-        let (node_cores, runtime) = partition_cores(NODE_COUNT)?;
+        let (node_cores, runtime) = partition_cores(NODE_COUNT, CORES_PER_NODE)?;
         let steps = runtime.block_on(async {
             let options = ClusterOptions::new(find_raftvec_binary()?, NODE_COUNT);
             let mut cluster = LocalCluster::create(options)?;
