@@ -1,5 +1,6 @@
 //! The `raftvec-bench` command. `docs/benchmarks.md` defines its scenarios and figures.
 
+mod churn;
 mod closed_loop;
 mod compare;
 mod deployment;

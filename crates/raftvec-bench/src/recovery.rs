@@ -14,9 +14,9 @@ use crate::testbed::{Scenario, Testbed};
 const BACKLOG_CONCURRENCY: usize = 64;
 
 #[derive(clap::Args)]
-struct RecoveryOptions {
+pub struct RecoveryOptions {
     #[command(flatten)]
-    load: LoadOptions,
+    pub load: LoadOptions,
     /// The run fails if the node does not serve within this time
     #[arg(long, value_name = "SECONDS", default_value_t = 1_200)]
     serve_timeout_s: u64,
@@ -27,7 +27,7 @@ struct RecoveryOptions {
 
 /// What a killed node has on its disk when it returns.
 #[derive(Clone, Copy)]
-enum DiskState {
+pub enum DiskState {
     Warm,
     Cold,
     Empty,
@@ -36,14 +36,14 @@ enum DiskState {
 /// The main figures of a recovery. The report's `recoveries` has the others.
 #[derive(Serialize)]
 pub struct RecoveryFigures {
-    time_to_serve_s: f64,
+    pub time_to_serve_s: f64,
     time_to_full_speed_s: Option<f64>,
     transferred_bytes: u64,
 }
 
 impl RecoveryOptions {
     /// Kills a follower under load, and starts it one phase after the kill.
-    async fn measure_outage(
+    pub async fn measure_outage(
         &self,
         testbed: &mut Testbed<'_>,
         disk_state: DiskState,

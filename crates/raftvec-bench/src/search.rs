@@ -16,15 +16,8 @@ use crate::testbed::{Scenario, Testbed};
 pub struct Search {
     #[command(flatten)]
     options: CommonOptions,
-    /// Queries in flight
-    #[arg(long, default_value_t = 192, value_parser = clap::value_parser!(u16).range(1..))]
-    concurrency: u16,
-    /// Upserts and deletes per second beside the queries
-    #[arg(long, default_value_t = 0)]
-    write_rate: u32,
-    /// Send this many queries per second on a schedule, instead of saturating the servers
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
-    query_rate: Option<u32>,
+    #[command(flatten)]
+    load: QueryLoad,
     /// Share of the queries that carry a session token
     #[arg(long, default_value_t = QueryMix::default().token_percent, value_parser = clap::value_parser!(u8).range(..=100))]
     token_percent: u8,
@@ -38,6 +31,20 @@ pub struct Search {
     cluster: ClusterSelection,
 }
 
+/// The load under which queries are measured.
+#[derive(clap::Args)]
+pub struct QueryLoad {
+    /// Queries in flight
+    #[arg(long, default_value_t = 192, value_parser = clap::value_parser!(u16).range(1..))]
+    pub concurrency: u16,
+    /// Upserts and deletes per second beside the queries
+    #[arg(long, default_value_t = 0)]
+    pub write_rate: u32,
+    /// Send this many queries per second on a schedule, instead of saturating the servers
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub query_rate: Option<u32>,
+}
+
 fn parse_selectivity(text: &str) -> Result<f64> {
     let fraction = text.parse()?;
     ensure!(
@@ -47,7 +54,44 @@ fn parse_selectivity(text: &str) -> Result<f64> {
     Ok(fraction)
 }
 
-impl Search {
+impl QueryLoad {
+    /// Warms up, and then measures for one phase.
+    pub async fn measure_queries(&self, testbed: &Testbed<'_>) -> Result<SearchFigures> {
+        let (workload, duration) = (&testbed.workload, testbed.phase_duration);
+        testbed.log_step("warming up");
+        self.send_queries(workload, duration / 5).await;
+        // The first queries start a calibration, which would last into the measurement if it had
+        // to share the cores with further queries.
+        testbed.wait_until_idle().await?;
+        let rates = LoadRates {
+            queries_per_s: 0,
+            operations_per_s: self.write_rate,
+        };
+        let writes = OpenLoop::start(workload, rates);
+        self.send_queries(workload, duration / 5).await;
+
+        testbed.log_step("measuring queries");
+        let initial_cpu_s = testbed.get_cpu_seconds()?;
+        let window = self.send_queries(workload, duration).await;
+        let cpu_s = testbed
+            .get_cpu_seconds()?
+            .zip(initial_cpu_s)
+            .map(|(end, start)| end - start);
+        writes.stop().await;
+
+        let queries = workload.summarize_queries(&window);
+        let answered_count = queries.get_success_count() as f64;
+        let elapsed_s = (window.end - window.start).as_secs_f64();
+        Ok(SearchFigures {
+            queries_per_cpu_s: cpu_s.map(|cpu_s| answered_count / cpu_s),
+            cpu_per_query_us: cpu_s.map(|cpu_s| cpu_s * 1e6 / answered_count),
+            busy_cores: cpu_s.map(|cpu_s| cpu_s / elapsed_s),
+            queries_per_s: answered_count / elapsed_s,
+            queries,
+            writes: workload.summarize_writes(&window),
+        })
+    }
+
     /// Returns the time from before the first query until after the last response.
     async fn send_queries(&self, workload: &Arc<Workload>, duration: Duration) -> Range<Duration> {
         let Some(queries_per_s) = self.query_rate else {
@@ -71,7 +115,7 @@ impl Search {
 #[derive(Serialize)]
 pub struct SearchFigures {
     queries_per_cpu_s: Option<f64>,
-    cpu_per_query_us: Option<f64>,
+    pub cpu_per_query_us: Option<f64>,
     busy_cores: Option<f64>,
     queries_per_s: f64,
     queries: LatencySummary,
@@ -91,45 +135,15 @@ impl Scenario for Search {
     }
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<SearchFigures> {
-        let (workload, duration) = (&testbed.workload, testbed.phase_duration);
+        let workload = &testbed.workload;
         workload.set_query_mix(QueryMix {
             token_percent: self.token_percent,
             k: self.k.map(usize::from),
             selectivity: self.selectivity,
         });
-        testbed.log_step("warming up");
-        self.send_queries(workload, duration / 5).await;
-        // The first queries start a calibration, which would last into the measurement if it had
-        // to share the cores with further queries.
-        testbed.wait_until_idle().await?;
-        let rates = LoadRates {
-            queries_per_s: 0,
-            operations_per_s: self.write_rate,
-        };
-        let writes = OpenLoop::start(workload, rates);
-        self.send_queries(workload, duration / 5).await;
-
-        testbed.log_step("measuring queries");
-        let initial_cpu_s = testbed.get_cpu_seconds()?;
-        let window = self.send_queries(workload, duration).await;
-        let cpu_s = testbed
-            .get_cpu_seconds()?
-            .zip(initial_cpu_s)
-            .map(|(end, start)| end - start);
-        writes.stop().await;
+        let figures = self.load.measure_queries(testbed).await;
         workload.set_query_mix(QueryMix::default());
-
-        let queries = workload.summarize_queries(&window);
-        let answered_count = queries.get_success_count() as f64;
-        let elapsed_s = (window.end - window.start).as_secs_f64();
-        Ok(SearchFigures {
-            queries_per_cpu_s: cpu_s.map(|cpu_s| answered_count / cpu_s),
-            cpu_per_query_us: cpu_s.map(|cpu_s| cpu_s * 1e6 / answered_count),
-            busy_cores: cpu_s.map(|cpu_s| cpu_s / elapsed_s),
-            queries_per_s: answered_count / elapsed_s,
-            queries,
-            writes: workload.summarize_writes(&window),
-        })
+        figures
     }
 }
 

@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::deployment::Deployment;
 use crate::options::ClusterSelection;
 use crate::testbed::{Scenario, run_scenario};
-use crate::{failover, ingest, recovery, search, snapshot};
+use crate::{churn, failover, ingest, recovery, search, snapshot};
 
 #[derive(clap::Subcommand)]
 pub enum ShardScenario {
@@ -24,6 +24,8 @@ pub enum ShardScenario {
     Search(search::Search),
     /// Measure a bulk load until it is fully indexed, then single upserts
     Ingest(ingest::Ingest),
+    /// Replace every item several times, and compare the costs before and after
+    Churn(churn::Churn),
 }
 
 /// Evaluates `$body` for the variant's [`Scenario`], which cannot be a trait object.
@@ -37,6 +39,7 @@ macro_rules! with_scenario {
             Self::Failover($scenario) => $body,
             Self::Search($scenario) => $body,
             Self::Ingest($scenario) => $body,
+            Self::Churn($scenario) => $body,
         }
     };
 }

@@ -77,6 +77,19 @@ fn backlog_writes_the_operations() {
 }
 
 #[test]
+fn churn_replaces_every_item_and_compares_the_costs() {
+    let report = run_scenario(&format!("churn --tenants 3 --concurrency 4 {LIGHT_LOAD}"));
+    let ratios = [
+        "query_cpu_ratio",
+        "memory_ratio",
+        "disk_ratio",
+        "time_to_serve_ratio",
+    ];
+    assert_positive(&report, &ratios);
+    assert!(report["check"]["acknowledged_operation_count"].as_u64() >= Some(17_000));
+}
+
+#[test]
 fn snapshot_saves_every_replica_under_load() {
     let report = run_scenario(&format!("snapshot --steady-phases 2 {LIGHT_LOAD}"));
     assert_positive(&report, &["save_count", "mean_save_s"]);

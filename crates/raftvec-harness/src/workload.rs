@@ -95,6 +95,17 @@ impl Workload {
             .context("the bulk load failed")
     }
 
+    /// Gives every live row a new vector, in random order, and returns their number.
+    pub async fn replace_all_rows(self: &Arc<Self>) -> Result<usize> {
+        let batch_size = BULK_BATCH_BYTES / self.dataset.get_row_bytes();
+        let batches = self.write_stream.lock().generate_replacements(batch_size);
+        let row_count = batches.iter().map(WriteBatch::get_operation_count).sum();
+        self.send_batches(batches.into_iter(), BULK_CONCURRENCY, |_| {})
+            .await
+            .context("cannot replace the rows")?;
+        Ok(row_count)
+    }
+
     /// Records the initial rows as written, for a database that has restored them from a copy.
     pub fn record_restored_rows(&self) {
         let now = self.get_time();

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use raftvec_synthetic::{Corpus, Passage};
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Zipf;
 
@@ -113,6 +114,33 @@ impl WriteStream {
 
     pub fn generate_single_upsert(&mut self, corpus: &Corpus) -> WriteBatch {
         self.generate_batch(corpus, 1, 0.0)
+    }
+
+    /// Returns upserts of at most `batch_size` rows that replace every live row, in random order.
+    pub fn generate_replacements(&mut self, batch_size: usize) -> Vec<WriteBatch> {
+        let mut batches = Vec::new();
+        for (tenant, state) in (0..).zip(&mut self.tenants) {
+            let mut slots = Vec::from_iter(
+                state
+                    .slots
+                    .iter_mut()
+                    .filter(|slot| slot.revision.is_some()),
+            );
+            slots.shuffle(&mut self.rng);
+            for slots in slots.chunks_mut(batch_size) {
+                self.last_revision += 1;
+                let revision = Some(self.last_revision);
+                slots.iter_mut().for_each(|slot| slot.revision = revision);
+                batches.push(WriteBatch {
+                    tenant,
+                    ids: slots.iter().map(|slot| slot.id).collect(),
+                    revision,
+                    superseded: None,
+                });
+            }
+        }
+        batches.shuffle(&mut self.rng);
+        batches
     }
 
     fn generate_batch(&mut self, corpus: &Corpus, size: usize, delete_fraction: f64) -> WriteBatch {
