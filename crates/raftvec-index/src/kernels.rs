@@ -1,11 +1,13 @@
 //! The choice of an instruction set at run time, and small CPU-specific operations.
 
+mod dense;
 mod simd;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 use std::sync::LazyLock;
 
+pub(crate) use dense::TILE_ROW_COUNT;
 pub(crate) use simd::{LANE_COUNT, Line, Simd, SimdOperation};
 
 const FLOAT_LANE_COUNT: usize = 16;

@@ -5,11 +5,13 @@
 //! vectors. The caller's [`RowSource`] alone decides which rows are visible. `docs/index.md`
 //! describes the algorithms.
 
+mod bulk;
 mod calibration;
 mod chunk_pool;
 mod collector;
 mod column;
 mod context;
+mod dense;
 mod file;
 mod filter;
 mod generation;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 
 use crate::RowSource;
+use crate::bulk::BulkLinker;
 use crate::calibration::{Calibrations, QuerySource};
 use crate::context::Context;
 use crate::file::InPlaceView;
@@ -53,6 +54,7 @@ pub(crate) struct Table {
     pub slots: Slots,
     /// Reserved only if `has_graph` is set.
     pub adjacency: Adjacency,
+    pub bulk_linker: BulkLinker,
     /// Never held while a distance is computed.
     pub state: Mutex<TableState>,
 }
@@ -136,6 +138,7 @@ impl Table {
             slots: Slots::new(quantizer.get_record_word_count()),
             quantizer,
             adjacency: Adjacency::new(),
+            bulk_linker: BulkLinker::default(),
             state: Mutex::default(),
         }
     }

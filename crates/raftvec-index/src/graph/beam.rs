@@ -1,11 +1,11 @@
 //! Best-first graph search that can be resumed with a wider beam.
 
+mod linking;
+
 use std::cell::Cell;
 
 use super::adjacency::iter_targets;
-use super::frontier::{
-    Candidate, Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Margin, Neighborhood, Status,
-};
+use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Margin, Neighborhood, Status};
 use super::visited_set::VisitedSet;
 use super::{Graph, MAX_DEGREE};
 use crate::calibration::SearchEffort;
@@ -33,6 +33,8 @@ pub(crate) struct BeamSearch<'a> {
     graph: &'a Graph<'a>,
     query: &'a EncodedQuery,
     excluded_slot: Option<u32>,
+    /// If there are any, the search starts from these nodes instead of the entry points.
+    seeds: &'a [u32],
     precision: Precision,
     visited: VisitedSet,
     frontier: Frontier,
@@ -50,12 +52,18 @@ impl<'a> BeamSearch<'a> {
             graph,
             query,
             excluded_slot,
+            seeds: &[],
             precision: query.get_min_precision(),
             visited,
             frontier,
             neighborhood: None,
             entry_point_width: 0,
         }
+    }
+
+    /// Starts the search from `seeds`, unless there are none. Must precede the first expansion.
+    pub fn set_seeds(&mut self, seeds: &'a [u32]) {
+        self.seeds = seeds;
     }
 
     /// Keeps one entry per distance, so that copies of one vector cannot fill the beam.
@@ -158,7 +166,11 @@ impl<'a> BeamSearch<'a> {
             return true;
         }
         self.entry_point_width = self.get_width().max(extent.min_width);
-        self.visit_entry_points();
+        if self.seeds.is_empty() {
+            self.visit_entry_points();
+        } else {
+            self.visit_seeds();
+        }
         self.expand_nodes(max_width)
     }
 
@@ -265,20 +277,11 @@ impl<'a> BeamSearch<'a> {
         })
     }
 
-    /// Returns the expanded nodes, which are the beam and the path that led to it, with their
-    /// distances in full precision.
-    pub fn iter_expanded(&self) -> impl Iterator<Item = Candidate> {
+    /// Returns the expanded nodes, which are the beam and the path that led to it.
+    pub fn iter_expanded(&self) -> impl Iterator<Item = u32> {
         let entries = self.frontier.beam.iter().chain(&self.frontier.overflow);
         let expanded = entries.filter(|entry| !entry.has_status(Status::Unexpanded));
-        let slots = expanded.map(|entry| entry.get_slot());
-        let mut nodes = Vec::with_capacity(2 * self.get_width());
-        self.graph
-            .slots
-            .estimate_distances(self.query, slots, |slots, estimates| {
-                let pairs = slots.iter().zip(estimates.distances);
-                nodes.extend(pairs.map(|(&slot, distance)| Candidate { slot, distance }));
-            });
-        nodes.into_iter()
+        expanded.map(|entry| entry.get_slot())
     }
 }
 

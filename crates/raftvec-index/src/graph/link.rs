@@ -3,11 +3,17 @@
 use rand::prelude::*;
 
 use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
+use crate::kernels::prefetch_slice;
 use crate::query::EncodedQuery;
 
 const LINK_BEAM_WIDTH: usize = 64;
 /// Narrower than any query's beam, so a query expands every node that this search does.
 const ANCHOR_BEAM_WIDTH: usize = 16;
+/// Finds the neighbors that are outside the clusters from which the hints come.
+const HINT_BEAM_WIDTH: usize = 24;
+const MIN_HINT_COUNT: usize = 16;
+/// With fewer, a node may be the only way into its cluster, and a search must find its anchor.
+const MIN_OLDER_NEIGHBOR_COUNT: usize = 2;
 /// Leaves most of a list to the edges that pruning selects.
 const MAX_ANCHOR_COUNT: usize = 8;
 const MAX_ANCHOR_DEPTH: usize = 64;
@@ -17,12 +23,16 @@ const CLUSTER_DISTANCE_RATIO: f32 = 1.5;
 impl Graph<'_> {
     /// Adds edges from and to `slot`. Returns false if no node can anchor it, in which case the
     /// caller makes it an entry point.
-    pub fn link_node(&self, slot: u32) -> bool {
-        let nearest = self.find_nearest_nodes(slot, LINK_BEAM_WIDTH);
+    ///
+    /// `hints` are slots that are probably near `slot`. They replace most of the search.
+    pub fn link_node(&self, slot: u32, hints: &[u32]) -> bool {
+        let nearest = self
+            .refine_hints(slot, hints)
+            .unwrap_or_else(|| self.search_candidates(slot));
         let candidates = nearest
             .iter()
             .map(|node| (Edge::new(node.slot, false), node.distance));
-        let edges = self.select_edges(candidates);
+        let edges = self.select_edges(&Vec::from_iter(candidates));
         for edge in &edges {
             self.adjacency.prefetch_for_write(edge.get_target());
         }
@@ -38,13 +48,37 @@ impl Graph<'_> {
 
     /// Replaces the lost anchor of `slot`. The result is as for `link_node`.
     pub fn anchor_node(&self, slot: u32) -> bool {
-        self.add_anchor(slot, &self.find_nearest_nodes(slot, ANCHOR_BEAM_WIDTH))
+        let parents = self.list_older_neighbors(slot);
+        let add_anchor = |node: &Candidate| self.add_edge(node.slot, Edge::new(slot, true));
+        (parents.len() >= MIN_OLDER_NEIGHBOR_COUNT
+            && !has_duplicate(&parents)
+            && parents.iter().any(add_anchor))
+            || self.add_anchor(slot, &self.find_nearest_nodes(slot))
+    }
+
+    /// Returns the linked nodes with lower row numbers that have edges from and to `slot`, nearest
+    /// first. Anchors from such nodes form no cycle, so they need no search to prove reachability.
+    fn list_older_neighbors(&self, slot: u32) -> Vec<Candidate> {
+        let mut neighbors = Vec::from_iter(self.adjacency.iter_edges(slot).map(Edge::get_target));
+        for &neighbor in &neighbors {
+            self.slots.prefetch_row(neighbor);
+            self.adjacency.prefetch_list(neighbor);
+        }
+        neighbors.retain(|&neighbor| {
+            self.slots.is_linked(neighbor)
+                && self.slots.get_row(neighbor) < self.slots.get_row(slot)
+                && self
+                    .adjacency
+                    .iter_edges(neighbor)
+                    .any(|edge| edge.get_target() == slot)
+        });
+        self.sort_by_distance(slot, &neighbors)
     }
 
     /// Adds an anchor to `slot` if a narrow search for its own vector does not reach it.
     /// Returns false if that search ends in another cluster, so that `slot` should be an entry point.
     pub fn ensure_findable(&self, slot: u32) -> bool {
-        let nearest = self.find_nearest_nodes(slot, ANCHOR_BEAM_WIDTH);
+        let nearest = self.find_nearest_nodes(slot);
         let mut edges = nearest
             .iter()
             .flat_map(|node| self.adjacency.iter_edges(node.slot));
@@ -64,21 +98,60 @@ impl Graph<'_> {
         })
     }
 
-    /// Returns the linked nodes that a search for `slot` expands without passing through it,
-    /// nearest first.
-    fn find_nearest_nodes(&self, slot: u32, beam_width: usize) -> Vec<Candidate> {
+    /// Returns the linked `hints`, and the nodes that a narrow search from them expands. Returns
+    /// `None` if they are too few or are mostly copies of one vector.
+    fn refine_hints(&self, slot: u32, hints: &[u32]) -> Option<Vec<Candidate>> {
+        hints
+            .iter()
+            .for_each(|&hint| prefetch_slice(self.slots.states.get(hint)));
+        let mut seeds = hints.to_vec();
+        seeds.retain(|&hint| self.slots.is_linked(hint));
+        if seeds.len() < MIN_HINT_COUNT {
+            return None;
+        }
+        self.slots.prefetch_records(&seeds);
+        let nearest = self.run_search(slot, &seeds, |search| {
+            search.expand_beam(HINT_BEAM_WIDTH);
+            seeds.clone()
+        });
+        let distinct_count = nearest.chunk_by(|a, b| a.distance == b.distance).count();
+        (2 * distinct_count > nearest.len()).then_some(nearest)
+    }
+
+    fn search_candidates(&self, slot: u32) -> Vec<Candidate> {
+        self.run_search(slot, &[], |search| {
+            search.expand_beam(ANCHOR_BEAM_WIDTH);
+            let other_clusters = search.descend_from_entry_points();
+            search.expand_beam(LINK_BEAM_WIDTH);
+            other_clusters
+        })
+    }
+
+    fn find_nearest_nodes(&self, slot: u32) -> Vec<Candidate> {
+        self.run_search(slot, &[], |search| {
+            search.expand_beam(ANCHOR_BEAM_WIDTH);
+            Vec::new()
+        })
+    }
+
+    /// Passes a search for `slot` that excludes it to `explore`. Returns the linked nodes that the
+    /// search expands or that `explore` returns, nearest first.
+    fn run_search(
+        &self,
+        slot: u32,
+        seeds: &[u32],
+        explore: impl FnOnce(&mut BeamSearch) -> Vec<u32>,
+    ) -> Vec<Candidate> {
         let query = EncodedQuery::from_record(self.slots.get_record(slot));
         let mut search = BeamSearch::new(self, &query, Some(slot));
         search.skip_duplicates();
-        search.expand_beam(beam_width);
-        let mut nodes = Vec::with_capacity(2 * beam_width);
-        nodes.extend(
-            search
-                .iter_expanded()
-                .filter(|node| self.slots.is_linked(node.slot)),
-        );
-        nodes.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-        nodes
+        search.set_seeds(seeds);
+        let mut slots = explore(&mut search);
+        slots.extend(search.iter_expanded());
+        slots.retain(|&slot| self.slots.is_linked(slot));
+        slots.sort_unstable();
+        slots.dedup();
+        self.sort_by_distance(slot, &slots)
     }
 
     fn add_anchor(&self, slot: u32, nearest: &[Candidate]) -> bool {
@@ -115,15 +188,11 @@ impl Graph<'_> {
 
     /// Returns `slots` in stable order of their distance from `origin`.
     pub(super) fn sort_by_distance(&self, origin: u32, slots: &[u32]) -> Vec<Candidate> {
-        self.slots.prefetch_records(slots);
-        let mut candidates = Vec::with_capacity(slots.len());
-        let items = slots.iter().map(|&slot| (slot, slot));
-        self.slots
-            .estimate_node_distances(origin, items, |slot, distance| {
-                candidates.push(Candidate { slot, distance });
-            });
-        candidates.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-        candidates
+        let convert = |(index, distance): (usize, f32)| Candidate {
+            slot: slots[index],
+            distance,
+        };
+        self.rank_slots(origin, slots).map(convert).collect()
     }
 
     /// Returns false if `edge` is an anchor and `owner` has `MAX_ANCHOR_COUNT` others.

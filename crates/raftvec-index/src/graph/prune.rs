@@ -1,111 +1,136 @@
 //! Selection of a diverse set of neighbors.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
-use super::{Edge, Graph};
-use crate::record::Record;
+use super::{Edge, Graph, MAX_DEGREE};
+use crate::dense::{CodeMatrix, Lanes, Panel, lower_minima};
+use crate::kernels::LANE_COUNT;
+use crate::query::EncodedQuery;
+use crate::slots::Slots;
 
 /// Pruning stops below `MAX_DEGREE`, so a list takes several reverse edges before its next pruning.
-pub(super) const PRUNED_DEGREE: usize = 26;
-/// Limits on `occlusion`, one per pass. The strict pass runs first so that the short edges within
-/// a dense cluster cannot displace the long edges that leave it.
-const OCCLUSION_LIMITS: [f32; 2] = [1.0, MAX_OCCLUSION];
-const MAX_OCCLUSION: f32 = 1.2;
+const PRUNED_DEGREE: usize = 26;
+/// Per pass, the greatest ratio of a candidate's squared distances from the owner and from a nearer
+/// selected edge. The strict pass runs first so that the short edges within a dense cluster cannot
+/// displace the long edges that leave it.
+const OCCLUSION_LIMITS: [f32; 2] = [1.0, 1.2];
 
-struct EdgeCandidate<'a> {
-    edge: Edge,
-    record: Record<'a>,
-    /// Squared distance from the list's owner.
-    distance: f32,
-    /// `distance` over the squared distance from the nearest selected edge that is shorter.
-    occlusion: Cell<f32>,
-    is_selected: bool,
+/// The squared distance from each candidate to each later one. The first candidate needs no lane,
+/// so a full list and one more edge fit in two panels.
+#[derive(Default)]
+struct PairDistances {
+    codes: CodeMatrix,
+    panel: Panel,
+    /// By the later candidate's group of lanes, then by the earlier candidate.
+    distances: Vec<Lanes<f32>>,
+    /// For each candidate, the distance to the nearest earlier one that is an occluder.
+    minima: Vec<Lanes<f32>>,
+}
+
+thread_local! {
+    static PAIR_DISTANCES: RefCell<PairDistances> = RefCell::default();
+}
+
+impl PairDistances {
+    fn compute_distances(&mut self, source: &Slots, slots: &[u32]) {
+        let (count, group_count) = (
+            slots.len(),
+            slots.len().saturating_sub(1).div_ceil(LANE_COUNT),
+        );
+        self.codes.load_slots(source, slots);
+        self.minima.resize(group_count, Lanes::default());
+        let length = self.distances.len().max(group_count * count);
+        self.distances.resize(length, Lanes::default());
+        for group in 0..group_count {
+            let lanes = 1 + group * LANE_COUNT..count.min(1 + (group + 1) * LANE_COUNT);
+            let distances = &mut self.distances[group * count..][..lanes.end - 1];
+            self.panel.load_rows(&self.codes, lanes);
+            self.panel.compute_distances(&self.codes, distances);
+        }
+    }
+
+    fn clear_occluders(&mut self) {
+        self.minima.fill([f32::INFINITY; LANE_COUNT]);
+    }
+
+    fn add_occluder(&mut self, index: usize) {
+        for group in index / LANE_COUNT..self.minima.len() {
+            let distances = &self.distances[group * self.codes.get_row_count() + index];
+            lower_minima(&mut self.minima[group], distances);
+        }
+    }
+
+    /// All occluders must precede `index`. A copy of an occluder is always occluded.
+    fn is_occluded(&self, index: usize, owner_distance: f32, limit: f32) -> bool {
+        let lane = index.checked_sub(1);
+        let minimum = lane.map_or(f32::INFINITY, |lane| self.minima.as_flattened()[lane]);
+        (minimum == 0.0) | (owner_distance > limit * minimum)
+    }
 }
 
 impl Graph<'_> {
     /// Returns all anchors and the least occluded other edges, at most `PRUNED_DEGREE` in total.
-    /// `edges` come with their squared distances from the owner, in ascending order.
-    pub(super) fn select_edges(&self, edges: impl Iterator<Item = (Edge, f32)>) -> Vec<Edge> {
-        let mut candidates = Vec::from_iter(edges.map(|(edge, distance)| EdgeCandidate {
-            edge,
-            record: self.slots.get_record(edge.get_target()),
-            distance,
-            occlusion: Cell::new(0.0),
-            is_selected: false,
-        }));
-        let mut index_buffer = vec![0; candidates.len()];
-        let anchor_count = candidates
-            .iter()
-            .filter(|candidate| candidate.edge.is_anchor())
-            .count();
-        let mut vacancy_count = PRUNED_DEGREE.saturating_sub(anchor_count);
-        let mut edges = Vec::with_capacity(PRUNED_DEGREE);
-        for limit in OCCLUSION_LIMITS {
-            let mut remaining = candidates.as_mut_slice();
-            while edges.len() < PRUNED_DEGREE
-                && let Some(candidate) = remaining.split_off_first_mut()
-            {
-                let is_anchor = candidate.edge.is_anchor();
-                let is_eligible =
-                    is_anchor || (vacancy_count > 0 && candidate.occlusion.get() <= limit);
-                if is_eligible && !candidate.is_selected {
-                    candidate.is_selected = true;
-                    vacancy_count -= usize::from(!is_anchor);
-                    edges.push(candidate.edge);
-                    self.update_occlusions(candidate.record, remaining, &mut index_buffer);
+    /// `candidates` come with their squared distances from the owner, in ascending order.
+    pub(super) fn select_edges(&self, candidates: &[(Edge, f32)]) -> Vec<Edge> {
+        let slots = Vec::from_iter(candidates.iter().map(|(edge, _)| edge.get_target()));
+        let mut selection = Vec::from_iter(candidates.iter().map(|(edge, _)| edge.is_anchor()));
+        let mut edges = Vec::with_capacity(MAX_DEGREE);
+        edges.extend(
+            candidates
+                .iter()
+                .map(|&(edge, _)| edge)
+                .filter(|edge| edge.is_anchor()),
+        );
+        PAIR_DISTANCES.with_borrow_mut(|pairs| {
+            pairs.compute_distances(self.slots, &slots);
+            for limit in OCCLUSION_LIMITS {
+                pairs.clear_occluders();
+                for (index, &(edge, distance)) in candidates.iter().enumerate() {
+                    if edges.len() >= PRUNED_DEGREE {
+                        return;
+                    }
+                    if !selection[index] {
+                        if pairs.is_occluded(index, distance, limit) {
+                            continue;
+                        }
+                        selection[index] = true;
+                        edges.push(edge);
+                    }
+                    pairs.add_occluder(index);
                 }
             }
-        }
+        });
+        edges.truncate(PRUNED_DEGREE);
         edges
-    }
-
-    fn update_occlusions(
-        &self,
-        selected: Record,
-        candidates: &[EdgeCandidate],
-        index_buffer: &mut [usize],
-    ) {
-        // Filtered without a branch, because occlusion is unpredictable.
-        let mut count = 0;
-        for (index, candidate) in candidates.iter().enumerate() {
-            index_buffer[count] = index;
-            count +=
-                usize::from(!candidate.is_selected & (candidate.occlusion.get() <= MAX_OCCLUSION));
-        }
-        let eligible = index_buffer[..count]
-            .iter()
-            .map(|&index| (&candidates[index], candidates[index].record));
-        self.slots.estimate_squared_distances(
-            selected,
-            eligible,
-            #[inline(always)]
-            |candidate, distance| {
-                let occlusion = if distance > 0.0 {
-                    candidate.distance / distance
-                } else {
-                    f32::INFINITY
-                };
-                candidate.occlusion.update(|old| old.max(occlusion));
-            },
-        );
-    }
-
-    pub(super) fn prefetch_targets(&self, edges: &[Edge]) {
-        for edge in edges {
-            self.slots.prefetch_records(&[edge.get_target()]);
-        }
     }
 
     /// Reduces the edges of `owner` to at most `PRUNED_DEGREE`.
     pub(super) fn prune_edges(&self, owner: u32, edges: &[Edge]) -> Vec<Edge> {
-        self.prefetch_targets(edges);
-        let mut candidates = Vec::with_capacity(edges.len());
-        let items = edges.iter().map(|&edge| (edge.get_target(), edge));
+        let slots = Vec::from_iter(edges.iter().map(|edge| edge.get_target()));
+        let order = self.rank_slots(owner, &slots);
+        let candidates = order.map(|(index, distance)| (edges[index], distance));
+        self.select_edges(&Vec::from_iter(candidates))
+    }
+
+    /// Returns the indexes of `slots` and their squared distances from `origin`, in stable order.
+    pub(super) fn rank_slots(
+        &self,
+        origin: u32,
+        slots: &[u32],
+    ) -> impl Iterator<Item = (usize, f32)> + use<> {
+        self.slots.prefetch_records(slots);
+        let query = EncodedQuery::from_record(self.slots.get_record(origin));
+        let mut keys = Vec::with_capacity(slots.len());
         self.slots
-            .estimate_node_distances(owner, items, |edge, distance| {
-                candidates.push((edge, distance));
+            .estimate_distances(&query, slots.iter().copied(), |slots, estimates| {
+                // Distances are not negative, so their bits have the same order.
+                let pairs = (keys.len() as u64..).zip(&estimates.distances[..slots.len()]);
+                keys.extend(
+                    pairs.map(|(index, distance)| u64::from(distance.to_bits()) << 32 | index),
+                );
             });
-        candidates.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
-        self.select_edges(candidates.into_iter())
+        keys.sort_unstable();
+        keys.into_iter()
+            .map(|key| (key as u32 as usize, f32::from_bits((key >> 32) as u32)))
     }
 }

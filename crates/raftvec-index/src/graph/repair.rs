@@ -1,10 +1,11 @@
 //! Replacement of edges whose targets are deleted.
 
 use super::adjacency::iter_targets;
-use super::prune::PRUNED_DEGREE;
 use super::{Candidate, Edge, Graph, MAX_DEGREE, SlotSet};
 use crate::kernels::find_equal_words;
 
+/// A list that keeps this many edges is not repaired. The reverse edges of new nodes refill it.
+const REPAIRED_DEGREE: usize = 20;
 /// Candidates that are tested for occlusion, per lost edge.
 const CANDIDATES_PER_LOST_EDGE: usize = 8;
 
@@ -21,11 +22,13 @@ impl Graph<'_> {
         let lost: Vec<Edge> = edges
             .extract_if(.., |edge| deleted.contains(edge.get_target()))
             .collect();
-        lost.iter()
-            .for_each(|edge| self.adjacency.prefetch_list(edge.get_target()));
-        let target_degree = (edges.len() + lost.len()).min(PRUNED_DEGREE);
+        let target_degree = (edges.len() + lost.len()).min(REPAIRED_DEGREE);
         if edges.len() < target_degree {
-            self.prefetch_targets(&edges);
+            lost.iter()
+                .for_each(|edge| self.adjacency.prefetch_list(edge.get_target()));
+            edges
+                .iter()
+                .for_each(|edge| self.slots.prefetch_records(&[edge.get_target()]));
             let mut slots = Vec::with_capacity(lost.len() * MAX_DEGREE);
             for edge in &lost {
                 slots.extend(

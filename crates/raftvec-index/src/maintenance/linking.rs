@@ -11,21 +11,26 @@ const BATCH_SIZE: usize = 32;
 
 /// Links the oldest queued rows.
 pub(crate) fn link_batch(table: &Table) -> Progress {
-    let mut state = table.state.lock();
+    let state = table.state.lock();
     if state.link_queue.is_empty() {
         return Progress::Idle;
     }
-    // Concurrent batches on an empty graph would each start a component of their own.
-    if state.entry_points.get_slots().is_empty() && !state.linking_slots.is_empty() {
+    if is_first_batch_running(&state) {
         return Progress::Blocked;
     }
     let _pin = state.pin.clone();
-    let batch = take_batch(table, &mut state);
     drop(state);
+    if table.bulk_linker.prepare_batch(table) {
+        return Progress::Advanced;
+    }
+    let rows = table
+        .bulk_linker
+        .take_candidates(table, |state| take_batch(table, state));
+    let batch = Vec::from_iter(rows.iter().map(|&(slot, _)| slot));
 
     let mut graph = table.pin_graph();
-    for &slot in &batch {
-        let is_anchored = graph.link_node(slot);
+    for (slot, candidates) in rows {
+        let is_anchored = graph.link_node(slot, &candidates);
         if table.slots.mark_linked(slot) && !is_anchored {
             add_entry_point(table, &mut table.state.lock(), slot);
             graph = table.pin_graph();
@@ -47,8 +52,16 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
     Progress::Advanced
 }
 
+/// Concurrent batches on an empty graph would each start a component of their own.
+fn is_first_batch_running(state: &TableState) -> bool {
+    state.entry_points.get_slots().is_empty() && !state.linking_slots.is_empty()
+}
+
 /// Rows that were removed while queued, as frequently replaced items are, are never linked.
 fn take_batch(table: &Table, state: &mut TableState) -> Vec<u32> {
+    if is_first_batch_running(state) {
+        return Vec::new();
+    }
     let count = state.link_queue.len().min(BATCH_SIZE);
     let mut batch: Vec<u32> = state.link_queue.drain(..count).collect();
     if state.link_queue.is_empty() {

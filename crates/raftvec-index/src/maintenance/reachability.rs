@@ -12,8 +12,10 @@ use crate::table::{Table, TableState};
 
 /// All nodes with at most this many incoming edges are checked.
 const MAX_CHECKED_IN_DEGREE: u8 = 4;
-/// Of the other nodes, one in this many is checked.
-const SAMPLING_INTERVAL: u32 = 32;
+/// Of the other nodes, at most one in this many is checked.
+const MIN_SAMPLING_INTERVAL: u32 = 32;
+/// The sample is large enough to reach most clusters that deserve an entry point.
+const SAMPLES_PER_ENTRY_POINT: usize = 4;
 /// A check is due when the changes since the last one reach the node count divided by this, and it
 /// advances by this many slots per change. Its cost per write is then constant, also after a load.
 const SLOTS_PER_CHANGE: u64 = 3;
@@ -66,9 +68,11 @@ impl ReachabilityCheck {
 
     fn check_nodes(&mut self, table: &Table) -> bool {
         let max_entry_point_count = 2 * self.in_degrees.len().isqrt();
+        let sample_size = SAMPLES_PER_ENTRY_POINT * max_entry_point_count;
+        let interval = MIN_SAMPLING_INTERVAL.max((self.in_degrees.len() / sample_size) as u32);
         process_within_budget(&mut self.unchecked_slots, |slot| {
             let is_checked = self.in_degrees[slot as usize] <= MAX_CHECKED_IN_DEGREE
-                || slot.is_multiple_of(SAMPLING_INTERVAL);
+                || slot.is_multiple_of(interval);
             if !is_checked || !table.slots.is_linked(slot) {
                 return 1;
             }

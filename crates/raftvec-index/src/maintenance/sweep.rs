@@ -140,6 +140,9 @@ impl Sweep {
     fn finish_phase(&mut self, table: &Table) -> Progress {
         let deleted = &*self.deleted;
         let indexes = 0..deleted.slots.len() as u32;
+        if matches!(self.phase, Phase::Drain) {
+            table.bulk_linker.remove_slots(table, &deleted.set);
+        }
         let mut state = table.state.lock();
         (self.phase, self.remaining) = match self.phase {
             Phase::Mark(_) => {

@@ -8,6 +8,7 @@ mod data;
 mod file;
 mod fixture;
 mod incremental;
+mod linking;
 mod recall;
 mod scan;
 mod store;
