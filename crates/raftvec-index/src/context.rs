@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub save_history: Mutex<SaveHistory>,
     /// Sum of the tenants' unlinked rows.
     pub unlinked_count: AtomicU64,
+    /// Sum of the tenants' dead slots beyond those that sweeps leave while they keep up.
+    pub overdue_count: AtomicU64,
     /// Rows linked since the index was created or loaded.
     pub link_count: AtomicU64,
     /// `link_count` at the start of the last completed save.
@@ -35,6 +37,7 @@ impl Context {
             next_table_id: AtomicU64::new(0),
             save_history: Mutex::default(),
             unlinked_count: AtomicU64::new(0),
+            overdue_count: AtomicU64::new(0),
             link_count: AtomicU64::new(0),
             saved_link_count: AtomicU64::new(0),
         }

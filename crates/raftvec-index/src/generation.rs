@@ -251,6 +251,12 @@ impl GenerationIndex {
         self.context.unlinked_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the number of unlinked rows plus the dead slots by which sweeps are behind, as they
+    /// are while a long save holds its capture. It takes constant time.
+    pub fn get_backlog_count(&self) -> u64 {
+        self.get_unlinked_count() + self.context.overdue_count.load(Ordering::Relaxed)
+    }
+
     /// Returns the number of the tenant's rows that were loaded or appended, and not removed.
     pub fn get_row_count(&self, tenant: u32) -> u64 {
         self.get_tenant(tenant)

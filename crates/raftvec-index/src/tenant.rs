@@ -1,13 +1,13 @@
 //! One tenant's index: a table, or two while a migration replaces one with the other.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
 use crate::RowSource;
 use crate::file::copy_loaded_block;
-use crate::maintenance::{Maintenance, Progress};
+use crate::maintenance::{Maintenance, Progress, count_overdue_slots};
 use crate::table::Table;
 
 /// Every row of the tenant is in at least one of these.
@@ -36,16 +36,19 @@ struct TenantState {
     row_count: u64,
     /// This tenant's part of `Context::unlinked_count`.
     published_unlinked_count: u64,
+    /// This tenant's part of `Context::overdue_count`.
+    published_overdue_count: u64,
     is_removed: bool,
 }
 
 impl TenantState {
-    fn publish_unlinked_count(&mut self) {
+    fn publish_backlog(&mut self) {
         let current = self.tables.current.state.lock();
         let (mut count, live_count) = (
             current.get_unlinked_count() as u64,
             current.get_live_count() as u64,
         );
+        let mut overdue_count = count_overdue_slots(&current) as u64;
         drop(current);
         if let Some(previous) = &self.tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);
@@ -57,16 +60,26 @@ impl TenantState {
             count += uncopied_count.min(backlog_share);
         }
         if self.is_removed {
-            count = 0;
+            (count, overdue_count) = (0, 0);
         }
-        let difference =
-            count.wrapping_sub(std::mem::replace(&mut self.published_unlinked_count, count));
-        self.tables
-            .current
-            .context
-            .unlinked_count
-            .fetch_add(difference, Ordering::Relaxed);
+        let context = &self.tables.current.context;
+        update_total(
+            &context.unlinked_count,
+            &mut self.published_unlinked_count,
+            count,
+        );
+        update_total(
+            &context.overdue_count,
+            &mut self.published_overdue_count,
+            overdue_count,
+        );
     }
+}
+
+/// Sets `summand`, which is a part of `total`, to `value`.
+fn update_total(total: &AtomicU64, summand: &mut u64, value: u64) {
+    let difference = value.wrapping_sub(std::mem::replace(summand, value));
+    total.fetch_add(difference, Ordering::Relaxed);
 }
 
 impl Tenant {
@@ -75,9 +88,10 @@ impl Tenant {
             tables,
             row_count,
             published_unlinked_count: 0,
+            published_overdue_count: 0,
             is_removed: false,
         };
-        state.publish_unlinked_count();
+        state.publish_backlog();
         Self {
             maintenance: Maintenance::default(),
             state: Mutex::new(state),
@@ -102,7 +116,7 @@ impl Tenant {
             if Arc::ptr_eq(&table, &state.tables.current) {
                 table.append_records(&records);
                 state.row_count += rows.len() as u64;
-                return state.publish_unlinked_count();
+                return state.publish_backlog();
             }
         }
     }
@@ -121,7 +135,7 @@ impl Tenant {
     pub fn mark_removed(&self) {
         let mut state = self.state.lock();
         state.is_removed = true;
-        state.publish_unlinked_count();
+        state.publish_backlog();
     }
 
     pub fn replace_table(&self, table: Table) {
@@ -155,7 +169,7 @@ impl Tenant {
             return Progress::Advanced;
         }
         let progress = self.maintenance.run_steps(self, rows);
-        self.state.lock().publish_unlinked_count();
+        self.state.lock().publish_backlog();
         progress
     }
 }

@@ -73,13 +73,14 @@ impl Replica {
                 .is_some_and(|instance| instance.are_follower_disks_full())
     }
 
-    /// On a leader, returns the greatest [`crate::StateMachine::get_pending_work_count`] among the
-    /// followers that respond.
-    pub fn get_follower_pending_work_count(&self) -> u64 {
+    /// On a leader, returns the greatest [`crate::StateMachine::get_pending_work_count`] of this
+    /// replica and the followers that respond.
+    pub fn get_max_pending_work_count(&self) -> u64 {
         let instance = self.group.instance.load();
-        instance.as_ref().map_or(0, |instance| {
-            instance.followers.get_max_pending_work_count()
-        })
+        let followers = instance.as_ref().map(|instance| &instance.followers);
+        let follower_count =
+            followers.map_or(0, |followers| followers.get_max_pending_work_count());
+        follower_count.max(self.group.state_machine.get_pending_work_count())
     }
 
     /// Saves a snapshot, trims the log, and returns the snapshot's log index.

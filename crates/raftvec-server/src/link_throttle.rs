@@ -14,8 +14,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DELAY: Duration = Duration::from_secs(2);
 /// After this long without a write, the next one measures the backlog anew.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_secs(10);
-/// A follower's backlog never lowers the write rate below one vector per this interval.
-const MAX_FOLLOWER_DELAY_PER_VECTOR: Duration = Duration::from_micros(200);
+/// The slowest replica never lowers the write rate below one vector per this interval.
+const MAX_REPLICA_DELAY_PER_VECTOR: Duration = Duration::from_micros(200);
 
 /// The vectors that a write adds.
 #[derive(Clone, Copy, Default)]
@@ -30,8 +30,8 @@ pub struct VectorLoad {
 pub struct LinkThrottle {
     threshold: Mutex<Option<Threshold>>,
     queue: WaitQueue,
-    /// When the last write that waits for a follower is admitted at the latest.
-    follower_deadline: parking_lot::Mutex<Instant>,
+    /// When the last write that waits for the slowest replica is admitted at the latest.
+    replica_deadline: parking_lot::Mutex<Instant>,
 }
 
 impl Default for LinkThrottle {
@@ -39,7 +39,7 @@ impl Default for LinkThrottle {
         Self {
             threshold: Mutex::default(),
             queue: WaitQueue::new(MAX_DELAY),
-            follower_deadline: Instant::now().into(),
+            replica_deadline: Instant::now().into(),
         }
     }
 }
@@ -51,11 +51,13 @@ struct Threshold {
 
 impl LinkThrottle {
     /// Waits until `load` may be written. Refuses it if the local backlog delays it by [`MAX_DELAY`].
+    ///
+    /// `get_max_backlog_count` covers all replicas, and also counts dead slots that wait for a sweep.
     pub async fn admit_write(
         &self,
         load: VectorLoad,
         get_unlinked_count: impl Fn() -> u64,
-        get_follower_unlinked_count: impl Fn() -> u64,
+        get_max_backlog_count: impl Fn() -> u64,
     ) -> Result<()> {
         let Some(limit) = UNLINKED_VALUE_LIMIT.checked_div(load.max_dimension) else {
             return Ok(());
@@ -64,25 +66,25 @@ impl LinkThrottle {
             self.wait_for_linking(load, limit, get_unlinked_count)
                 .await?;
         }
-        let is_follower_behind = || get_follower_unlinked_count() > limit;
-        if is_follower_behind() {
-            self.wait_for_followers(load, is_follower_behind).await;
+        let is_replica_behind = || get_max_backlog_count() > limit;
+        if is_replica_behind() {
+            self.wait_for_replicas(load, is_replica_behind).await;
         }
         Ok(())
     }
 
-    /// A slow follower delays writes but never causes a refusal, because a majority does not need it.
-    async fn wait_for_followers(&self, load: VectorLoad, is_follower_behind: impl Fn() -> bool) {
+    /// A slow follower or save delays writes but never causes a refusal, because commits need neither.
+    async fn wait_for_replicas(&self, load: VectorLoad, is_replica_behind: impl Fn() -> bool) {
         let deadline = {
-            let (mut deadline, now) = (self.follower_deadline.lock(), Instant::now());
-            let delay = MAX_FOLLOWER_DELAY_PER_VECTOR.mul_f64(load.vector_count as f64);
+            let (mut deadline, now) = (self.replica_deadline.lock(), Instant::now());
+            let delay = MAX_REPLICA_DELAY_PER_VECTOR.mul_f64(load.vector_count as f64);
             *deadline = (now.max(*deadline) + delay).min(now + MAX_DELAY);
             *deadline
         };
         while Instant::now() + POLL_INTERVAL <= deadline {
             sleep(POLL_INTERVAL).await;
-            if !is_follower_behind() {
-                *self.follower_deadline.lock() = Instant::now();
+            if !is_replica_behind() {
+                *self.replica_deadline.lock() = Instant::now();
                 return;
             }
         }

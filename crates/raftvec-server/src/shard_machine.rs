@@ -71,7 +71,7 @@ impl StateMachine for ShardMachine {
     }
 
     fn get_pending_work_count(&self) -> u64 {
-        self.shard.get_unlinked_count()
+        self.shard.get_index_backlog_count()
     }
 
     fn get_digests(&self) -> Vec<(u64, u64)> {

@@ -71,7 +71,7 @@ impl ShardService {
             .admit_write(
                 measure_vector_load(&request),
                 || machine.shard.get_unlinked_count(),
-                || shard.replica.get_follower_pending_work_count(),
+                || shard.replica.get_max_pending_work_count(),
             )
             .await?;
         propose_command(&shard, shard_command::Kind::Write(request)).await

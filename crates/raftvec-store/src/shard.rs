@@ -276,6 +276,15 @@ impl Shard {
             .sum()
     }
 
+    /// Returns the unlinked vectors plus the dead index slots that are overdue, in constant time.
+    pub fn get_index_backlog_count(&self) -> u64 {
+        let view = self.published_view.load();
+        let generations = view.generations.iter();
+        generations
+            .map(|generation| generation.index.get_backlog_count())
+            .sum()
+    }
+
     /// Returns the log index of the last applied entry.
     pub fn get_applied_index(&self) -> u64 {
         self.published_view.load().applied_index

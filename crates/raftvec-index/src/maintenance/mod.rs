@@ -18,6 +18,7 @@ use measurement::Measurement;
 use migration::Migration;
 use parking_lot::Mutex;
 use reachability::ReachabilityCheck;
+pub(crate) use sweep::count_overdue_slots;
 use sweep::{Sweep, SweepStep};
 
 use crate::RowSource;

@@ -173,6 +173,12 @@ impl Sweep {
     }
 }
 
+/// Returns the number of dead slots beyond those of one running and one due sweep.
+pub(crate) fn count_overdue_slots(state: &TableState) -> usize {
+    let expected_count = 2 * state.slot_count as usize / SLOTS_PER_DEAD_SLOT;
+    state.get_dead_count().saturating_sub(expected_count)
+}
+
 fn start_grace_periods(state: &mut TableState) -> Vec<GracePeriod> {
     vec![
         state.pin.start_grace_period(),

@@ -194,3 +194,17 @@ fn slots_are_bounded_when_replacements_outrun_linking() {
     fixture.assert_graph_is_connected();
     fixture.assert_recall(&generator.sample_clustered(100), 10, None);
 }
+
+#[test]
+fn slots_that_a_capture_keeps_from_the_sweep_count_as_backlog() {
+    let mut generator = Generator::new(8, 1);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(4000));
+    let capture = fixture.index.capture(POSITION);
+    fixture.remove_rows(0..1000);
+    fixture.append_vectors(generator.sample_clustered(1000));
+    fixture.finish_maintenance();
+    assert_eq!(fixture.index.get_backlog_count(), 500);
+    drop(capture);
+    fixture.finish_maintenance();
+    assert_eq!(fixture.index.get_backlog_count(), 0);
+}
