@@ -79,3 +79,9 @@ def test_status_details_hold_the_error(api, stubs, collection):
     assert failure.value.code() == grpc.StatusCode.INVALID_ARGUMENT
     assert error.code == api.ERROR_CODE_INVALID_ARGUMENT
     assert "dimension" in error.message
+
+
+def test_uuid_that_http_could_not_address_is_refused(api, stubs, collection):
+    upsert = {"items": [{"id": {"text": 32 * "A"}, "vectors": [pack_vector(1, 0)]}]}
+    with pytest.raises(grpc.RpcError, match="aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa"):
+        stubs[0].Write(api.WriteRequest(target={"collection": collection}, upsert=upsert))

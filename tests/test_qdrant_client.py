@@ -27,7 +27,7 @@ def build_point(number):
     payload = {
         "color": ["red", "green", "blue"][number % 3],
         "tags": list(range(number % 4)),
-        "meta": {"price": number / 2, "stock": number},
+        "meta": {"price": number / 2, "stock": number, "weights": VECTORS[number]},
     }
     return models.PointStruct(id=number, vector=VECTORS[number], payload=payload)
 
@@ -86,14 +86,14 @@ def test_queries(pair):
     for diversity in [0, 0.3, 0.9]:
         mmr = models.Mmr(diversity=diversity, candidates_limit=50)
         pair.assert_same_hits(query=models.NearestQuery(nearest=QUERY_VECTOR, mmr=mmr))
+    pair.assert_same_hits(query=models.NearestQuery(nearest=QUERY_VECTOR, mmr={}), offset=4)
     requests = [models.QueryRequest(query=vector, with_payload=True) for vector in VECTORS[:5]]
     for actual, expected in zip(*pair.call("query_batch_points", requests=requests), strict=True):
         assert_same_points(actual.points, expected.points)
 
 
 def test_query_without_a_vector_lists_items_in_id_order(pair):
-    for result in pair.call("query_points", query_filter=IS_RED, limit=3, offset=1):
-        assert [point.id for point in result.points] == [3, 6, 9]
+    pair.assert_same_hits(query_filter=IS_RED, limit=3, offset=1)
 
 
 def test_payload_indexes_are_listed_and_change_no_result(pair, qdrant, collection):
@@ -112,7 +112,7 @@ def test_payload_indexes_are_listed_and_change_no_result(pair, qdrant, collectio
 
 def test_payload_edits_and_deletes(pair):
     for method, arguments in [
-        ("set_payload", {"payload": {"color": "red", "new": [1]}, "points": [1, 2]}),
+        ("set_payload", {"payload": {"color": "red", "new": QUERY_VECTOR}, "points": [1, 2]}),
         ("set_payload", {"payload": {"stock": 0}, "key": "meta", "points": IS_RED}),
         ("overwrite_payload", {"payload": {"only": True}, "points": [3, 4]}),
         ("delete_payload", {"keys": ["tags", "meta.price"], "points": IS_RED}),

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{HttpError, HttpResult};
-use crate::json::{ShardKey, parse_json};
+use crate::json::ShardKey;
+use crate::json::body::JsonBody;
 use crate::offload::run_by_size;
 
 const SESSION_HEADER: &str = "x-raftvec-session";
@@ -56,12 +57,12 @@ struct QueryParameters {
 /// One HTTP request. Routes reach the cluster only through its methods, which check the API key.
 pub(crate) struct Context {
     pub path: PathParameters,
+    pub body: JsonBody,
     state: Arc<RouterState>,
     caller: Caller,
     session: Session,
     header_tenant: Option<String>,
     write_id: Option<WriteId>,
-    body: Bytes,
     start_time: Instant,
 }
 
@@ -91,7 +92,7 @@ impl FromRequest<Arc<RouterState>> for Context {
             state: state.clone(),
             caller,
             path,
-            body,
+            body: JsonBody::new(body),
             start_time,
         })
     }
@@ -105,7 +106,7 @@ impl Context {
     }
 
     pub fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
-        parse_json(&self.body)
+        self.body.parse()
     }
 
     /// Runs `convert` on a request whose body may be large.
@@ -113,7 +114,7 @@ impl Context {
         self,
         convert: fn(&Self) -> Result<T>,
     ) -> Result<(Self, T)> {
-        run_by_size(self.body.len(), move || {
+        run_by_size(self.body.text.len(), move || {
             convert(&self).map(|value| (self, value))
         })
         .await

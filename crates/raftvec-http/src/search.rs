@@ -20,6 +20,7 @@ use crate::offload::run_by_size;
 
 const DEFAULT_LIMIT: u32 = 10;
 const DEFAULT_DIVERSITY: f32 = 0.5;
+const SCORE_WITHOUT_QUERY: f32 = 1.0;
 
 /// The body of `points/query`, and of the older `points/search`.
 #[derive(Deserialize)]
@@ -90,7 +91,11 @@ enum Origin {
     },
 }
 
-fn parse_query(query: &RawValue, using: Option<String>) -> Result<(Origin, Option<Mmr>)> {
+fn parse_query(
+    context: &Context,
+    query: &RawValue,
+    using: Option<String>,
+) -> Result<(Origin, Option<Mmr>)> {
     let NearestQuery { nearest, name, mmr } = if query.get().starts_with('{') {
         parse_json(query.get().as_bytes())?
     } else {
@@ -111,7 +116,7 @@ fn parse_query(query: &RawValue, using: Option<String>) -> Result<(Origin, Optio
         let PointId(id) = parse_json(nearest.get().as_bytes())?;
         Origin::Item { id, generation }
     } else {
-        Origin::Vector(parse_vector(generation, nearest)?)
+        Origin::Vector(parse_vector(generation, context.body.expand(nearest))?)
     };
     Ok((origin, mmr))
 }
@@ -147,7 +152,9 @@ impl Search {
                 "limit {limit} plus offset {offset} exceeds {MAX_K}"
             )));
         }
-        let query = body.query.map(|query| parse_query(query, body.using));
+        let query = body
+            .query
+            .map(|query| parse_query(context, query, body.using));
         let (origin, mmr) = query
             .transpose()
             .map_err(|error| error.add_context("query"))?
@@ -170,11 +177,14 @@ impl Search {
 
     /// Returns the number of items that the search reads.
     pub fn get_candidate_count(&self) -> u32 {
-        let limit = self.mmr.and_then(|mmr| mmr.candidates_limit);
-        limit.map_or(self.hit_count, NonZeroU32::get)
+        let limit = self.hit_count - self.offset;
+        self.mmr.map_or(self.hit_count, |mmr| {
+            mmr.candidates_limit.map_or(limit, NonZeroU32::get)
+        })
     }
 
     pub async fn execute(mut self) -> Result<SearchResult> {
+        self.selection.check_generations(&self.session).await?;
         let (hits, generation) = match self.origin.take() {
             Some(origin) => {
                 let result = self.find_nearest(origin).await?;
@@ -255,7 +265,7 @@ impl Search {
             let page = self.session.scroll(scroll).await?;
             hits.extend(page.items.into_iter().map(|item| Hit {
                 item: Some(item),
-                score: 0.0,
+                score: SCORE_WITHOUT_QUERY,
             }));
             if page.next_id.is_none() || hits.len() == self.hit_count as usize {
                 return Ok(hits);

@@ -3,6 +3,7 @@
 //! Request types deny unknown fields. A Qdrant field that only tunes speed is declared as
 //! [`Ignored`], and one that would change a result as [`Unsupported`].
 
+pub mod body;
 pub mod bounded;
 pub mod filter;
 pub mod generation;

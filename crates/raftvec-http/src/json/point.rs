@@ -11,6 +11,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::body::JsonBody;
 use super::bounded::BoundedList;
 use super::{PointId, describe_mismatch};
 
@@ -24,18 +25,22 @@ pub struct Point<'a> {
 }
 
 impl Point<'_> {
-    pub fn into_item(self) -> Result<Item> {
+    pub fn into_item(self, body: &JsonBody) -> Result<Item> {
         Ok(Item {
-            vectors: parse_item_vectors(&self.id.0, self.vector)?,
+            vectors: parse_item_vectors(body, &self.id.0, self.vector)?,
             id: Some(self.id.0),
-            payload: self.payload.map(copy_payload).unwrap_or_default(),
+            payload: self
+                .payload
+                .map(|json| copy_payload(body, json))
+                .unwrap_or_default(),
             version: 0,
         })
     }
 }
 
-pub fn copy_payload(json: &RawValue) -> Bytes {
-    Bytes::copy_from_slice(json.get().as_bytes())
+/// The validation of the write checks the payload's syntax.
+pub fn copy_payload(body: &JsonBody, json: &RawValue) -> Bytes {
+    Bytes::copy_from_slice(body.expand(json))
 }
 
 #[derive(Deserialize)]
@@ -47,9 +52,9 @@ pub struct PointVectors<'a> {
 }
 
 impl PointVectors<'_> {
-    pub fn into_item_vectors(self) -> Result<ItemVectors> {
+    pub fn into_item_vectors(self, body: &JsonBody) -> Result<ItemVectors> {
         Ok(ItemVectors {
-            vectors: parse_item_vectors(&self.id.0, self.vector)?,
+            vectors: parse_item_vectors(body, &self.id.0, self.vector)?,
             id: Some(self.id.0),
         })
     }
@@ -66,7 +71,7 @@ pub struct PointBatch<'a> {
 }
 
 impl PointBatch<'_> {
-    pub fn into_items(self) -> Result<Vec<Item>> {
+    pub fn into_items(self, body: &JsonBody) -> Result<Vec<Item>> {
         let mut items = Vec::from_iter(self.ids.into_iter().map(|id| Item {
             id: Some(id.0),
             ..Item::default()
@@ -74,21 +79,28 @@ impl PointBatch<'_> {
         for (generation, column) in split_by_generation(self.vectors)? {
             let BoundedList::<&RawValue>(vectors) =
                 serde_json::from_str(column.get()).map_err(|_| {
-                    Error::invalid_argument(describe_mismatch(column, "a list of vectors"))
-                        .add_context("batch.vectors")
+                    Error::invalid_argument(describe_mismatch(
+                        String::from_utf8_lossy(body.expand(column)),
+                        "a list of vectors",
+                    ))
+                    .add_context("batch.vectors")
                 })?;
             check_column_length("batch.vectors", vectors.len(), items.len())?;
             for (item, vector) in items.iter_mut().zip(vectors) {
-                let vector = parse_vector(generation.clone(), vector).map_err(|error| {
-                    error.add_context(format_args!("id {}", item.id.clone().unwrap_or_default()))
-                })?;
+                let vector =
+                    parse_vector(generation.clone(), body.expand(vector)).map_err(|error| {
+                        error
+                            .add_context(format_args!("id {}", item.id.clone().unwrap_or_default()))
+                    })?;
                 item.vectors.push(vector);
             }
         }
         if let Some(BoundedList(payloads)) = self.payloads {
             check_column_length("batch.payloads", payloads.len(), items.len())?;
             for (item, payload) in items.iter_mut().zip(payloads) {
-                item.payload = payload.map(copy_payload).unwrap_or_default();
+                item.payload = payload
+                    .map(|json| copy_payload(body, json))
+                    .unwrap_or_default();
             }
         }
         Ok(items)
@@ -114,14 +126,14 @@ pub struct BackfillPoint<'a> {
 }
 
 impl BackfillPoint<'_> {
-    pub fn into_vectors(self) -> Result<impl Iterator<Item = BackfillVector>> {
+    pub fn into_vectors(self, body: &JsonBody) -> Result<impl Iterator<Item = BackfillVector>> {
         let PointId(id) = self.id;
         let version = self.version.ok_or_else(|| {
             Error::invalid_argument(format!(
                 "id {id}: version is missing; send the version that was returned with the payload that you embedded"
             ))
         })?;
-        let vectors = parse_item_vectors(&id, self.vector)?;
+        let vectors = parse_item_vectors(body, &id, self.vector)?;
         Ok(vectors.into_iter().map(move |vector| BackfillVector {
             id: Some(id.clone()),
             version,
@@ -130,12 +142,12 @@ impl BackfillPoint<'_> {
     }
 }
 
-fn parse_item_vectors(id: &ItemId, json: &RawValue) -> Result<Vec<Vector>> {
+fn parse_item_vectors(body: &JsonBody, id: &ItemId, json: &RawValue) -> Result<Vec<Vector>> {
     split_by_generation(json)
         .and_then(|entries| {
             entries
                 .into_iter()
-                .map(|(generation, values)| parse_vector(generation, values))
+                .map(|(generation, values)| parse_vector(generation, body.expand(values)))
                 .collect()
         })
         .map_err(|error| error.add_context(format_args!("id {id}")))
@@ -166,7 +178,7 @@ fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> {
 }
 
 /// Parses a list of numbers straight into packed float32 values.
-pub fn parse_vector(generation: String, json: &RawValue) -> Result<Vector> {
+pub fn parse_vector(generation: String, json: &[u8]) -> Result<Vector> {
     match pack_numbers(json) {
         Ok(values) => Ok(Vector { generation, values }),
         Err(message) => Err(Error::invalid_argument(format!(
@@ -175,29 +187,34 @@ pub fn parse_vector(generation: String, json: &RawValue) -> Result<Vector> {
     }
 }
 
-fn pack_numbers(json: &RawValue) -> Result<Bytes, String> {
+fn pack_numbers(json: &[u8]) -> Result<Bytes, String> {
     let mut rest = json
-        .get()
-        .strip_prefix('[')
-        .map(str::trim_ascii_start)
-        .filter(|rest| !rest.starts_with(']'))
-        .ok_or_else(|| describe_mismatch(json, "a non-empty list of numbers"))?;
+        .strip_prefix(b"[")
+        .map(<[u8]>::trim_ascii_start)
+        .filter(|rest| !rest.starts_with(b"]"))
+        .ok_or_else(|| {
+            describe_mismatch(String::from_utf8_lossy(json), "a non-empty list of numbers")
+        })?;
     let mut values = [[0; size_of::<f32>()]; MAX_DIMENSION];
     for index in 0..MAX_DIMENSION {
-        let number = fast_float2::parse_partial::<f32, _>(rest).ok();
-        let Some((value, length)) = number.filter(|(value, _)| value.is_finite()) else {
-            let element = rest.split([',', ']']).next().unwrap_or(rest);
-            return Err(format!(
-                "index {index}: {}",
-                describe_mismatch(element, "a finite float32")
-            ));
+        let describe_element = || {
+            let element = rest
+                .split(|byte| b",]".contains(byte))
+                .next()
+                .unwrap_or(rest);
+            let mismatch = describe_mismatch(String::from_utf8_lossy(element), "a finite float32");
+            format!("index {index}: {mismatch}")
         };
+        let number = fast_float2::parse_partial::<f32, _>(rest).ok();
+        let (value, length) = number
+            .filter(|(value, _)| value.is_finite())
+            .ok_or_else(describe_element)?;
         values[index] = value.to_le_bytes();
-        // A `RawValue` is well formed, so a comma or the closing bracket follows each number.
-        rest = rest[length..].trim_ascii_start()[1..].trim_ascii_start();
-        if rest.is_empty() {
-            return Ok(Bytes::copy_from_slice(values[..=index].as_flattened()));
-        }
+        rest = match rest[length..].trim_ascii_start() {
+            [b',', rest @ ..] => rest.trim_ascii_start(),
+            b"]" => return Ok(Bytes::copy_from_slice(values[..=index].as_flattened())),
+            _ => return Err(describe_element()),
+        };
     }
     Err(format!("dimension exceeds the limit of {MAX_DIMENSION}"))
 }
@@ -207,8 +224,7 @@ mod tests {
     use super::*;
 
     fn parse_text(text: &str) -> Result<Vec<f32>> {
-        let json = serde_json::from_str(text).unwrap();
-        parse_vector(String::new(), json).map(|vector| vector.to_floats())
+        parse_vector(String::new(), text.as_bytes()).map(|vector| vector.to_floats())
     }
 
     #[test]
@@ -238,6 +254,11 @@ mod tests {
             r#"["1,2"]"#,
             r#""[1]""#,
             "[null]",
+            "[0.5 0.5]",
+            "[0.5,]",
+            "[0.5,,0.5]",
+            "[0.5.5]",
+            "[0.5, NaN]",
             "[true]",
             "[1e39]",
             r#"{"indices":[1]}"#,

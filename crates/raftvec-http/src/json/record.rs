@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use raftvec_api::{Hit, Item, ItemPage, Projection, Vector};
+use raftvec_api::{Describe, Error, Hit, Item, ItemPage, Projection, Result, Vector};
+use raftvec_client::Session;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -52,6 +53,26 @@ impl Selection {
                 }),
             ),
             vectors: with_vector.map_or(VectorSelector::All(false), |selector| selector.0),
+        }
+    }
+
+    /// Refuses a misspelled name in `with_vector`, which would look like items without that vector.
+    pub async fn check_generations(&self, session: &Session) -> Result<()> {
+        let VectorSelector::Generations(names) = &self.vectors else {
+            return Ok(());
+        };
+        let generations = Box::pin(session.describe(Describe::default()))
+            .await?
+            .generations;
+        let specs = generations.iter().flat_map(|status| &status.spec);
+        match names
+            .iter()
+            .find(|name| specs.clone().all(|spec| spec.name != **name))
+        {
+            Some(name) => Err(Error::not_found(format!(
+                "with_vector: generation {name:?} does not exist"
+            ))),
+            None => Ok(()),
         }
     }
 

@@ -35,6 +35,9 @@ struct CreateBody {
     metadata: UnsupportedEntries,
     write_consistency_factor: Ignored,
     on_disk_payload: Ignored,
+    payload: Ignored,
+    id_tracker: Ignored,
+    rescoring_strategy: Ignored,
     hnsw_config: Ignored,
     wal_config: Ignored,
     optimizers_config: Ignored,
@@ -155,13 +158,14 @@ fn format_config(spec: &CollectionSpec, description: &Description) -> Value {
             "replication_factor": spec.replication_factor,
             "write_consistency_factor": spec.replication_factor / 2 + 1,
         },
-        // Qdrant's clients require these fields. raftvec has no such settings.
-        "hnsw_config": {"m": 0, "ef_construct": 0, "full_scan_threshold": 0},
+        // Qdrant's clients require these fields. raftvec has no such settings, so each has the
+        // lowest value that Qdrant's schema allows.
+        "hnsw_config": {"m": 0, "ef_construct": 4, "full_scan_threshold": 0},
         "optimizer_config": {
             "default_segment_number": 0,
             "flush_interval_sec": 0,
             "deleted_threshold": 0.0,
-            "vacuum_min_vector_number": 0,
+            "vacuum_min_vector_number": 100,
         },
     })
 }

@@ -28,6 +28,8 @@ struct RetrieveBody {
 pub async fn retrieve_points(context: Context) -> HttpResult {
     let body: RetrieveBody = context.parse_body()?;
     let selection = Selection::new(body.with_payload, body.with_vector, true);
+    let session = context.get_session(body.shard_key)?;
+    selection.check_generations(&session).await?;
     let mut seen_ids = HashSet::new();
     let distinct_ids = body
         .ids
@@ -35,10 +37,7 @@ pub async fn retrieve_points(context: Context) -> HttpResult {
         .map(ItemId::from)
         .filter(|id| seen_ids.insert(id.clone()))
         .collect();
-    let items = context
-        .get_session(body.shard_key)?
-        .get(distinct_ids, selection.to_projection())
-        .await?;
+    let items = session.get(distinct_ids, selection.to_projection()).await?;
     let records = Vec::from_iter(items.into_iter().map(|item| selection.format_item(item)));
     context
         .build_large_response(measure_records(&records), records)
@@ -81,13 +80,15 @@ struct ScrollBody {
 pub async fn scroll_points(context: Context) -> HttpResult {
     let body: ScrollBody = context.parse_body()?;
     let selection = Selection::new(body.with_payload, body.with_vector, true);
+    let session = context.get_session(body.shard_key)?;
+    selection.check_generations(&session).await?;
     let scroll = Scroll {
         start_id: body.offset.map(Into::into),
         limit: body.limit.unwrap_or(DEFAULT_SCROLL_LIMIT),
         filter: body.filter.map(Into::into),
         projection: Some(selection.to_projection()),
     };
-    let page = context.get_session(body.shard_key)?.scroll(scroll).await?;
+    let page = session.scroll(scroll).await?;
     let page = selection.format_page(page);
     context
         .build_large_response(measure_records(&page.points), page)

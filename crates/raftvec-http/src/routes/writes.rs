@@ -92,8 +92,11 @@ struct UpsertBody<'a> {
 fn parse_upsert(context: &Context) -> Result<ParsedWrite> {
     let body: UpsertBody = context.parse_body()?;
     let items = match (body.points, body.batch) {
-        (Some(points), None) => points.into_iter().map(Point::into_item).collect(),
-        (None, Some(batch)) => batch.into_items(),
+        (Some(points), None) => points
+            .into_iter()
+            .map(|point| point.into_item(&context.body))
+            .collect(),
+        (None, Some(batch)) => batch.into_items(&context.body),
         _ => Err(Error::invalid_argument(
             "the body must have either points or batch",
         )),
@@ -163,7 +166,10 @@ struct VectorUpdateBody<'a> {
 
 fn parse_vector_update(context: &Context) -> Result<ParsedWrite> {
     let body: VectorUpdateBody = context.parse_body()?;
-    let items = body.points.into_iter().map(PointVectors::into_item_vectors);
+    let items = body
+        .points
+        .into_iter()
+        .map(|point| point.into_item_vectors(&context.body));
     let update = UpdateVectors {
         items: items.collect::<Result<_>>()?,
         condition: body.update_filter.map(Into::into),
@@ -187,7 +193,7 @@ fn parse_backfill(context: &Context) -> Result<ParsedWrite> {
     let body: BackfillBody = context.parse_body()?;
     let mut vectors = Vec::new();
     for point in body.points {
-        vectors.extend(point.into_vectors()?);
+        vectors.extend(point.into_vectors(&context.body)?);
     }
     Ok((body.shard_key, Operation::Backfill(Backfill { vectors })))
 }

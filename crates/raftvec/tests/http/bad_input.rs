@@ -180,6 +180,13 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
     api.send(DELETE, deep_filter)
         .await
         .assert_error(400, &["recursion limit"]);
+    let malformed_payload = format!(r#"{{"a": [{}x]}}"#, "0.5, ".repeat(30));
+    api.send(
+        UPSERT,
+        format!(r#"{{"points": [{{"id": 9, "vector": [1, 1], "payload": {malformed_payload}}}]}}"#),
+    )
+    .await
+    .assert_error(400, &["id 9", "payload"]);
     let large_point = json!({"id": 9, "vector": [1, 1], "payload": {"text": "x".repeat(1 << 20)}});
     api.send(UPSERT, json!({"points": [large_point]}))
         .await
@@ -187,6 +194,9 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
     api.send("POST /collections/c/points/recommend", "")
         .await
         .assert_error(405, &["points/recommend", "not supported"]);
+    api.send(SCROLL, json!({"with_vector": ["v9"]}))
+        .await
+        .assert_error(404, &["with_vector", "v9"]);
     api.send("GET /aliases", "")
         .await
         .assert_error(404, &["/aliases", "not supported"]);
