@@ -29,7 +29,8 @@ pub(crate) const WIDTH_EXPONENT: i32 = 3;
 pub(crate) struct SearchEffort {
     /// See [`BeamSearch::expand_margin`](crate::graph::BeamSearch::expand_margin).
     pub margin: f32,
-    /// A lower limit on the width, in addition to that for the rank.
+    /// A lower limit on the width, in addition to that for the rank. A measurement sets none.
+    #[serde(skip)]
     pub min_width: f32,
     /// The mean width of the resulting beams.
     pub mean_width: f32,

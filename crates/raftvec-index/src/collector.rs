@@ -4,11 +4,13 @@ use std::collections::BinaryHeap;
 
 use ordered_float::OrderedFloat;
 
-use crate::graph::iter_set_bits;
-use crate::kernels::find_greater_values;
-use crate::query::{BATCH_LENGTH, EncodedQuery, Estimates, Precision};
-use crate::record::Record;
+use crate::kernels::visit_values_within;
+use crate::query::{EncodedQuery, Estimates, Precision};
+use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 use crate::slots::Slots;
+
+/// Enough for a typical query.
+const INITIAL_CAPACITY: usize = 32;
 
 /// What a [`Collector`] compares, and which slots it may keep.
 #[derive(Clone, Copy)]
@@ -35,18 +37,18 @@ impl Collector {
     pub fn new(k: usize) -> Self {
         Self {
             k,
-            upper_bounds: BinaryHeap::with_capacity(BATCH_LENGTH),
+            upper_bounds: BinaryHeap::with_capacity(INITIAL_CAPACITY),
             threshold: f32::INFINITY,
-            candidates: Vec::with_capacity(BATCH_LENGTH),
+            candidates: Vec::with_capacity(INITIAL_CAPACITY),
         }
     }
 
     /// Scans the searchable slots below `slot_count`.
     pub fn scan_table(&mut self, scan: Scan, slot_count: u32) {
-        scan.source
-            .visit_searchable(0..slot_count, |slots, records| {
-                self.scan_batch(scan, slots, records);
-            });
+        let mut estimates = Estimates::default();
+        scan.source.visit_searchable(0..slot_count, |batch| {
+            self.scan_batch(scan, batch, &mut estimates);
+        });
     }
 
     /// Like `scan_table`, for slots that need not be contiguous.
@@ -58,27 +60,28 @@ impl Collector {
             });
     }
 
-    /// Scans at most `BATCH_LENGTH` slots, whose records are `records`.
-    pub fn scan_batch(&mut self, scan: Scan, slots: &[u32], records: &[Record]) {
-        let mut estimates = Estimates::default();
+    /// Scans the slots of `batch`. `buffer` is overwritten.
+    pub fn scan_batch(&mut self, scan: Scan, batch: &RecordBatch, buffer: &mut Estimates) {
         scan.query
-            .estimate_distances(Precision::Full, records, &mut estimates);
-        self.offer_slots(scan, slots, &estimates);
+            .estimate_distances(Precision::Full, batch, buffer);
+        self.offer_slots(scan, batch.get_slots(), buffer);
     }
 
     #[inline(always)]
     fn offer_slots(&mut self, scan: Scan, slots: &[u32], estimates: &Estimates) {
         let Estimates { distances, errors } = estimates;
-        let lower_bounds = std::array::from_fn(|index| distances[index] - errors[index]);
-        // NaN is not greater, so a slot whose estimate overflowed is reranked.
-        let near_mask = !find_greater_values(&lower_bounds, self.threshold);
-        for index in iter_set_bits(near_mask).take_while(|&index| index < slots.len()) {
+        let mut lower_bounds = [0.0; BATCH_LENGTH];
+        for index in 0..BATCH_LENGTH {
+            lower_bounds[index] = distances[index] - errors[index];
+        }
+        // This includes NaN, so a slot whose estimate overflowed is reranked.
+        visit_values_within(&lower_bounds, slots.len(), self.threshold, |index| {
             if !self.is_beyond_threshold(lower_bounds[index]) && (scan.accepts)(slots[index]) {
                 let row = scan.source.get_row(slots[index]);
                 self.candidates.push((row, lower_bounds[index]));
                 self.add_upper_bound(distances[index] + errors[index]);
             }
-        }
+        });
     }
 
     fn is_beyond_threshold(&self, lower_bound: f32) -> bool {

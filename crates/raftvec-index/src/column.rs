@@ -1,5 +1,6 @@
 //! A growable array whose elements never move, so that readers need no lock.
 
+use std::marker::PhantomData;
 use std::ops::Range;
 use std::slice::ChunksExact;
 use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU32, AtomicU64, Ordering};
@@ -34,7 +35,7 @@ pub(crate) struct Column<T> {
     stride: usize,
     /// `directory` has the chunks of the slots below this.
     reserved_count: AtomicU32,
-    /// The address of each chunk.
+    /// For each chunk, the address that slot 0 would have if the chunk extended that far.
     directory: AtomicPtr<AtomicPtr<T>>,
     allocations: Mutex<Allocations<T>>,
 }
@@ -47,7 +48,7 @@ struct Allocations<T> {
 
 impl<T> Allocations<T> {
     /// Returns the directory that includes `chunk`.
-    fn add_chunk(&mut self, mut chunk: Chunk) -> &[AtomicPtr<T>] {
+    fn add_chunk(&mut self, mut chunk: Chunk, first_element_index: usize) -> &[AtomicPtr<T>] {
         let old = self.directories.last().map_or(&[][..], Vec::as_slice);
         if old.len() == self.chunks.len() {
             let addresses = old.iter().map(|address| address.load(Ordering::Relaxed));
@@ -56,7 +57,11 @@ impl<T> Allocations<T> {
             self.directories.push(new);
         }
         let directory = &self.directories[self.directories.len() - 1];
-        directory[self.chunks.len()].store(chunk.as_mut_ptr().cast(), Ordering::Relaxed);
+        let origin = chunk
+            .as_mut_ptr()
+            .cast::<T>()
+            .wrapping_sub(first_element_index);
+        directory[self.chunks.len()].store(origin, Ordering::Relaxed);
         self.chunks.push(chunk);
         directory
     }
@@ -64,7 +69,7 @@ impl<T> Allocations<T> {
 
 /// Returns the first slot of the chunk of `slot`.
 pub(crate) fn get_chunk_start(slot: u32) -> u32 {
-    get_chunk_slots(locate_slot(slot).0).start
+    get_chunk_slots(get_chunk_index(slot)).start
 }
 
 fn get_chunk_slots(chunk_index: usize) -> Range<u32> {
@@ -73,14 +78,40 @@ fn get_chunk_slots(chunk_index: usize) -> Range<u32> {
     start as u32..(start + slot_count) as u32
 }
 
-/// Returns the index of the chunk of `slot`, and the slot's index in that chunk.
+/// A chunk's index is the exponent and the first mantissa bits of its biased slots as floats.
 #[inline(always)]
-fn locate_slot(slot: u32) -> (usize, usize) {
-    let biased = slot as usize + SLOT_BIAS;
-    let size_bits = biased.ilog2() - CHUNKS_PER_SIZE.ilog2();
-    let size_index = (size_bits - FIRST_CHUNK_SLOT_COUNT.ilog2()) as usize;
-    let chunk_index = size_index * CHUNKS_PER_SIZE + (biased >> size_bits) - CHUNKS_PER_SIZE;
-    (chunk_index, biased & ((1 << size_bits) - 1))
+fn get_chunk_index(slot: u32) -> usize {
+    let shift = f64::MANTISSA_DIGITS - 1 - CHUNKS_PER_SIZE.ilog2();
+    let get_key = |slot: u32| ((i64::from(slot) + SLOT_BIAS as i64) as f64).to_bits() >> shift;
+    (get_key(slot) - get_key(0)) as usize
+}
+
+/// The slots of a column that were reserved at one time. Its fields stay in registers during a loop.
+pub(crate) struct ColumnView<'a, T> {
+    stride: usize,
+    reserved_count: u32,
+    directory: *const AtomicPtr<T>,
+    column: PhantomData<&'a Column<T>>,
+}
+
+impl<'a, T> ColumnView<'a, T> {
+    /// Returns the elements of a reserved slot.
+    #[inline(always)]
+    pub fn get(&self, slot: u32) -> &'a [T] {
+        // SAFETY: the chunk is aligned, initialized, contains this slot, and lives for `'a`.
+        unsafe { std::slice::from_raw_parts(self.get_address(slot), self.stride) }
+    }
+
+    #[inline(always)]
+    fn get_address(&self, slot: u32) -> *const T {
+        assert!(slot < self.reserved_count, "slot is not reserved");
+        // SAFETY: the directory was stored before `reserved_count`, so it has an entry for this
+        // chunk, and it lives for `'a`.
+        let origin = unsafe { &*self.directory.add(get_chunk_index(slot)) };
+        origin
+            .load(Ordering::Relaxed)
+            .wrapping_add(slot as usize * self.stride)
+    }
 }
 
 impl<T: Element> Column<T> {
@@ -110,30 +141,29 @@ impl<T: Element> Column<T> {
         while !is_reserved() {
             let slots = get_chunk_slots(allocations.chunks.len());
             let chunk = Chunk::new(slots.len(), self.get_bytes_per_slot());
-            let directory = allocations.add_chunk(chunk).as_ptr().cast_mut();
+            let directory = allocations
+                .add_chunk(chunk, slots.start as usize * self.stride)
+                .as_ptr()
+                .cast_mut();
             self.directory.store(directory, Ordering::Release);
             self.reserved_count.store(slots.end, Ordering::Release);
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_view(&self) -> ColumnView<'_, T> {
+        ColumnView {
+            reserved_count: self.reserved_count.load(Ordering::Acquire),
+            directory: self.directory.load(Ordering::Acquire),
+            stride: self.stride,
+            column: PhantomData,
         }
     }
 
     /// Returns the elements of a reserved slot.
     #[inline(always)]
     pub fn get(&self, slot: u32) -> &[T] {
-        // SAFETY: the chunk is aligned, initialized, contains this slot, and lives as long as self.
-        unsafe { std::slice::from_raw_parts(self.get_address(slot), self.stride) }
-    }
-
-    #[inline(always)]
-    fn get_address(&self, slot: u32) -> *const T {
-        let reserved_count = self.reserved_count.load(Ordering::Acquire);
-        assert!(slot < reserved_count, "slot is not reserved");
-        let (chunk_index, slot_index) = locate_slot(slot);
-        // SAFETY: the directory was stored before `reserved_count`, so it has an entry for this
-        // chunk, and it lives as long as self.
-        let chunk = unsafe { &*self.directory.load(Ordering::Acquire).add(chunk_index) };
-        chunk
-            .load(Ordering::Relaxed)
-            .wrapping_add(slot_index * self.stride)
+        self.get_view().get(slot)
     }
 
     /// Returns the reserved `slots` and their elements, one chunk at a time.
@@ -143,10 +173,11 @@ impl<T: Element> Column<T> {
     ) -> impl Iterator<Item = (Range<u32>, ChunksExact<'_, T>)> {
         std::iter::from_fn(move || {
             let start = slots.next()?;
-            slots.start = get_chunk_slots(locate_slot(start).0).end.min(slots.end);
+            slots.start = get_chunk_slots(get_chunk_index(start)).end.min(slots.end);
             let length = (slots.start - start) as usize * self.stride;
-            // SAFETY: as in `get`, for slots that are all in one chunk.
-            let elements = unsafe { std::slice::from_raw_parts(self.get_address(start), length) };
+            // SAFETY: as in `ColumnView::get`, for slots that are all in one chunk.
+            let elements =
+                unsafe { std::slice::from_raw_parts(self.get_view().get_address(start), length) };
             Some((start..slots.start, elements.chunks_exact(self.stride)))
         })
     }

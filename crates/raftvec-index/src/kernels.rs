@@ -8,7 +8,7 @@ mod x86;
 use std::sync::LazyLock;
 
 pub(crate) use dense::TILE_ROW_COUNT;
-pub(crate) use simd::{LANE_COUNT, Line, Simd, SimdOperation};
+pub(crate) use simd::{KEYS_PER_VECTOR, LANE_COUNT, Line, Simd, SimdOperation};
 
 const FLOAT_LANE_COUNT: usize = 16;
 /// The hardware prefetcher continues a longer sequence.
@@ -125,14 +125,25 @@ pub(crate) fn find_equal_words(words: &[u32; 32], expected: u32) -> u32 {
     masks.rfold(0, |result, mask| result << bits_per_mask | mask)
 }
 
-/// Returns a mask with a bit for each of `values` that is greater than `limit`.
+/// Passes the index of each of the first `count` `values` that is at most `limit`, or NaN, to
+/// `consume`. `N` is a multiple of 32.
 #[inline(always)]
-pub(crate) fn find_greater_values(values: &[f32; 32], limit: f32) -> u32 {
-    let mut flags = [0; 32];
-    for (flag, &value) in flags.iter_mut().zip(values) {
-        *flag = u8::from(value > limit);
+pub(crate) fn visit_values_within<const N: usize>(
+    values: &[f32; N],
+    count: usize,
+    limit: f32,
+    mut consume: impl FnMut(usize),
+) {
+    for (start, values) in (0..count).step_by(32).zip(values.as_chunks::<32>().0) {
+        let mut flags = [0; 32];
+        for (flag, &value) in flags.iter_mut().zip(values) {
+            *flag = if value > limit { 0 } else { u8::MAX };
+        }
+        let mask = gather_bits::<7>(&flags) & !u32::MAX.unbounded_shl((count - start) as u32);
+        for index in crate::graph::iter_set_bits(mask) {
+            consume(start + index);
+        }
     }
-    gather_bits::<0>(&flags)
 }
 
 /// Returns bit `BIT` of each of 16 or 32 `bytes`. That of the first byte is the lowest.
@@ -151,21 +162,36 @@ pub(crate) fn gather_bits<const BIT: i32>(bytes: &[u8]) -> u32 {
     masks.rfold(0, |result, mask| result << bits_per_mask | mask)
 }
 
-/// Starts loading the first cache lines of `values`.
+/// Starts loading the cache line that contains `address`, which need not be valid.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub(crate) fn prefetch_line(address: *const Line) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch accepts any address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+}
+
+/// Starts loading the first cache lines of `values`.
+#[inline(always)]
 pub(crate) fn prefetch_slice<T>(values: &[T]) {
-    let prefetch_line = |line: usize| {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: SSE is part of x86-64, and a prefetch accepts any address.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().cast::<Line>().wrapping_add(line).cast());
-        }
-    };
-    prefetch_line(0);
-    let line_count = size_of_val(values).div_ceil(size_of::<Line>());
-    (1..line_count.min(MAX_PREFETCH_LINE_COUNT)).for_each(prefetch_line);
+    prefetch_lines(
+        values.as_ptr().cast(),
+        size_of_val(values).div_ceil(size_of::<Line>()),
+    );
+}
+
+/// Like `prefetch_line`, for the first of `count` consecutive lines.
+#[inline(always)]
+pub(crate) fn prefetch_lines(address: *const Line, count: usize) {
+    prefetch_line(address);
+    // Unconditional, because the loop costs more than the prefetches of a short sequence.
+    prefetch_line(address.wrapping_add(usize::from(count > 1)));
+    for line in 2..count.min(MAX_PREFETCH_LINE_COUNT) {
+        prefetch_line(address.wrapping_add(line));
+    }
 }
 
 #[cfg(test)]

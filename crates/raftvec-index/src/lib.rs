@@ -25,6 +25,7 @@ mod quantizer;
 mod query;
 mod recall_curve;
 mod record;
+mod record_batch;
 mod reuse_log;
 mod rotation;
 mod search;

@@ -2,19 +2,15 @@
 
 use bytemuck::{Zeroable, must_cast};
 
-use crate::kernels::{LANE_COUNT, Line, Simd};
-use crate::record::{COMPONENT_OFFSET, PARITY_OFFSET, Record, SCALE_BIT_COUNT};
+use crate::kernels::{Line, Simd};
+use crate::record::{COMPONENT_OFFSET, PARITY_OFFSET, SCALE_BIT_COUNT};
+use crate::record_batch::{BLOCK_LENGTH, Block, RecordBlock};
 
-/// Each record has two accumulators, and all those of a block are summed in one operation.
-pub(crate) const BLOCK_LENGTH: usize = LANE_COUNT / 2;
 /// The difference between the components that consecutive coarse nibbles stand for.
 pub(crate) const COARSE_STEP: i32 = 16;
 /// A coarse nibble stands for the middle of its range: `COARSE_STEP * nibble - COARSE_OFFSET`.
 const COARSE_OFFSET: i32 = COMPONENT_OFFSET - COARSE_STEP / 2;
 const NIBBLE_MASK: Line = [15; 64];
-
-/// One value for each record of a block.
-pub(crate) type Block<T> = [T; BLOCK_LENGTH];
 
 /// Like `array::from_fn` for a [`Block`]. A closure would not reliably be inlined, and would then
 /// be compiled without the caller's instruction set.
@@ -62,11 +58,11 @@ impl QueryCode {
 
     /// Returns the products with the records' coarse codes, and the squared norms of those codes.
     #[inline(always)]
-    pub fn multiply_coarse<S: Simd>(&self, simd: S, records: &Block<Record>) -> [Block<i32>; 2] {
+    pub fn multiply_coarse<S: Simd>(&self, simd: S, records: RecordBlock) -> [Block<i32>; 2] {
         let mut sums = [[S::Vector::zeroed(); BLOCK_LENGTH]; 2];
         for (index, &group) in self.get_groups().iter().enumerate() {
-            for (lane, record) in records.iter().enumerate() {
-                let nibbles = split_nibbles(simd, record.get_planes().0[index]);
+            for lane in 0..BLOCK_LENGTH {
+                let nibbles = split_nibbles(simd, *records.get_lines(lane, index).0);
                 for half in 0..2 {
                     let (nibbles, query) = (nibbles[half], must_cast(group[half]));
                     let complements = simd.xor_bits(nibbles, must_cast(NIBBLE_MASK));
@@ -86,16 +82,16 @@ impl QueryCode {
 
     /// Returns the products with the records' codes.
     #[inline(always)]
-    pub fn multiply_full<S: Simd>(&self, simd: S, records: &Block<Record>) -> Block<i32> {
+    pub fn multiply_full<S: Simd>(&self, simd: S, records: RecordBlock) -> Block<i32> {
         let mut sums = [[S::Vector::zeroed(); BLOCK_LENGTH]; 2];
         // Only the first group has fine nibbles that count twice or hold a header bit.
         let mut doubling_mask = must_cast([[15u8; SCALE_BIT_COUNT], [0; _], [0; _], [0; _]]);
         let mut code_mask = must_cast([14u8; 64]);
         for (index, &group) in self.get_groups().iter().enumerate() {
-            for (lane, record) in records.iter().enumerate() {
-                let (coarse, fine) = record.get_planes();
-                let coarse = split_nibbles(simd, coarse[index]);
-                let [low, high] = split_nibbles(simd, fine[index]);
+            for lane in 0..BLOCK_LENGTH {
+                let (coarse, fine) = records.get_lines(lane, index);
+                let coarse = split_nibbles(simd, *coarse);
+                let [low, high] = split_nibbles(simd, *fine);
                 let low = simd.add_lanes(low, simd.and_bits(low, doubling_mask));
                 let fine = [low, simd.and_bits(high, code_mask)];
                 for half in 0..2 {

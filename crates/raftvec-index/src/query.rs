@@ -1,11 +1,12 @@
 //! Distances that are estimated from codes, and the error bounds of those estimates.
 
 use crate::kernels::{Kernel, Simd, SimdOperation};
-use crate::products::{BLOCK_LENGTH, Block, COARSE_STEP, QueryCode, map_block};
-use crate::record::{HEADER_BIT_COUNT, Record, SCALE_BIT_COUNT};
+use crate::products::{COARSE_STEP, QueryCode, map_block};
+use crate::record::{
+    HEADER_BIT_COUNT, Record, SCALE_BIT_COUNT, read_center_product, read_scale, read_squared_norm,
+};
+use crate::record_batch::{BATCH_LENGTH, Block, RecordBatch, RecordBlock};
 
-/// The greatest number of records in one call of `estimate_distances`.
-pub(crate) const BATCH_LENGTH: usize = 32;
 /// Variance of the error of rounding to an integer.
 const ROUNDING_VARIANCE: f32 = 1.0 / 12.0;
 /// Half width of an error interval in standard deviations. A neighbor is lost only if two
@@ -42,13 +43,19 @@ impl Objective {
 }
 
 /// The results for a batch of records. The values after the last record are arbitrary.
-#[derive(Default)]
+#[derive(bytemuck::Zeroable)]
 pub(crate) struct Estimates {
     /// Lower is nearer.
     pub distances: [f32; BATCH_LENGTH],
-    /// The half width of the interval around each distance that holds the true value. It is
-    /// infinite or NaN if the magnitudes exceed the range of f32.
+    /// The results of [`EncodedQuery::bound_error`]. Set only by [`Precision::Full`].
     pub errors: [f32; BATCH_LENGTH],
+}
+
+impl Default for Estimates {
+    #[inline(always)]
+    fn default() -> Self {
+        bytemuck::Zeroable::zeroed()
+    }
 }
 
 /// A query in the form that is compared with records.
@@ -58,12 +65,40 @@ pub(crate) struct EncodedQuery {
     scale: f32,
     squared_norm: f32,
     objective: Objective,
+    /// The expected squared norm of the error of rounding all components to integers.
+    unit_squared_error: f32,
+    /// By `Precision`.
+    roundings: [Rounding; 2],
+}
+
+/// Describes the rounding error of a record's code, in units of its scale.
+#[derive(Clone, Copy)]
+struct Rounding {
+    /// The root mean square of the components' steps.
+    step: f32,
+    /// Bounds the effect of the squared error on a distance, in squared steps.
+    bias_factor: f32,
 }
 
 impl EncodedQuery {
     /// `code * scale` approximates the rotated residual, and has `squared_norm`.
     pub fn new(code: Vec<i8>, scale: f32, squared_norm: f32, objective: Objective) -> Self {
+        let length = code.len() as f32;
+        let compute_mean_step =
+            |doubled_count: usize| (1.0 + 3.0 * doubled_count as f32 / length).sqrt();
         Self {
+            unit_squared_error: length * ROUNDING_VARIANCE,
+            roundings: [
+                Rounding {
+                    step: COARSE_STEP as f32 * compute_mean_step(SCALE_BIT_COUNT),
+                    // The mean of the squared error is subtracted, so only its deviation remains.
+                    bias_factor: length.sqrt() / 3.0,
+                },
+                Rounding {
+                    step: compute_mean_step(HEADER_BIT_COUNT),
+                    bias_factor: length * ROUNDING_VARIANCE,
+                },
+            ],
             kernel: Kernel::get_fastest(),
             code: QueryCode::new(code),
             scale,
@@ -89,11 +124,11 @@ impl EncodedQuery {
         }
     }
 
-    /// Sets the first `estimates` to those of at most `BATCH_LENGTH` `records`.
+    /// Sets the first `estimates` to those of `records`.
     pub fn estimate_distances(
         &self,
         precision: Precision,
-        records: &[Record],
+        records: &RecordBatch,
         estimates: &mut Estimates,
     ) {
         self.kernel.run_simd(Estimation {
@@ -115,90 +150,82 @@ impl EncodedQuery {
         }
     }
 
+    /// Returns the half width of the interval around the estimate `distance` that holds the true
+    /// value, for a record with `scale`. It is infinite or NaN if the magnitudes overflow.
     #[inline(always)]
-    fn estimate_coarse<S: Simd>(&self, simd: S, records: &Block<Record>) -> [Block<f32>; 2] {
-        let [products, squared_norms] = self.code.multiply_coarse(simd, records);
-        let scales = map_block!(|lane| records[lane].get_scale());
-        let length = self.code.get_length() as f32;
-        let step = COARSE_STEP as f32 * self.get_mean_step(SCALE_BIT_COUNT);
-        let steps = map_block!(|lane| step * scales[lane]);
-        let products = map_block!(|lane| self.scale * scales[lane] * products[lane] as f32);
-        let Objective::SquaredDistance { min_error } = self.objective else {
-            let errors = map_block!(|lane| self.bound_product_error(0.5 * steps[lane]));
-            return [map_block!(|lane| -products[lane]), errors];
-        };
-        // The mean of the squared rounding error is subtracted, so only its deviation remains.
-        let (bias, bias_factor) = (
-            length * ROUNDING_VARIANCE * step * step,
-            length.sqrt() / 3.0,
-        );
-        let distances = map_block!(|lane| {
-            let squared_norm = scales[lane] * scales[lane] * (squared_norms[lane] as f32 - bias);
-            self.squared_norm + squared_norm - 2.0 * products[lane]
-        });
-        let errors = map_block!(|lane| {
-            bound_distance_error(distances[lane], steps[lane], bias_factor) + min_error
-        });
-        [distances, errors]
-    }
-
-    #[inline(always)]
-    fn estimate_full<S: Simd>(&self, simd: S, records: &Block<Record>) -> [Block<f32>; 2] {
-        let products = self.code.multiply_full(simd, records);
-        let scales = map_block!(|lane| records[lane].get_scale());
-        let products = map_block!(|lane| self.scale * scales[lane] * products[lane] as f32);
+    pub fn bound_error(&self, precision: Precision, distance: f32, scale: f32) -> f32 {
+        let Rounding { step, bias_factor } = self.roundings[precision as usize];
         match self.objective {
+            // For a difference d with rounding error e: |d + e|^2 - |d|^2 = 2 d.e + |e|^2.
             Objective::SquaredDistance { min_error } => {
-                let squared_norms = map_block!(|lane| records[lane].get_squared_norm());
-                let distances = map_block!(|lane| {
-                    let norm_sum = self.squared_norm + squared_norms[lane];
-                    (norm_sum * (1.0 - FLOAT_TOLERANCE) - 2.0 * products[lane]).max(0.0)
-                });
-                let mean_step = self.get_mean_step(HEADER_BIT_COUNT);
-                let bias_factor = self.code.get_length() as f32 * ROUNDING_VARIANCE;
-                let errors = map_block!(|lane| {
-                    let step = self.scale + mean_step * scales[lane];
-                    bound_distance_error(distances[lane], step, bias_factor) + min_error
-                });
-                [distances, errors]
+                let step = self.scale + step * scale;
+                let deviation = (distance.abs() * ROUNDING_VARIANCE).sqrt();
+                step * (2.0 * ERROR_DEVIATION_COUNT * deviation + bias_factor * step) + min_error
             }
-            Objective::InnerProduct { center_weight } => {
-                let offsets = map_block!(|lane| center_weight * records[lane].get_center_product());
-                let errors = map_block!(|lane| {
-                    self.bound_product_error(scales[lane]) + FLOAT_TOLERANCE * offsets[lane].abs()
-                });
-                [map_block!(|lane| -products[lane] - offsets[lane]), errors]
+            // The rotated components are near Gaussian, so their root mean square is under half of
+            // the largest, 127. Using that for the norms avoids squares, which could underflow.
+            Objective::InnerProduct { .. } => {
+                let deviation = 63.5 * (self.unit_squared_error * (1.0 + step * step)).sqrt();
+                ERROR_DEVIATION_COUNT * deviation * self.scale * scale + f32::MIN_POSITIVE
             }
         }
     }
 
-    /// Returns the root mean square of the rounding steps, if `doubled_count` are 2 and the others 1.
     #[inline(always)]
-    fn get_mean_step(&self, doubled_count: usize) -> f32 {
-        (1.0 + 3.0 * doubled_count as f32 / self.code.get_length() as f32).sqrt()
+    fn estimate_coarse<S: Simd>(&self, simd: S, records: RecordBlock) -> Block<f32> {
+        let [products, squared_norms] = self.code.multiply_coarse(simd, records);
+        let scales = map_block!(|lane| read_scale(records.get_lines(lane, 0).0));
+        let products = map_block!(|lane| self.scale * scales[lane] * products[lane] as f32);
+        if let Objective::InnerProduct { .. } = self.objective {
+            return map_block!(|lane| -products[lane]);
+        }
+        let step = self.roundings[Precision::Coarse as usize].step;
+        let bias = self.unit_squared_error * step * step;
+        map_block!(|lane| {
+            let squared_norm = scales[lane] * scales[lane] * (squared_norms[lane] as f32 - bias);
+            self.squared_norm + squared_norm - 2.0 * products[lane]
+        })
     }
 
-    /// The rotated components are near Gaussian, so their root mean square is under half of the
-    /// largest, 127. Using that for the norms avoids squares, which could underflow.
+    /// Returns the distances and their error bounds.
     #[inline(always)]
-    fn bound_product_error(&self, step: f32) -> f32 {
-        let deviation = 127.0 * (self.code.get_length() as f32 * ROUNDING_VARIANCE).sqrt();
-        ERROR_DEVIATION_COUNT * deviation * self.scale * step + f32::MIN_POSITIVE
+    fn estimate_full<S: Simd>(&self, simd: S, records: RecordBlock) -> [Block<f32>; 2] {
+        let products = self.code.multiply_full(simd, records);
+        let scales = map_block!(|lane| read_scale(records.get_lines(lane, 0).0));
+        let products = map_block!(|lane| self.scale * scales[lane] * products[lane] as f32);
+        match self.objective {
+            Objective::SquaredDistance { .. } => {
+                let distances = map_block!(|lane| {
+                    let norm_sum =
+                        self.squared_norm + read_squared_norm(records.get_lines(lane, 0).1);
+                    (norm_sum * (1.0 - FLOAT_TOLERANCE) - 2.0 * products[lane]).max(0.0)
+                });
+                let errors = map_block!(|lane| self.bound_error(
+                    Precision::Full,
+                    distances[lane],
+                    scales[lane]
+                ));
+                [distances, errors]
+            }
+            Objective::InnerProduct { center_weight } => {
+                let offsets = map_block!(
+                    |lane| center_weight * read_center_product(records.get_lines(lane, 0).1)
+                );
+                let distances = map_block!(|lane| -products[lane] - offsets[lane]);
+                let errors = map_block!(|lane| {
+                    self.bound_error(Precision::Full, distances[lane], scales[lane])
+                        + FLOAT_TOLERANCE * offsets[lane].abs()
+                });
+                [distances, errors]
+            }
+        }
     }
-}
-
-/// For a difference d with rounding error e: |d + e|^2 - |d|^2 = 2 d.e + |e|^2. The last term is at
-/// most `bias_factor * step^2`.
-#[inline(always)]
-fn bound_distance_error(distance: f32, step: f32, bias_factor: f32) -> f32 {
-    let deviation = (distance.abs() * ROUNDING_VARIANCE).sqrt();
-    step * (2.0 * ERROR_DEVIATION_COUNT * deviation + bias_factor * step)
 }
 
 struct Estimation<'a> {
     query: &'a EncodedQuery,
     precision: Precision,
-    records: &'a [Record<'a>],
+    records: &'a RecordBatch<'a>,
     estimates: &'a mut Estimates,
 }
 
@@ -207,12 +234,18 @@ impl SimdOperation for Estimation<'_> {
     fn run_with<S: Simd>(self, simd: S) {
         let Estimates { distances, errors } = self.estimates;
         let (distances, errors) = (distances.as_chunks_mut().0, errors.as_chunks_mut().0);
-        for (index, records) in self.records.chunks(BLOCK_LENGTH).enumerate() {
-            let block = map_block!(|lane| records[lane.min(records.len() - 1)]);
-            [distances[index], errors[index]] = match self.precision {
-                Precision::Coarse => self.query.estimate_coarse(simd, &block),
-                Precision::Full => self.query.estimate_full(simd, &block),
-            };
+        let blocks = self.records.iter_blocks().enumerate();
+        match self.precision {
+            Precision::Coarse => {
+                for (index, block) in blocks {
+                    distances[index] = self.query.estimate_coarse(simd, block);
+                }
+            }
+            Precision::Full => {
+                for (index, block) in blocks {
+                    [distances[index], errors[index]] = self.query.estimate_full(simd, block);
+                }
+            }
         }
     }
 }
@@ -234,10 +267,20 @@ mod tests {
         precision: Precision,
         words: &[Vec<u32>],
     ) -> Vec<[f32; 2]> {
-        let records = Vec::from_iter(words.iter().map(|words| Record(words)));
+        let mut records = RecordBatch::default();
+        (records.slots, records.count) = (std::array::from_fn(|slot| slot as u32), words.len());
+        records.set_records(query.code.get_length(), |slot| {
+            Record(&words[slot as usize])
+        });
         let mut estimates = Estimates::default();
         query.estimate_distances(precision, &records, &mut estimates);
-        let get_estimate = |index: usize| [estimates.distances[index], estimates.errors[index]];
+        let get_estimate = |index: usize| {
+            let (distance, scale) = (
+                estimates.distances[index],
+                Record(&words[index]).get_scale(),
+            );
+            [distance, query.bound_error(precision, distance, scale)]
+        };
         (0..words.len()).map(get_estimate).collect()
     }
 

@@ -40,34 +40,29 @@ pub(crate) struct Record<'a>(pub &'a [u32]);
 impl<'a> Record<'a> {
     /// Returns the coarse and the fine plane.
     #[inline(always)]
-    pub fn get_planes(self) -> (&'a [Line], &'a [Line]) {
+    fn get_planes(self) -> (&'a [Line], &'a [Line]) {
         let lines = bytemuck::must_cast_slice::<_, u8>(self.0).as_chunks().0;
         lines.split_at(lines.len() / 2)
     }
 
+    #[inline(always)]
     pub fn get_code_length(self) -> usize {
         size_of_val(self.0)
     }
 
     #[inline(always)]
     pub fn get_scale(self) -> f32 {
-        let bytes = &self.get_planes().0[0][..SCALE_BIT_COUNT];
-        f32::from_bits(gather_bits::<0>(bytes) << SCALE_BIT_COUNT)
+        read_scale(&self.get_planes().0[0])
     }
 
     #[inline(always)]
     pub fn get_squared_norm(self) -> f32 {
-        f32::from_bits(gather_bits::<FINE_HEADER_BIT>(
-            &self.get_planes().1[0][..32],
-        ))
+        read_squared_norm(&self.get_planes().1[0])
     }
 
     /// Inner product of the residual and the center.
-    #[inline(always)]
     pub fn get_center_product(self) -> f32 {
-        f32::from_bits(gather_bits::<FINE_HEADER_BIT>(
-            &self.get_planes().1[0][32..],
-        ))
+        read_center_product(&self.get_planes().1[0])
     }
 
     /// Writes the components, which are in -126..=126, to `code`.
@@ -89,6 +84,21 @@ impl<'a> Record<'a> {
             *component &= !1;
         }
     }
+}
+
+#[inline(always)]
+pub(crate) fn read_scale(first_coarse_line: &Line) -> f32 {
+    f32::from_bits(gather_bits::<0>(&first_coarse_line[..SCALE_BIT_COUNT]) << SCALE_BIT_COUNT)
+}
+
+#[inline(always)]
+pub(crate) fn read_squared_norm(first_fine_line: &Line) -> f32 {
+    f32::from_bits(gather_bits::<FINE_HEADER_BIT>(&first_fine_line[..32]))
+}
+
+#[inline(always)]
+pub(crate) fn read_center_product(first_fine_line: &Line) -> f32 {
+    f32::from_bits(gather_bits::<FINE_HEADER_BIT>(&first_fine_line[32..]))
 }
 
 /// Returns the greatest magnitude. Unlike `f32::max`, the maximum of bit patterns vectorizes.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use crate::calibration::Calibrations;
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, Graph};
-use crate::kernels::prefetch_slice;
+use crate::kernels::{prefetch_line, prefetch_slice};
 use crate::query::EncodedQuery;
 use crate::table::{Table, TableState};
 use crate::table_filter::TableFilter;
@@ -206,12 +206,20 @@ pub(crate) fn rerank_rows(
     candidates.sort_unstable();
     candidates.dedup();
     let vectors = candidates.chunks(RERANK_PREFETCH_COUNT).flat_map(|block| {
-        let vectors = block
-            .iter()
-            .filter_map(|&row| Some((row, rows.get_vector(row)?)));
+        let mut vectors = Vec::with_capacity(block.len());
+        vectors.extend(
+            block
+                .iter()
+                .filter_map(|&row| Some((row, rows.get_vector(row)?))),
+        );
+        // The first lines come first, so that all addresses are translated at the same time.
         vectors
-            .inspect(|(_, vector)| prefetch_slice(vector))
-            .collect::<Vec<_>>()
+            .iter()
+            .for_each(|(_, vector)| prefetch_line(vector.as_ptr().cast()));
+        vectors
+            .iter()
+            .for_each(|(_, vector)| prefetch_slice(vector));
+        vectors
     });
     search_exact(metric, query, k, vectors)
 }

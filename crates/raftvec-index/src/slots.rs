@@ -14,8 +14,9 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 use crate::column::Column;
 use crate::file::{SavedBlocks, SavedRecords};
 use crate::kernels::prefetch_slice;
-use crate::query::{BATCH_LENGTH, EncodedQuery, Estimates, Precision};
+use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record::Record;
+use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 
 /// The life cycle of a slot. The values are part of the file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, bytemuck::NoUninit)]
@@ -175,7 +176,7 @@ impl Slots {
         loaded.load_slots(self, Precision::Full, &mut slots);
         while loaded.count > 0 {
             loading.load_slots(self, Precision::Full, &mut slots);
-            query.estimate_distances(Precision::Full, loaded.get_records(), &mut estimates);
+            query.estimate_distances(Precision::Full, loaded, &mut estimates);
             consume(loaded.get_slots(), &estimates);
             std::mem::swap(&mut loading, &mut loaded);
         }
@@ -184,25 +185,36 @@ impl Slots {
     /// Passes the searchable ones of `slots` and their records to `consume`, at most `BATCH_LENGTH`
     /// at a time.
     #[inline(always)]
-    pub fn visit_searchable(&self, slots: Range<u32>, mut consume: impl FnMut(&[u32], &[Record])) {
+    pub fn visit_searchable(&self, slots: Range<u32>, mut consume: impl FnMut(&RecordBatch)) {
         let (mut batch, mut count) = (RecordBatch::default(), 0);
-        let all_states = self.states.iter_chunks(slots.clone());
-        for ((slots, states), (_, records)) in all_states.zip(self.records.iter_chunks(slots)) {
-            for ((slot, state), words) in slots.zip(states).zip(records) {
-                if !SlotState::load(&state[0]).is_searchable() {
-                    continue;
-                }
-                let record = self
-                    .find_saved_record(slot)
-                    .unwrap_or_else(|| view_record(words));
-                (batch.slots[count], batch.records[count]) = (slot, record);
-                count = (count + 1) % BATCH_LENGTH;
-                if count == 0 {
-                    consume(&batch.slots, &batch.records);
+        let mut finish_batch = |batch: &mut _, count| {
+            let batch: &mut RecordBatch = batch;
+            batch.count = count;
+            self.locate_records(batch);
+            consume(batch);
+        };
+        for (slots, states) in self.states.iter_chunks(slots) {
+            for (slot, state) in slots.zip(states) {
+                batch.slots[count] = slot;
+                count += usize::from(SlotState::load(&state[0]).is_searchable());
+                if count == BATCH_LENGTH {
+                    finish_batch(&mut batch, std::mem::take(&mut count));
                 }
             }
         }
-        consume(&batch.slots[..count], &batch.records[..count]);
+        finish_batch(&mut batch, count);
+    }
+
+    /// Sets the records of `batch` to those of its slots.
+    #[inline(always)]
+    pub fn locate_records<'a>(&'a self, batch: &mut RecordBatch<'a>) {
+        if self.saved_records.is_some() {
+            return batch.set_records(self.get_code_length(), |slot| self.get_record(slot));
+        }
+        let records = self.records.get_view();
+        batch.set_records(self.get_code_length(), |slot| {
+            view_record(records.get(slot))
+        });
     }
 
     /// Passes each item and the squared distance between its slot and `origin` to `consume`.
@@ -226,64 +238,16 @@ impl Slots {
         mut consume: impl FnMut(T, f32),
     ) {
         let (query, mut estimates) = (EncodedQuery::from_record(origin), Estimates::default());
-        let (mut records, mut count) = ([Record::default(); BATCH_LENGTH], BATCH_LENGTH);
-        while count == BATCH_LENGTH {
-            count = 0;
-            for (_, record) in items.clone().take(BATCH_LENGTH) {
-                records[count] = record;
-                count += 1;
-            }
-            query.estimate_distances(Precision::Full, &records[..count], &mut estimates);
+        let mut batch = RecordBatch::default();
+        batch.count = BATCH_LENGTH;
+        while batch.count == BATCH_LENGTH {
+            let mut records = items.clone().map(|(_, record)| record);
+            batch.count = records.clone().take(BATCH_LENGTH).count();
+            batch.set_records(self.get_code_length(), |_| records.next().unwrap_or(origin));
+            query.estimate_distances(Precision::Full, &batch, &mut estimates);
             for (&distance, (item, _)) in estimates.distances.iter().zip(&mut items) {
                 consume(item, distance);
             }
-        }
-    }
-}
-
-/// Slots with their records, which are prefetched some time before they are compared.
-#[derive(Default)]
-pub(crate) struct RecordBatch<'a> {
-    pub slots: [u32; BATCH_LENGTH],
-    records: [Record<'a>; BATCH_LENGTH],
-    pub count: usize,
-}
-
-impl<'a> RecordBatch<'a> {
-    #[inline(always)]
-    pub fn get_slots(&self) -> &[u32] {
-        &self.slots[..self.count]
-    }
-
-    #[inline(always)]
-    pub fn get_records(&self) -> &[Record<'a>] {
-        &self.records[..self.count]
-    }
-
-    /// Replaces the batch with the next `BATCH_LENGTH` of `slots`.
-    #[inline(always)]
-    pub fn load_slots(
-        &mut self,
-        source: &'a Slots,
-        precision: Precision,
-        slots: impl Iterator<Item = u32>,
-    ) {
-        let mut count = 0;
-        for (target, slot) in self.slots.iter_mut().zip(slots) {
-            *target = slot;
-            count += 1;
-        }
-        self.count = count;
-        self.load_records(source, precision);
-    }
-
-    /// Locates the records of the slots, and prefetches the part that `precision` reads.
-    #[inline(always)]
-    pub fn load_records(&mut self, source: &'a Slots, precision: Precision) {
-        let length_shift = u32::from(precision == Precision::Coarse);
-        for (record, &slot) in self.records.iter_mut().zip(&self.slots[..self.count]) {
-            *record = source.get_record(slot);
-            prefetch_slice(&record.0[..record.0.len() >> length_shift]);
         }
     }
 }

@@ -3,22 +3,28 @@
 mod linking;
 
 use std::cell::Cell;
+use std::hint::select_unpredictable;
 
 use super::adjacency::iter_targets;
 use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Margin, Neighborhood, Status};
 use super::visited_set::VisitedSet;
 use super::{Graph, MAX_DEGREE};
 use crate::calibration::SearchEffort;
-use crate::query::{BATCH_LENGTH, EncodedQuery, Estimates, Precision};
-use crate::slots::RecordBatch;
+use crate::query::{EncodedQuery, Estimates, Precision};
+use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 
 /// The coarse plane suffices if its error bound, relative to the distances, is below this over the
 /// square root of the code length. The squared rounding error is then a tenth of those distances.
 const MAX_COARSE_ERROR: f32 = 1.5;
-/// The entry points are scanned again when the beam has grown by this factor.
-const ENTRY_POINT_SCAN_GROWTH: usize = 16;
-
-const _: () = assert!(MAX_DEGREE <= BATCH_LENGTH, "a list must fit in one batch");
+/// The number of entry points from which a search starts.
+const START_NODE_COUNT: usize = 16;
+/// A beam of this width also visits the entry points from which the search did not start.
+const ALL_ENTRY_POINTS_WIDTH: usize = 256;
+/// A step expands one node per this many in the beam. More would often be wasted, because the
+/// neighbors of the first displace them.
+const WIDTH_PER_STEP_NODE: usize = 10;
+/// The greatest number of nodes that one step expands.
+const MAX_STEP_NODE_COUNT: usize = BATCH_LENGTH / MAX_DEGREE;
 
 /// Returns the narrowest beam for the nearest `rank` nodes.
 pub(crate) fn get_min_beam_width(rank: usize) -> usize {
@@ -32,32 +38,29 @@ thread_local! {
 pub(crate) struct BeamSearch<'a> {
     graph: &'a Graph<'a>,
     query: &'a EncodedQuery,
-    excluded_slot: Option<u32>,
     /// If there are any, the search starts from these nodes instead of the entry points.
     seeds: &'a [u32],
     precision: Precision,
     visited: VisitedSet,
     frontier: Frontier,
     neighborhood: Option<Neighborhood>,
-    /// The minimum width at the last scan of the entry points.
-    entry_point_width: usize,
+    has_visited_entry_points: bool,
 }
 
 impl<'a> BeamSearch<'a> {
     /// The search neither returns `excluded_slot` nor follows its edges.
     pub fn new(graph: &'a Graph, query: &'a EncodedQuery, excluded_slot: Option<u32>) -> Self {
         let (visited, mut frontier) = IDLE_BUFFERS.take();
-        frontier.skips_duplicates = false;
+        (frontier.skips_duplicates, frontier.excluded_slot) = (false, excluded_slot);
         Self {
             graph,
             query,
-            excluded_slot,
             seeds: &[],
             precision: query.get_min_precision(),
             visited,
             frontier,
             neighborhood: None,
-            entry_point_width: 0,
+            has_visited_entry_points: false,
         }
     }
 
@@ -136,64 +139,75 @@ impl<'a> BeamSearch<'a> {
     fn start_search(&mut self, extent: Extent) -> Neighborhood {
         self.visited.clear();
         self.frontier.clear();
-        self.entry_point_width = 0;
-        if let Some(slot) = self.excluded_slot {
-            self.visited.insert(slot);
+        self.frontier.set_extent(extent);
+        if self.seeds.is_empty() {
+            self.visit_near_entry_points();
+        } else {
+            self.visit_slots(self.seeds);
         }
-        self.expand_extent(extent, usize::MAX);
+        self.expand_nodes(usize::MAX);
 
-        let (mut nearest, mut estimates) = (RecordBatch::default(), Estimates::default());
-        let slots = self.iter_slots().take(MEAN_SAMPLE_COUNT);
-        nearest.load_slots(self.graph.slots, self.precision, slots);
-        let records = nearest.get_records();
-        self.query
-            .estimate_distances(self.precision, records, &mut estimates);
-        let (mut mean, weight) = (Neighborhood::default(), (records.len() as f32).recip());
-        for (index, &record) in records.iter().enumerate() {
-            mean.distance += weight * estimates.distances[index];
+        let nearest = &self.frontier.beam[..self.get_width().min(MEAN_SAMPLE_COUNT)];
+        let (mut mean, weight) = (Neighborhood::default(), (nearest.len() as f32).recip());
+        for entry in nearest {
+            let record = self.graph.slots.get_record(entry.get_slot());
+            mean.distance += weight * entry.get_distance();
             mean.ideal_distance += weight * self.query.compute_ideal_distance(record);
-            mean.error += weight * estimates.errors[index];
+            mean.error += weight
+                * self
+                    .query
+                    .bound_error(self.precision, entry.get_distance(), record.get_scale());
         }
         mean
     }
 
     fn expand_extent(&mut self, extent: Extent, max_width: usize) -> bool {
         self.frontier.set_extent(extent);
-        if self.entry_point_width > 0 && !self.expand_nodes(max_width) {
-            return false;
+        let is_complete = self.expand_nodes(max_width);
+        if !is_complete
+            || self.has_visited_entry_points
+            || self.get_width() < ALL_ENTRY_POINTS_WIDTH
+        {
+            return is_complete;
         }
-        if self.get_width() < ENTRY_POINT_SCAN_GROWTH * self.entry_point_width {
-            return true;
-        }
-        self.entry_point_width = self.get_width().max(extent.min_width);
-        if self.seeds.is_empty() {
-            self.visit_entry_points();
-        } else {
-            self.visit_seeds();
-        }
+        self.has_visited_entry_points = true;
+        self.visit_slots(self.graph.entry_points.get_slots());
         self.expand_nodes(max_width)
     }
 
-    /// Three nodes are in progress at once, so that their cache misses overlap: the list of one and
-    /// the neighbors' records of another are prefetched while the neighbors of a third are compared.
+    /// Three groups of nodes are in progress at once, so that their cache misses overlap: the lists
+    /// of one and the neighbors' records of another are prefetched while the neighbors of a third
+    /// are compared.
     fn expand_nodes(&mut self, max_width: usize) -> bool {
         let (mut loading, mut loaded) = (&mut RecordBatch::default(), &mut RecordBatch::default());
-        let (mut selected, mut estimates) = (None, Estimates::default());
+        let (mut selected, mut selected_count) = ([0; MAX_STEP_NODE_COUNT], 0);
+        let mut estimates = Estimates::default();
         loop {
-            let next = self.frontier.take_unexpanded();
-            if let Some(slot) = next {
-                self.graph.adjacency.prefetch_list(slot);
-            } else if selected.is_none() && loaded.count == 0 {
+            loading.count = 0;
+            for &slot in &selected[..selected_count] {
+                self.add_neighbors(slot, loading);
+            }
+            let step_node_count =
+                (self.get_width() / WIDTH_PER_STEP_NODE).clamp(1, MAX_STEP_NODE_COUNT);
+            selected_count = 0;
+            while selected_count < step_node_count
+                && let Some(slot) = self.frontier.take_unexpanded()
+            {
+                selected[selected_count] = slot;
+                selected_count += 1;
+            }
+            if selected_count + loading.count + loaded.count == 0 {
                 return true;
             }
-            loading.count = 0;
-            if let Some(slot) = std::mem::replace(&mut selected, next) {
-                self.load_neighbors(slot, loading);
+            loading.load_records(self.graph.slots, self.precision);
+            for &slot in &selected[..selected_count] {
+                self.graph.adjacency.prefetch_list(slot);
             }
-            self.query
-                .estimate_distances(self.precision, loaded.get_records(), &mut estimates);
-            self.frontier
-                .add_entries(loaded.get_slots(), &estimates.distances);
+            if 0 > usize::from(self.neighborhood.is_some()) {
+                std::mem::swap(&mut loading, &mut loaded);
+                loading.count = 0;
+            }
+            self.compare_batch(loaded, &mut estimates);
             std::mem::swap(&mut loading, &mut loaded);
             // The beam shrinks as nearer nodes are found, so its early width decides nothing.
             if self.get_width() > max_width && self.frontier.cursor > max_width / 4 {
@@ -202,32 +216,58 @@ impl<'a> BeamSearch<'a> {
         }
     }
 
-    #[inline(always)]
-    fn load_neighbors(&mut self, slot: u32, batch: &mut RecordBatch<'a>) {
+    /// Adds the unvisited neighbors of `slot` to the slots of `batch`.
+    #[inline(never)]
+    fn add_neighbors(&mut self, slot: u32, batch: &mut RecordBatch) {
         let (adjacency, visited) = (self.graph.adjacency, &mut self.visited);
-        let slots = &mut batch.slots;
-        batch.count = match adjacency.find_saved_list(slot) {
-            Some(words) => visited.insert_all(iter_targets(slot, words), slots),
-            None => visited.insert_all(iter_targets(slot, adjacency.iter_words(slot)), slots),
-        };
-        batch.load_records(self.graph.slots, self.precision);
+        match adjacency.find_saved_list(slot) {
+            Some(words) => visited.insert_all(iter_targets(slot, words), batch),
+            None => visited.insert_all(iter_targets(slot, adjacency.iter_words(slot)), batch),
+        }
     }
 
-    /// Adds the entry points that are within the extent. The others do not count as visited.
-    fn visit_entry_points(&mut self) {
+    /// Adds the nearest of each of `START_NODE_COUNT` interleaved sets of entry points. Unlike the
+    /// nearest of all, those are selected without a branch.
+    #[inline(never)]
+    fn visit_near_entry_points(&mut self) {
         let (graph, mut estimates) = (self.graph, Estimates::default());
-        graph
-            .entry_points
-            .visit_batches(graph.slots, |slots, records| {
-                self.query
-                    .estimate_distances(self.precision, records, &mut estimates);
-                for (&slot, &distance) in slots.iter().zip(&estimates.distances) {
-                    let entry = Entry::new(slot, distance);
-                    if self.frontier.is_within_extent(entry) && self.visited.insert(slot) {
-                        self.frontier.insert_entries(&[entry]);
-                    }
+        let (mut slots, mut minima) = ([0; START_NODE_COUNT], [f32::NAN; START_NODE_COUNT]);
+        graph.entry_points.visit_batches(graph.slots, |batch| {
+            self.query
+                .estimate_distances(self.precision, batch, &mut estimates);
+            let groups = batch.get_slots().chunks(START_NODE_COUNT);
+            for (group, distances) in
+                groups.zip(estimates.distances.as_chunks::<START_NODE_COUNT>().0)
+            {
+                for (lane, &slot) in group.iter().enumerate() {
+                    let is_farther = distances[lane] >= minima[lane];
+                    slots[lane] = select_unpredictable(is_farther, slots[lane], slot);
+                    minima[lane] = select_unpredictable(is_farther, minima[lane], distances[lane]);
                 }
-            });
+            }
+        });
+        estimates.distances[..START_NODE_COUNT].copy_from_slice(&minima);
+        let count = graph.entry_points.get_slots().len().min(START_NODE_COUNT);
+        self.frontier
+            .add_entries(&slots[..count], &estimates.distances);
+    }
+
+    fn visit_slots(&mut self, slots: &[u32]) {
+        let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
+        for slots in slots.chunks(BATCH_LENGTH) {
+            batch.count = 0;
+            self.visited.insert_all(slots.iter().copied(), &mut batch);
+            batch.load_records(self.graph.slots, self.precision);
+            self.compare_batch(&batch, &mut estimates);
+        }
+    }
+
+    /// Sets `estimates` to those of `batch`, and adds its slots to the frontier.
+    fn compare_batch(&mut self, batch: &RecordBatch, estimates: &mut Estimates) {
+        self.query
+            .estimate_distances(self.precision, batch, estimates);
+        self.frontier
+            .add_entries(batch.get_slots(), &estimates.distances);
     }
 
     /// Returns the slots of the beam, nearest first.

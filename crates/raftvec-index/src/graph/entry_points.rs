@@ -3,8 +3,8 @@
 use std::sync::OnceLock;
 
 use crate::chunk_pool::CacheLine;
-use crate::query::BATCH_LENGTH;
 use crate::record::Record;
+use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 use crate::slots::Slots;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl EntryPoints {
 
     /// Passes the slots and their records to `consume`, at most `BATCH_LENGTH` at a time.
     #[inline(always)]
-    pub fn visit_batches(&self, source: &Slots, mut consume: impl FnMut(&[u32], &[Record])) {
+    pub fn visit_batches(&self, source: &Slots, mut consume: impl FnMut(&RecordBatch)) {
         // Unlike `get_or_init` alone, this does not wait while a low-priority thread copies.
         let lines = self.records.get().unwrap_or_else(|| {
             let lines = self.copy_records(source);
@@ -36,12 +36,14 @@ impl EntryPoints {
         });
         let word_count = source.get_code_length() / size_of::<u32>();
         let mut records = bytemuck::must_cast_slice(lines).chunks_exact(word_count);
-        let mut batch = [Record::default(); BATCH_LENGTH];
+        let mut batch = RecordBatch::default();
         for slots in self.slots.chunks(BATCH_LENGTH) {
-            for (record, words) in batch.iter_mut().zip(&mut records) {
-                *record = Record(words);
-            }
-            consume(slots, &batch[..slots.len()]);
+            batch.slots[..slots.len()].copy_from_slice(slots);
+            batch.count = slots.len();
+            batch.set_records(source.get_code_length(), |_| {
+                Record(records.next().unwrap_or_default())
+            });
+            consume(&batch);
         }
     }
 

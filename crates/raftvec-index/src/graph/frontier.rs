@@ -1,5 +1,8 @@
 //! The visited nodes of a search, ordered by distance, and the rule that selects those to expand.
 
+use crate::kernels::{KEYS_PER_VECTOR, Kernel, Simd, SimdOperation, visit_values_within};
+use crate::record_batch::BATCH_LENGTH;
+
 /// The number of distances that are averaged. The mean of fewer is too noisy for a stopping rule.
 pub(super) const MEAN_SAMPLE_COUNT: usize = 10;
 /// A margin is at least this many error bounds, because the order within those is unreliable.
@@ -21,11 +24,15 @@ pub(super) enum Status {
 }
 
 /// Distance (32 bits), slot (30 bits) and status (2 bits), ordered by distance as an integer.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable,
+)]
+#[repr(transparent)]
 pub(super) struct Entry(i64);
 
 impl Entry {
     const MAX: Self = Self(i64::MAX);
+    const DISTANCE_MASK: i64 = -1 << 32;
     const STATUS_MASK: i64 = 3;
 
     #[inline(always)]
@@ -92,10 +99,14 @@ impl Neighborhood {
 pub(super) struct Frontier {
     /// The entries within `extent`, sorted.
     pub beam: Vec<Entry>,
-    /// The other entries, unsorted.
+    /// The other entries, unsorted. A slot may have several.
     pub overflow: Vec<Entry>,
     /// Keeps one entry per distance, so that copies of one vector cannot fill the beam.
     pub skips_duplicates: bool,
+    /// Never enters the beam.
+    pub excluded_slot: Option<u32>,
+    /// Entries that are about to enter the beam.
+    admitted: Vec<Entry>,
     extent: Extent,
     /// Greater entries are outside `extent`.
     limit: Entry,
@@ -113,65 +124,86 @@ impl Frontier {
     /// Moves the entries that `extent` includes to the beam.
     pub fn set_extent(&mut self, extent: Extent) {
         self.extent = extent;
-        let missing_count = extent.min_width.saturating_sub(self.beam.len());
-        let remaining_count = self.overflow.len().saturating_sub(missing_count);
-        if remaining_count < self.overflow.len() {
-            self.overflow
-                .select_nth_unstable_by(remaining_count, |a, b| b.cmp(a));
-            self.append_overflow(remaining_count);
+        while self.beam.len() < extent.min_width && !self.overflow.is_empty() {
+            let missing_count = extent.min_width - self.beam.len();
+            let start = self.overflow.len().saturating_sub(missing_count);
+            self.overflow.select_nth_unstable_by(start, |a, b| b.cmp(a));
+            self.admitted.extend(self.overflow.drain(start..));
+            self.append_admitted();
         }
         self.update_limit();
-        // A partition without a branch, because the comparisons are unpredictable.
-        let mut remaining_count = 0;
-        for index in 0..self.overflow.len() {
-            let is_remaining = self.overflow[index] > self.limit;
-            self.overflow.swap(index, remaining_count);
-            remaining_count += usize::from(is_remaining);
-        }
-        self.append_overflow(remaining_count);
+        let (admitted, limit) = (&mut self.admitted, self.limit);
+        admitted.extend(self.overflow.extract_if(.., |entry| *entry <= limit));
+        self.append_admitted();
     }
 
-    fn append_overflow(&mut self, start: usize) {
-        self.overflow[start..].sort_unstable();
-        self.beam.extend(self.overflow.drain(start..));
-    }
-
-    #[inline(always)]
-    pub fn is_within_extent(&self, entry: Entry) -> bool {
-        entry <= self.limit
-    }
-
-    /// Adds an entry for each of `slots`, of which there are at most `N`.
-    #[inline(always)]
-    pub fn add_entries<const N: usize>(&mut self, slots: &[u32], distances: &[f32; N]) {
-        let (mut near, mut near_count) = ([Entry::default(); N], 0);
-        let start = self.overflow.len();
-        self.overflow.extend_from_slice(&near);
-        let far = &mut self.overflow[start..][..N];
-        for (index, (&slot, &distance)) in slots.iter().zip(distances).enumerate() {
-            let entry = Entry::new(slot, distance);
-            (near[near_count % N], far[(index - near_count) % N]) = (entry, entry);
-            near_count += usize::from(entry <= self.limit);
-        }
-        self.overflow.truncate(start + slots.len() - near_count);
-        if near_count > 0 {
-            self.insert_entries(&near[..near_count]);
-        }
-    }
-
-    /// Adds entries that are within the extent.
-    pub fn insert_entries(&mut self, entries: &[Entry]) {
-        for &entry in entries {
-            let index = self.beam.partition_point(|&other| other < entry);
-            let mut adjacent = self.beam[index.saturating_sub(1)..].iter().take(2);
-            if self.skips_duplicates
-                && adjacent.any(|other| other.get_distance() == entry.get_distance())
-            {
-                continue;
+    /// No admitted entry is nearer than one of the beam.
+    fn append_admitted(&mut self) {
+        self.admitted.sort_unstable();
+        for entry in self.admitted.drain(..) {
+            match self.beam.last_mut() {
+                Some(last) if last.get_slot() == entry.get_slot() => *last = entry.max(*last),
+                _ if Some(entry.get_slot()) == self.excluded_slot => {}
+                _ => self.beam.push(entry),
             }
-            self.beam.insert(index, entry);
-            self.cursor = self.cursor.min(index);
         }
+    }
+
+    /// Adds an entry for each of `slots`. A slot has the same distance in every call.
+    pub fn add_entries(&mut self, slots: &[u32], distances: &[f32; BATCH_LENGTH]) {
+        Kernel::get_fastest().run_simd(Addition {
+            frontier: self,
+            slots,
+            distances,
+        });
+    }
+
+    /// Puts each new entry in `admitted` or `overflow`.
+    #[inline(always)]
+    fn partition_entries(&mut self, slots: &[u32], distances: &[f32; BATCH_LENGTH]) {
+        let start = self.overflow.len();
+        // In reverse, so that removing an entry moves none that is still to be removed.
+        let pairs = slots.iter().zip(distances).rev();
+        self.overflow
+            .extend(pairs.map(|(&slot, &distance)| Entry::new(slot, distance)));
+        visit_values_within(
+            distances,
+            slots.len(),
+            self.limit.get_distance(),
+            #[inline(always)]
+            |index| {
+                self.overflow.swap_remove(start + slots.len() - 1 - index);
+                // This replaces NaN, which would spoil the mean.
+                self.admitted.push(Entry::new(
+                    slots[index],
+                    distances[index].min(f32::INFINITY),
+                ));
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn insert_admitted(&mut self, simd: impl Simd) {
+        let Some(&nearest) = self.admitted.iter().min() else {
+            return;
+        };
+        self.cursor = self.beam[..self.cursor].partition_point(|&entry| entry < nearest);
+        let identity_mask = if self.skips_duplicates {
+            Entry::DISTANCE_MASK
+        } else {
+            !Entry::STATUS_MASK
+        };
+        let mut width = self.beam.len();
+        let padded_width = (width + self.admitted.len()).next_multiple_of(KEYS_PER_VECTOR);
+        self.beam.resize(padded_width, Entry::MAX);
+        let keys = bytemuck::must_cast_slice_mut(&mut self.beam);
+        for entry in &self.admitted {
+            if Some(entry.get_slot()) != self.excluded_slot {
+                width += usize::from(simd.insert_sorted(keys, entry.0, identity_mask));
+            }
+        }
+        self.admitted.clear();
+        self.beam.truncate(width);
         self.update_limit();
     }
 
@@ -181,6 +213,7 @@ impl Frontier {
             self.limit = Entry::MAX;
             return;
         };
+        let last = Entry(last.0 | Entry::STATUS_MASK);
         self.limit = last;
         if let Some(Margin {
             rank,
@@ -208,21 +241,29 @@ impl Frontier {
         distances.sum::<f32>() / MEAN_SAMPLE_COUNT as f32
     }
 
-    /// Returns the slot of the nearest unexpanded entry of the beam.
-    #[inline(always)]
-    pub fn find_unexpanded(&mut self) -> Option<u32> {
-        while !self.beam.get(self.cursor)?.has_status(Status::Unexpanded) {
-            self.cursor += 1;
-        }
-        Some(self.beam[self.cursor].get_slot())
-    }
-
-    /// Like `find_unexpanded`, and marks the entry as expanded.
+    /// Marks the nearest unexpanded entry of the beam as expanded, and returns its slot.
     #[inline(always)]
     pub fn take_unexpanded(&mut self) -> Option<u32> {
-        let slot = self.find_unexpanded()?;
-        self.beam[self.cursor].set_status(Status::Expanded);
+        let mut entries = self.beam[self.cursor..].iter();
+        let offset = entries.position(|entry| entry.has_status(Status::Unexpanded));
+        self.cursor = offset.map_or(self.beam.len(), |offset| self.cursor + offset);
+        let entry = self.beam.get_mut(self.cursor)?;
+        entry.set_status(Status::Expanded);
         self.cursor += 1;
-        Some(slot)
+        Some(entry.get_slot())
+    }
+}
+
+struct Addition<'a> {
+    frontier: &'a mut Frontier,
+    slots: &'a [u32],
+    distances: &'a [f32; BATCH_LENGTH],
+}
+
+impl SimdOperation for Addition<'_> {
+    #[inline(always)]
+    fn run_with<S: Simd>(self, simd: S) {
+        self.frontier.partition_entries(self.slots, self.distances);
+        self.frontier.insert_admitted(simd);
     }
 }

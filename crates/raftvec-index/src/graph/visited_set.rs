@@ -1,98 +1,79 @@
-//! The slots that one search has visited. Unlike a bitmap of a large table, it stays in the cache.
+//! The slots that one search has visited recently.
+//!
+//! A bitmap of a large table does not stay in the cache, and the collisions of a hash set are
+//! unpredictable branches. This set instead forgets a slot when another one takes its cell. The
+//! search then compares that slot again, and the frontier discards the second entry.
 
-/// Enough for a typical search.
-const INITIAL_CELL_COUNT: usize = 1 << 13;
-/// Keeps collisions, whose branches are unpredictable, rare.
-const MIN_CELLS_PER_SLOT: usize = 3;
-const VACANT: u32 = u32::MAX;
+use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 
-/// A hash set with linear probing.
+const INITIAL_CELL_COUNT: usize = 1 << 12;
+const MIN_CELLS_PER_SLOT: usize = 2;
+const GROWTH_FACTOR: usize = 4;
+
 #[derive(Default)]
 pub(super) struct VisitedSet {
     /// The length is a power of two.
     cells: Vec<u32>,
-    slot_count: usize,
+    insertion_count: usize,
 }
 
 impl VisitedSet {
     /// Must precede the first insertion.
     pub fn clear(&mut self) {
         self.cells.clear();
-        self.cells.resize(INITIAL_CELL_COUNT, VACANT);
-        self.slot_count = 0;
+        self.cells.resize(INITIAL_CELL_COUNT, u32::MAX);
+        self.insertion_count = 0;
     }
 
-    /// Returns whether `slot` was absent.
-    pub fn insert(&mut self, slot: u32) -> bool {
-        self.insert_all(std::iter::once(slot), &mut [0]) == 1
-    }
-
-    /// Inserts at most `N` `slots`. Copies the absent ones to `inserted`, and returns their number.
+    /// Inserts `slots`, and adds those that were absent to `batch`, which must have room for all.
     #[inline(always)]
-    pub fn insert_all<const N: usize>(
-        &mut self,
-        slots: impl Iterator<Item = u32>,
-        inserted: &mut [u32; N],
-    ) -> usize {
-        if self.slot_count * MIN_CELLS_PER_SLOT > self.cells.len() {
+    pub fn insert_all(&mut self, slots: impl Iterator<Item = u32>, batch: &mut RecordBatch) {
+        if self.insertion_count * MIN_CELLS_PER_SLOT > self.cells.len() {
             self.grow_cells();
         }
-        let (cells, mut count) = (self.cells.as_mut_slice(), 0);
+        let (cells, mut count) = (self.cells.as_mut_slice(), batch.count);
+        let index_mask = cells
+            .len()
+            .checked_sub(1)
+            .expect("clear allocates the cells");
         for slot in slots {
-            inserted[count % N] = slot;
-            count += usize::from(insert_slot(cells, slot));
+            let hash = u64::from(slot).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+            let previous = std::mem::replace(&mut cells[hash as usize & index_mask], slot);
+            batch.slots[count % BATCH_LENGTH] = slot;
+            count += usize::from(previous != slot);
         }
-        self.slot_count += count;
-        count
+        self.insertion_count += count - batch.count;
+        batch.count = count;
     }
 
+    /// An index gains high bits, so one copy of each old cell is at the new index of its slot.
     #[cold]
     fn grow_cells(&mut self) {
-        let mut cells = vec![VACANT; 4 * self.cells.len()];
-        // Compacted without a branch, because the positions of the vacant cells are unpredictable.
-        let mut count = 0;
-        for index in 0..self.cells.len() {
-            self.cells[count] = self.cells[index];
-            count += usize::from(self.cells[index] != VACANT);
+        let old_count = self.cells.len();
+        for _ in 1..GROWTH_FACTOR {
+            self.cells.extend_from_within(..old_count);
         }
-        for &slot in &self.cells[..count] {
-            insert_slot(&mut cells, slot);
-        }
-        self.cells = cells;
-    }
-}
-
-#[inline(always)]
-fn insert_slot(cells: &mut [u32], slot: u32) -> bool {
-    let mut index = (u64::from(slot).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 36) as usize;
-    loop {
-        let cell = &mut cells[index & (cells.len() - 1)];
-        // One branch for both outcomes, of which neither is predictable by itself.
-        if u64::from(*cell ^ slot) * u64::from(*cell ^ VACANT) == 0 {
-            return std::mem::replace(cell, slot) == VACANT;
-        }
-        index += 1;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
-    use rand::prelude::*;
-
     use super::*;
 
     #[test]
-    fn visited_set_agrees_with_a_hash_set_while_it_grows() {
-        let (mut rng, mut actual) = (StdRng::seed_from_u64(1), VisitedSet::default());
-        for _ in 0..2 {
-            let mut expected = HashSet::new();
-            actual.clear();
-            for _ in 0..50_000 {
-                let slot = rng.random_range(0..40_000);
-                assert_eq!(actual.insert(slot), expected.insert(slot), "slot={slot}");
-            }
+    fn visited_set_reports_every_new_slot_and_few_old_ones() {
+        let (mut visited, mut batch) = (VisitedSet::default(), RecordBatch::default());
+        visited.clear();
+        let mut is_absent = |slot| {
+            batch.count = 0;
+            visited.insert_all(std::iter::once(slot), &mut batch);
+            batch.get_slots() == [slot]
+        };
+        let mut forgotten_count = 0;
+        for index in 0..50_000u32 {
+            assert!(is_absent(index.pow(2)), "index={index}");
+            forgotten_count += usize::from(is_absent(index.saturating_sub(500).pow(2)));
         }
+        assert!(forgotten_count < 2500, "forgotten_count={forgotten_count}");
     }
 }

@@ -10,7 +10,7 @@ use super::{Progress, STEP_BUDGET};
 use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, SAMPLE_SIZE};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
-use crate::query::EncodedQuery;
+use crate::query::{EncodedQuery, Estimates};
 use crate::recall_curve::{Observation, RecallCurve, choose_effort};
 use crate::search::rerank_rows;
 use crate::table::Table;
@@ -116,8 +116,8 @@ impl Measurement {
         let slot_count = STEP_BUDGET * DISTANCES_PER_COST_UNIT / self.probes.len().max(1);
         self.unscanned_slots.start = end.min(start + slot_count as u32);
         let graph = table.pin_graph();
-        let source = graph.slots;
-        source.visit_searchable(start..self.unscanned_slots.start, |slots, records| {
+        let (source, mut buffer) = (graph.slots, Estimates::default());
+        source.visit_searchable(start..self.unscanned_slots.start, |batch| {
             for probe in &mut self.probes {
                 let accepts = &|slot| {
                     Some(slot) != probe.excluded_slot
@@ -131,8 +131,8 @@ impl Measurement {
                         query,
                         accepts,
                     },
-                    slots,
-                    records,
+                    batch,
+                    &mut buffer,
                 );
             }
         });

@@ -22,14 +22,18 @@ impl BeamSearch<'_> {
                 self.graph.adjacency.prefetch_list(position.get_slot());
             }
             for (position, batch) in positions.iter().zip(&mut batches) {
-                self.load_neighbors(position.get_slot(), batch);
+                batch.count = 0;
+                self.add_neighbors(position.get_slot(), batch);
+                batch.load_records(self.graph.slots, self.precision);
             }
             for (position, batch) in std::mem::take(&mut positions).into_iter().zip(&batches) {
-                self.query
-                    .estimate_distances(self.precision, batch.get_records(), &mut estimates);
-                self.frontier
-                    .add_entries(batch.get_slots(), &estimates.distances);
-                match iter_entries(batch.get_slots(), &estimates).min() {
+                self.compare_batch(batch, &mut estimates);
+                let is_included =
+                    |entry: &Entry| Some(entry.get_slot()) != self.frontier.excluded_slot;
+                match iter_entries(batch.get_slots(), &estimates)
+                    .filter(is_included)
+                    .min()
+                {
                     Some(next) if next < position => positions.push(next),
                     _ => ends.push(position),
                 }
@@ -44,33 +48,16 @@ impl BeamSearch<'_> {
     fn list_nearest_entry_points(&self, count: usize) -> Vec<Entry> {
         let (graph, mut estimates) = (self.graph, Estimates::default());
         let mut entries = Vec::with_capacity(graph.entry_points.get_slots().len());
-        graph
-            .entry_points
-            .visit_batches(graph.slots, |slots, records| {
-                self.query
-                    .estimate_distances(self.precision, records, &mut estimates);
-                entries.extend(iter_entries(slots, &estimates));
-            });
+        graph.entry_points.visit_batches(graph.slots, |batch| {
+            self.query
+                .estimate_distances(self.precision, batch, &mut estimates);
+            entries.extend(iter_entries(batch.get_slots(), &estimates));
+        });
         if entries.len() > count {
             entries.select_nth_unstable(count);
             entries.truncate(count);
         }
         entries
-    }
-
-    /// Adds the seeds, which replace the entry points.
-    pub(super) fn visit_seeds(&mut self) {
-        let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
-        for seeds in self.seeds.chunks(batch.slots.len()) {
-            batch.count = self
-                .visited
-                .insert_all(seeds.iter().copied(), &mut batch.slots);
-            batch.load_records(self.graph.slots, self.precision);
-            self.query
-                .estimate_distances(self.precision, batch.get_records(), &mut estimates);
-            self.frontier
-                .add_entries(batch.get_slots(), &estimates.distances);
-        }
     }
 }
 

@@ -1,0 +1,135 @@
+//! The addresses of records that are compared together.
+
+use std::marker::PhantomData;
+
+use crate::kernels::{LANE_COUNT, Line, prefetch_line, prefetch_lines};
+use crate::query::Precision;
+use crate::record::{GROUP_LENGTH, Record};
+use crate::slots::Slots;
+
+/// The greatest number of records in a batch.
+pub(crate) const BATCH_LENGTH: usize = 128;
+/// Each record has two accumulators, and all those of a block are summed in one operation.
+pub(crate) const BLOCK_LENGTH: usize = LANE_COUNT / 2;
+
+/// One value for each record of a block.
+pub(crate) type Block<T> = [T; BLOCK_LENGTH];
+
+/// Slots with their records, which are prefetched some time before they are compared.
+pub(crate) struct RecordBatch<'a> {
+    pub slots: [u32; BATCH_LENGTH],
+    pub count: usize,
+    /// Invariant: the first `block_count` blocks point to records of `group_count` groups, which are
+    /// borrowed for `'a`.
+    addresses: [*const Line; BATCH_LENGTH + BLOCK_LENGTH],
+    block_count: usize,
+    group_count: usize,
+    records: PhantomData<Record<'a>>,
+}
+
+impl Default for RecordBatch<'_> {
+    #[inline(always)]
+    fn default() -> Self {
+        Self {
+            slots: [0; _],
+            count: 0,
+            addresses: [std::ptr::null(); _],
+            block_count: 0,
+            group_count: 0,
+            records: PhantomData,
+        }
+    }
+}
+
+impl<'a> RecordBatch<'a> {
+    #[inline(always)]
+    pub fn get_slots(&self) -> &[u32] {
+        &self.slots[..self.count]
+    }
+
+    /// Replaces the batch with the next `BATCH_LENGTH` of `slots`, and prefetches their records.
+    #[inline(always)]
+    pub fn load_slots(
+        &mut self,
+        source: &'a Slots,
+        precision: Precision,
+        slots: impl Iterator<Item = u32>,
+    ) {
+        let mut count = 0;
+        for (target, slot) in self.slots.iter_mut().zip(slots) {
+            *target = slot;
+            count += 1;
+        }
+        self.count = count;
+        self.load_records(source, precision);
+    }
+
+    /// Locates the records of the slots, and prefetches the part that `precision` reads.
+    #[inline(always)]
+    pub fn load_records(&mut self, source: &'a Slots, precision: Precision) {
+        source.locate_records(self);
+        // A prefetch does not retire until its address is translated. Only those that are close
+        // together in the instruction stream share that wait, so they have a loop of their own.
+        let addresses = &self.addresses[..self.count];
+        match self.group_count << u32::from(precision == Precision::Full) {
+            1 => addresses.iter().copied().for_each(prefetch_line),
+            line_count => {
+                for &address in addresses {
+                    prefetch_lines(address, line_count);
+                }
+            }
+        }
+    }
+
+    /// Sets the record of each slot to the result of `get_record`, which has `code_length`.
+    #[inline(always)]
+    pub fn set_records(
+        &mut self,
+        code_length: usize,
+        mut get_record: impl FnMut(u32) -> Record<'a>,
+    ) {
+        self.block_count = 0;
+        for (address, &slot) in self.addresses.iter_mut().zip(&self.slots[..self.count]) {
+            let record = get_record(slot);
+            assert!(
+                record.get_code_length() == code_length,
+                "code_length differs"
+            );
+            *address = record.0.as_ptr().cast();
+        }
+        let padding = [self.addresses[0]; BLOCK_LENGTH];
+        self.addresses[self.count..][..BLOCK_LENGTH].copy_from_slice(&padding);
+        self.block_count = self.count.div_ceil(BLOCK_LENGTH);
+        self.group_count = code_length / GROUP_LENGTH;
+    }
+
+    /// The last block is padded with the first record.
+    #[inline(always)]
+    pub fn iter_blocks(&self) -> impl Iterator<Item = RecordBlock<'_>> {
+        let (blocks, group_count) = (self.addresses.as_chunks().0, self.group_count);
+        blocks[..self.block_count]
+            .iter()
+            .map(move |addresses| RecordBlock {
+                addresses,
+                group_count,
+            })
+    }
+}
+
+/// `BLOCK_LENGTH` records of the same length.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordBlock<'a> {
+    addresses: &'a Block<*const Line>,
+    group_count: usize,
+}
+
+impl<'a> RecordBlock<'a> {
+    /// Returns the coarse and the fine line of a group of the record at `lane`.
+    #[inline(always)]
+    pub fn get_lines(self, lane: usize, group: usize) -> (&'a Line, &'a Line) {
+        assert!(group < self.group_count, "group is out of range");
+        let coarse = self.addresses[lane].wrapping_add(group);
+        // SAFETY: by the invariant of the batch, the record has `2 * group_count` lines.
+        unsafe { (&*coarse, &*coarse.add(self.group_count)) }
+    }
+}
