@@ -151,7 +151,7 @@ impl Calibrations {
             } else {
                 SERVING_COST_RATIO
             };
-            let serving_cost = workload.serving_cost / (ratio * SAMPLE_SIZE) as u64;
+            let serving_cost = workload.get_serving_cost() / (ratio * SAMPLE_SIZE) as u64;
             is_old(calibration) || serving_cost > calibration.node_count
         });
         (is_due && workload.is_sample_full()).then_some(QuerySource::SampledQueries)

@@ -53,6 +53,9 @@ impl Collector {
 
     /// Like `scan_table`, for slots that need not be contiguous.
     pub fn scan_list(&mut self, scan: Scan, slots: &[u32]) {
+        if slots.is_empty() {
+            return;
+        }
         let slots = slots.iter().copied();
         scan.source
             .estimate_distances(scan.query, slots, |slots, estimates| {
@@ -102,10 +105,11 @@ impl Collector {
         }
     }
 
-    /// Returns the rows to rerank.
-    pub fn iter_rows(&self) -> impl Iterator<Item = u64> {
+    /// Appends the rows to rerank to `rows`.
+    pub fn append_rows(&self, rows: &mut Vec<u64>) {
         let candidates = self.candidates.iter();
         let kept = candidates.filter(|(_, lower_bound)| !self.is_beyond_threshold(*lower_bound));
-        kept.map(|&(row, _)| row)
+        rows.reserve(INITIAL_CAPACITY);
+        rows.extend(kept.map(|&(row, _)| row));
     }
 }

@@ -131,9 +131,14 @@ impl<T: Element> Column<T> {
         self.stride * size_of::<T>()
     }
 
+    #[inline(always)]
+    pub fn get_reserved_count(&self) -> u32 {
+        self.reserved_count.load(Ordering::Acquire)
+    }
+
     /// Makes the slots below `slot_count` accessible.
     pub fn reserve(&self, slot_count: u32) {
-        let is_reserved = || slot_count <= self.reserved_count.load(Ordering::Acquire);
+        let is_reserved = || slot_count <= self.get_reserved_count();
         if is_reserved() {
             return;
         }
@@ -153,7 +158,7 @@ impl<T: Element> Column<T> {
     #[inline(always)]
     pub fn get_view(&self) -> ColumnView<'_, T> {
         ColumnView {
-            reserved_count: self.reserved_count.load(Ordering::Acquire),
+            reserved_count: self.get_reserved_count(),
             directory: self.directory.load(Ordering::Acquire),
             stride: self.stride,
             column: PhantomData,

@@ -59,12 +59,15 @@ pub struct SlotBlock {
 impl SlotBlock {
     /// Every row that was appended before this call is in a block, and counted if it reused a slot.
     pub(crate) fn split_table(table: &Arc<Table>) -> Vec<Self> {
-        let state = table.state.lock();
-        let first_slots = (0..state.slot_count).step_by(SLOTS_PER_BLOCK as usize);
+        let (slot_count, reuse_log) = (
+            table.state.get_counters().slot_count,
+            table.reuse_log.read(),
+        );
+        let first_slots = (0..slot_count).step_by(SLOTS_PER_BLOCK as usize);
         Vec::from_iter(first_slots.map(|first_slot| Self {
             table: table.clone(),
-            slots: first_slot..state.slot_count.min(first_slot + SLOTS_PER_BLOCK),
-            reuse_count: state.reuse_log.get_reuse_count(first_slot),
+            slots: first_slot..slot_count.min(first_slot + SLOTS_PER_BLOCK),
+            reuse_count: reuse_log.get_reuse_count(first_slot),
         }))
     }
 
@@ -98,9 +101,9 @@ impl SlotBlock {
         if earlier_count == self.reuse_count {
             return Some(Vec::new());
         }
-        let state = self.table.state.lock();
-        state
+        self.table
             .reuse_log
+            .read()
             .list_offsets(self.slots.start, earlier_count)
     }
 }

@@ -1,10 +1,12 @@
 //! The public index: all tenants of one generation, and the scheduling of their maintenance.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use parking_lot::{Mutex, RwLock};
+use arc_swap::ArcSwap;
+use imbl::OrdMap;
+use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::file::{FileStore, IndexCapture, LoadError, load_tenants};
@@ -34,7 +36,7 @@ pub struct IndexStatistics {
 /// All methods may be called concurrently, except where they state otherwise.
 pub struct GenerationIndex {
     context: Arc<Context>,
-    tenants: RwLock<BTreeMap<u32, Arc<Tenant>>>,
+    tenants: ArcSwap<OrdMap<u32, Arc<Tenant>>>,
     /// Tenants that may need maintenance, served in round-robin order.
     maintenance_queue: Mutex<VecDeque<Arc<Tenant>>>,
 }
@@ -48,7 +50,7 @@ impl GenerationIndex {
     pub(crate) fn with_context(context: Context) -> Self {
         Self {
             context: Arc::new(context),
-            tenants: RwLock::default(),
+            tenants: ArcSwap::default(),
             maintenance_queue: Mutex::default(),
         }
     }
@@ -83,7 +85,8 @@ impl GenerationIndex {
         for (id, tenant) in load_tenants(&self.context, position, root, store, rows)? {
             let tenant = Arc::new(tenant);
             self.schedule_tenant(&tenant);
-            self.tenants.write().insert(id, tenant);
+            self.tenants
+                .rcu(|tenants| tenants.update(id, tenant.clone()));
         }
         Ok(self)
     }
@@ -93,7 +96,7 @@ impl GenerationIndex {
     /// The saved file holds every row that is live now, whatever changes follow. The slots of rows
     /// that are removed later are not reused until the capture is dropped.
     pub fn capture(&self, position: u64) -> IndexCapture {
-        let tenants = self.tenants.read();
+        let tenants = self.tenants.load();
         let tables = tenants
             .iter()
             .map(|(&id, tenant)| (id, tenant.get_tables()));
@@ -108,8 +111,7 @@ impl GenerationIndex {
         self.append_rows(tenant, &[(row, vector)]);
     }
 
-    /// Like [`append`](Self::append) for each of `rows`. It encodes them without a lock, and then
-    /// blocks the tenant's searches while it stores them, so `rows` should be short.
+    /// Like [`append`](Self::append) for each of `rows`. It encodes them without a lock.
     pub fn append_rows(&self, tenant: u32, rows: &[(u64, &[f32])]) {
         let dimension = self.context.config.dimension;
         debug_assert!(rows.iter().all(|(_, vector)| vector.len() == dimension));
@@ -122,11 +124,13 @@ impl GenerationIndex {
                 },
                 0,
             ));
-            self.tenants
-                .write()
-                .entry(tenant)
-                .or_insert(created)
-                .clone()
+            // Another thread may create the same tenant meanwhile.
+            let mut inserted = created.clone();
+            self.tenants.rcu(|tenants| {
+                inserted = tenants.get(&tenant).unwrap_or(&created).clone();
+                tenants.update(tenant, inserted.clone())
+            });
+            inserted
         });
         tenant.append_rows(rows);
         self.schedule_tenant(&tenant);
@@ -150,8 +154,8 @@ impl GenerationIndex {
 
     /// Releases all rows of a tenant, under the same condition as [`remove`](Self::remove).
     pub fn remove_tenant(&self, tenant: u32) {
-        let removed = self.tenants.write().remove(&tenant);
-        if let Some(tenant) = removed {
+        let old_tenants = self.tenants.rcu(|tenants| tenants.without(&tenant));
+        if let Some(tenant) = old_tenants.get(&tenant) {
             tenant.mark_removed();
         }
     }
@@ -166,7 +170,8 @@ impl GenerationIndex {
         rows: &impl RowSource,
         filter: Option<RowFilter<'_>>,
     ) -> Vec<Neighbor> {
-        let Some(tenant) = self.get_tenant(tenant).filter(|_| k > 0) else {
+        let tenants = self.tenants.load();
+        let Some(tenant) = tenants.get(&tenant).filter(|_| k > 0) else {
             return Vec::new();
         };
         let request = SearchRequest {
@@ -175,12 +180,18 @@ impl GenerationIndex {
             rows,
             filter,
         };
-        let tables = tenant.get_tables();
+        let tables = tenant.pin_tables();
         let mut candidates = Vec::new();
         for table in tables.iter() {
-            let report = request.search_table(table, tables.previous.is_some(), &mut candidates);
-            if table.record_query(query, &report) {
-                self.schedule_tenant(&tenant);
+            let is_measurement_due =
+                request.search_table(table, tables.previous.is_some(), &mut candidates);
+            // If the queue is locked, a later search schedules the tenant.
+            if is_measurement_due
+                && !tenant.is_scheduled.load(Ordering::Relaxed)
+                && let Some(mut queue) = self.maintenance_queue.try_lock()
+                && !tenant.is_scheduled.swap(true, Ordering::SeqCst)
+            {
+                queue.push_back(tenant.clone());
             }
         }
         rerank_rows(self.context.config.metric, query, k, candidates, rows)
@@ -230,8 +241,7 @@ impl GenerationIndex {
             linked_since_save_count: link_count.saturating_sub(saved_link_count),
             ..IndexStatistics::default()
         };
-        let tenants: Vec<_> = self.tenants.read().values().cloned().collect();
-        for tenant in tenants {
+        for tenant in self.tenants.load().values() {
             statistics.row_count += tenant.get_row_count();
             statistics.memory_bytes += size_of::<Tenant>() as u64;
             for table in tenant.get_tables().iter() {
@@ -264,7 +274,7 @@ impl GenerationIndex {
     }
 
     pub(crate) fn get_tenant(&self, tenant: u32) -> Option<Arc<Tenant>> {
-        self.tenants.read().get(&tenant).cloned()
+        self.tenants.load().get(&tenant).cloned()
     }
 
     /// A tenant with parallel work stays in the queue, so that other threads take part.

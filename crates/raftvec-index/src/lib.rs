@@ -29,12 +29,14 @@ mod record_batch;
 mod reuse_log;
 mod rotation;
 mod search;
+mod shared_state;
 mod slots;
 mod table;
 mod table_filter;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod unlinked_set;
 mod workload;
 
 pub use file::{FileId, FileStore, IndexCapture, LoadError, SavedIndex};

@@ -61,13 +61,14 @@ impl QueryCode {
     pub fn multiply_coarse<S: Simd>(&self, simd: S, records: RecordBlock) -> [Block<i32>; 2] {
         let mut sums = [[S::Vector::zeroed(); BLOCK_LENGTH]; 2];
         for (index, &group) in self.get_groups().iter().enumerate() {
-            for lane in 0..BLOCK_LENGTH {
+            let [products, norms] = &mut sums;
+            for (lane, (product, norm)) in products.iter_mut().zip(norms).enumerate() {
                 let nibbles = split_nibbles(simd, *records.get_lines(lane, index).0);
                 for half in 0..2 {
                     let (nibbles, query) = (nibbles[half], must_cast(group[half]));
                     let complements = simd.xor_bits(nibbles, must_cast(NIBBLE_MASK));
-                    sums[0][lane] = simd.add_products(sums[0][lane], nibbles, query);
-                    sums[1][lane] = simd.add_products(sums[1][lane], nibbles, complements);
+                    *product = simd.add_products(*product, nibbles, query);
+                    *norm = simd.add_products(*norm, nibbles, complements);
                 }
             }
         }
@@ -88,7 +89,9 @@ impl QueryCode {
         let mut doubling_mask = must_cast([[15u8; SCALE_BIT_COUNT], [0; _], [0; _], [0; _]]);
         let mut code_mask = must_cast([14u8; 64]);
         for (index, &group) in self.get_groups().iter().enumerate() {
-            for lane in 0..BLOCK_LENGTH {
+            let [coarse_sums, fine_sums] = &mut sums;
+            for (lane, (coarse_sum, fine_sum)) in coarse_sums.iter_mut().zip(fine_sums).enumerate()
+            {
                 let (coarse, fine) = records.get_lines(lane, index);
                 let coarse = split_nibbles(simd, *coarse);
                 let [low, high] = split_nibbles(simd, *fine);
@@ -96,8 +99,8 @@ impl QueryCode {
                 let fine = [low, simd.and_bits(high, code_mask)];
                 for half in 0..2 {
                     let query = must_cast(group[half]);
-                    sums[0][lane] = simd.add_products(sums[0][lane], coarse[half], query);
-                    sums[1][lane] = simd.add_products(sums[1][lane], fine[half], query);
+                    *coarse_sum = simd.add_products(*coarse_sum, coarse[half], query);
+                    *fine_sum = simd.add_products(*fine_sum, fine[half], query);
                 }
             }
             (doubling_mask, code_mask) = (S::Vector::zeroed(), must_cast(NIBBLE_MASK));

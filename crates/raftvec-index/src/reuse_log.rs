@@ -18,7 +18,7 @@ struct BlockLog {
 pub(crate) struct ReuseLog(Vec<BlockLog>);
 
 impl ReuseLog {
-    /// Must be called under the same lock of the table as the change of `slot`.
+    /// Must follow the change of `slot`, so that a reader of the new count sees the new row.
     pub fn record_reuse(&mut self, slot: u32, slot_count: u32) {
         let block_count = slot_count.div_ceil(SLOTS_PER_BLOCK);
         self.0.resize_with(block_count as usize, BlockLog::default);

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::calibration::Calibrations;
+use crate::calibration::{Calibrations, SearchEffort};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, Graph};
 use crate::kernels::{prefetch_line, prefetch_slice};
 use crate::query::EncodedQuery;
-use crate::table::{Table, TableState};
+use crate::shared_state::Counters;
+use crate::table::Table;
 use crate::table_filter::TableFilter;
 use crate::workload::QueryReport;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
@@ -30,86 +31,125 @@ pub(crate) struct SearchRequest<'a, R> {
     pub filter: Option<RowFilter<'a>>,
 }
 
-/// A graph search that a calibration allows.
-struct GraphPlan {
-    calibrations: Calibrations,
-    change_count: u64,
-    live_share: f32,
-    /// Whether recent queries were harder than the calibrated ones.
-    is_workload_shifted: bool,
-    linked_count: usize,
+/// One query on one table.
+struct TableSearch<'a, R> {
+    k: usize,
+    table: &'a Table,
+    graph: &'a Graph<'a>,
+    query: &'a EncodedQuery,
+    filter: &'a TableFilter<'a, R>,
+    calibrations: &'a Calibrations,
+    counters: Counters,
+    report: QueryReport,
 }
 
 impl<R: RowSource> SearchRequest<'_, R> {
-    /// Adds the rows to rerank to `candidates`.
+    /// Adds the rows to rerank to `candidates`. Returns whether the table needs a measurement.
     pub fn search_table(
         &self,
         table: &Arc<Table>,
         is_migrating: bool,
         candidates: &mut Vec<u64>,
-    ) -> QueryReport {
+    ) -> bool {
         let filter = TableFilter::new(table, self.rows, self.filter, is_migrating);
-        let query = table.quantizer.encode_query(self.query);
-        // The unlinked slots are listed before the graph is searched, so a row that is linked in
-        // between is in at least one of the two.
-        let state = table.state.lock();
-        let view = state.in_place_view.clone();
-        let graph = Graph::new(table, view.as_deref(), &state);
-        let slot_count = state.slot_count;
-        let plan = self.plan_graph_search(&state);
-        let (front, back) = state.link_queue.as_slices();
-        let unlinked = plan
-            .as_ref()
-            .map_or_else(Vec::new, |_| [front, back, &state.linking_slots].concat());
-        drop(state);
+        let state = table.state.pin_search_state();
+        // The unlinked slots are listed before the entry points and the edges are read, so a row
+        // that is linked in between is found through at least one of them.
+        let unlinked = state.is_graph_usable.then(|| table.unlinked.list_slots());
+        let mut search = TableSearch {
+            k: self.k,
+            table,
+            graph: &Graph::new(table, state.in_place_view.as_deref()),
+            query: &table.quantizer.encode_query(self.query),
+            filter: &filter,
+            calibrations: &state.calibrations,
+            counters: table.state.get_counters(),
+            report: QueryReport {
+                is_filtered: self.filter.is_some(),
+                is_hard: None,
+                cost: 0,
+            },
+        };
+        search
+            .collect_rows(unlinked.as_deref())
+            .append_rows(candidates);
+        state.is_graph_usable && {
+            table.workload.record_query(self.query, &search.report);
+            let change_count = search.counters.change_count;
+            state
+                .calibrations
+                .find_due_source(change_count, &table.workload)
+                .is_some()
+        }
+    }
+}
 
-        let accepts = |slot| filter.accepts_slot(slot);
-        let mut report = QueryReport {
-            is_filtered: self.filter.is_some(),
-            is_hard: None,
-            cost: 0,
-        };
-        let mut collector = Collector::new(self.k);
+impl<R: RowSource> TableSearch<'_, R> {
+    /// `unlinked` is `None` if the graph must not be used.
+    fn collect_rows(&mut self, unlinked: Option<&[u32]>) -> Collector {
+        let (mut collector, filter) = (Collector::new(self.k), self.filter);
         let scan = Scan {
-            source: graph.slots,
-            query: &query,
-            accepts: &accepts,
+            source: self.graph.slots,
+            query: self.query,
+            accepts: &|slot| filter.accepts_slot(slot),
         };
-        if let Some([accepted, untested]) = plan
-            .and_then(|plan| self.search_graph(table, &filter, &graph, &query, &plan, &mut report))
+        if let Some(unlinked) = unlinked
+            && let Some([accepted, untested]) = self.search_graph()
         {
-            collector.scan_list(
-                Scan {
-                    accepts: &|_| true,
-                    ..scan
-                },
-                &accepted,
-            );
+            let accepts = &|_| true;
+            collector.scan_list(Scan { accepts, ..scan }, &accepted);
             collector.scan_list(scan, &untested);
             // A slot that was collected twice would count as two of the nearest `k`.
             let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
-            let accepts = &|slot| accepts(slot) && is_new(slot);
-            collector.scan_list(Scan { accepts, ..scan }, &unlinked);
-            report.cost += unlinked.len();
+            let accepts = &|slot| filter.accepts_slot(slot) && is_new(slot);
+            collector.scan_list(Scan { accepts, ..scan }, unlinked);
+            self.report.cost += unlinked.len();
         } else if let Some(estimate) = filter.candidate_scan {
             collector.scan_list(scan, &filter.list_candidates());
-            report.cost += estimate.cost;
+            self.report.cost += estimate.cost;
         } else {
-            collector.scan_table(scan, slot_count);
-            report.cost += slot_count as usize;
+            collector.scan_table(scan, self.counters.slot_count);
+            self.report.cost += self.counters.slot_count as usize;
         }
-        candidates.extend(collector.iter_rows());
-        report
+        collector
     }
 
-    fn plan_graph_search(&self, state: &TableState) -> Option<GraphPlan> {
-        state.is_graph_usable().then(|| GraphPlan {
-            calibrations: state.calibrations.clone(),
-            change_count: state.change_count,
-            live_share: state.get_live_share(),
-            is_workload_shifted: state.workload.is_shifted(self.filter.is_some()),
-            linked_count: state.slot_count as usize - state.get_unlinked_count(),
-        })
+    /// Returns the cost of the scan that is the alternative to the graph.
+    fn get_scan_cost(&self) -> usize {
+        let candidate_scan = self.filter.candidate_scan;
+        candidate_scan.map_or(self.counters.linked_count as usize, |scan| scan.cost)
+    }
+
+    /// Returns the effort for the nearest `rank` nodes, unless a scan is cheaper.
+    fn find_effort(&self, rank: usize) -> Option<SearchEffort> {
+        let context = &*self.table.context;
+        let mut cost_model = context.cost_model;
+        if !self.report.is_filtered || self.filter.candidate_scan.is_some() {
+            cost_model = cost_model.without_filter();
+        }
+        let effort = self
+            .calibrations
+            .get_effort(rank, self.counters.change_count)?;
+        let effort = effort.scale_margin(f32::from_bits(
+            context.effort_factor.load(Ordering::Relaxed),
+        ));
+        cost_model
+            .is_graph_cheaper(effort.mean_width, self.get_scan_cost(), rank)
+            .then_some(effort)
+    }
+
+    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper.
+    fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
+        let (effort, cost_model) = (self.find_effort(rank)?, self.table.context.cost_model);
+        let max_width = 2 * cost_model.get_break_even_width(self.get_scan_cost());
+        let mut is_complete = search.expand_margin(rank, effort, max_width);
+        self.report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
+        if is_complete && self.table.workload.is_shifted(self.report.is_filtered) {
+            let effort = effort.scale_margin(SHIFTED_MARGIN_FACTOR);
+            is_complete = search.expand_margin(rank, effort, max_width);
+        }
+        self.report.cost = search.get_width() * cost_model.expansion_cost;
+        is_complete.then_some(())
     }
 
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
@@ -118,62 +158,34 @@ impl<R: RowSource> SearchRequest<'_, R> {
     /// If the `k` matches are spread over the nearest `rank` nodes, finding them takes the effort
     /// of a search for `rank` nodes. The rank is measured on the beam, not on a sample of the
     /// table, because a filter or a deletion may be correlated with the query.
-    fn search_graph(
-        &self,
-        table: &Table,
-        filter: &TableFilter<R>,
-        graph: &Graph,
-        query: &EncodedQuery,
-        plan: &GraphPlan,
-        report: &mut QueryReport,
-    ) -> Option<[Vec<u32>; 2]> {
-        let mut cost_model = table.context.cost_model;
-        if self.filter.is_none() || filter.candidate_scan.is_some() {
-            cost_model = cost_model.without_filter();
-        }
-        let (scan_cost, rows_per_match) = filter
+    fn search_graph(&mut self) -> Option<[Vec<u32>; 2]> {
+        let rows_per_match = self
+            .filter
             .candidate_scan
-            .map_or((plan.linked_count, 0), |scan| {
-                (scan.cost, scan.rows_per_candidate)
-            });
-        let max_width = 2 * cost_model.get_break_even_width(scan_cost);
-        let effort_factor = f32::from_bits(table.context.effort_factor.load(Ordering::Relaxed));
-        let find_effort = |rank| {
-            let effort = plan.calibrations.get_effort(rank, plan.change_count)?;
-            let effort = effort.scale_margin(effort_factor);
-            cost_model
-                .is_graph_cheaper(effort.mean_width, scan_cost, rank)
-                .then_some(effort)
-        };
+            .map_or(0, |scan| scan.rows_per_candidate);
         if rows_per_match > 1 {
             // The matches may be near the query, so a first beam is tried if it costs little.
-            find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
+            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
         }
-        let mut search = BeamSearch::new(graph, query, None);
-        let mut rank = (self.k as f32 / plan.live_share) as usize;
+        let mut search = BeamSearch::new(self.graph, self.query, None);
+        let mut rank = (self.k as f32 / self.counters.live_share) as usize;
         loop {
-            let effort = find_effort(rank)?;
-            let mut is_complete = search.expand_margin(rank, effort, max_width);
-            report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
-            if is_complete && plan.is_workload_shifted {
-                let effort = effort.scale_margin(SHIFTED_MARGIN_FACTOR);
-                is_complete = search.expand_margin(rank, effort, max_width);
+            self.expand_search(&mut search, rank)?;
+            if rows_per_match <= 1 {
+                search.prefetch_nearest(rank + self.k);
             }
-            report.cost = search.get_width() * cost_model.expansion_cost;
-            if !is_complete {
-                return None;
-            }
-            search.prefetch_nearest(2 * rank);
             let width = search.get_width();
-            let indexes = search.iter_match_indexes(|slot| filter.accepts_slot(slot));
+            let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
             rank = match measure_rank(indexes, self.k) {
                 Ok(actual_rank) if actual_rank <= rank + rank / 4 => {
-                    return Some(search.list_possible_matches());
+                    let [accepted, mut untested] = search.list_possible_matches();
+                    self.filter.remove_excluded_slots(&mut untested);
+                    return Some([accepted, untested]);
                 }
                 Ok(actual_rank) => actual_rank,
                 Err(match_count) => {
                     let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
-                    find_effort(expected_rank)?;
+                    self.find_effort(expected_rank)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
                 }
             };

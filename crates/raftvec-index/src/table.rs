@@ -5,20 +5,22 @@ use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, Weak};
 
 use hashbrown::HashSet;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use rand::prelude::*;
 
 use crate::RowSource;
 use crate::bulk::BulkLinker;
-use crate::calibration::{Calibrations, QuerySource};
+use crate::calibration::Calibrations;
 use crate::context::Context;
 use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
 use crate::quantizer::Quantizer;
 use crate::record::Record;
 use crate::reuse_log::ReuseLog;
+use crate::shared_state::SharedState;
 use crate::slots::{SlotState, Slots};
-use crate::workload::{QueryReport, Workload};
+use crate::unlinked_set::UnlinkedSet;
+use crate::workload::Workload;
 
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
 
@@ -28,6 +30,10 @@ const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
 pub(crate) struct Pin(Arc<()>);
 
 impl Pin {
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Replaces the pin that holders clone. Its previous grace period must have ended.
     pub fn start_grace_period(&mut self) -> GracePeriod {
         GracePeriod(Arc::downgrade(&std::mem::take(self).0))
@@ -56,7 +62,11 @@ pub(crate) struct Table {
     pub adjacency: Adjacency,
     pub bulk_linker: BulkLinker,
     /// Never held while a distance is computed.
-    pub state: Mutex<TableState>,
+    pub state: SharedState,
+    /// The slots in the state's `link_queue` and `linking_slots`.
+    pub unlinked: UnlinkedSet,
+    pub reuse_log: RwLock<ReuseLog>,
+    pub workload: Workload,
 }
 
 #[derive(Default)]
@@ -65,7 +75,6 @@ pub(crate) struct TableState {
     pub in_place_view: Option<Arc<InPlaceView>>,
     pub slot_count: u32,
     pub free_slots: Vec<u32>,
-    pub reuse_log: ReuseLog,
     /// Slots that a load found free. They count as deleted until a sweep has checked the edges.
     pub loaded_free_slots: Vec<u32>,
     /// Slots that received a row since the last save.
@@ -87,8 +96,7 @@ pub(crate) struct TableState {
     pub change_count: u64,
     /// `change_count` at the start of the last reachability check.
     pub checked_change_count: u64,
-    pub calibrations: Calibrations,
-    pub workload: Workload,
+    pub calibrations: Arc<Calibrations>,
 }
 
 impl TableState {
@@ -120,13 +128,6 @@ impl TableState {
     pub fn is_graph_usable(&self) -> bool {
         self.has_graph && self.get_unlinked_count() < self.slot_count as usize / 2
     }
-
-    pub fn find_due_measurement(&self) -> Option<QuerySource> {
-        let source = self
-            .calibrations
-            .find_due_source(self.change_count, &self.workload);
-        source.filter(|_| self.is_graph_usable())
-    }
 }
 
 impl Table {
@@ -139,7 +140,10 @@ impl Table {
             quantizer,
             adjacency: Adjacency::new(),
             bulk_linker: BulkLinker::default(),
-            state: Mutex::default(),
+            state: SharedState::new(),
+            unlinked: UnlinkedSet::new(),
+            reuse_log: RwLock::default(),
+            workload: Workload::default(),
         }
     }
 
@@ -161,16 +165,17 @@ impl Table {
     }
 
     fn append_record(&self, state: &mut TableState, row: u64, record: Record) {
-        let slot = state
-            .free_slots
-            .pop()
-            .inspect(|&slot| state.reuse_log.record_reuse(slot, state.slot_count))
-            .unwrap_or_else(|| self.add_slot(state));
+        let free_slot = state.free_slots.pop();
+        let slot = free_slot.unwrap_or_else(|| self.add_slot(state));
         self.slots.fill_slot(slot, row, record);
+        if free_slot.is_some() {
+            self.reuse_log.write().record_reuse(slot, state.slot_count);
+        }
         state.filled_slots.insert(slot);
         state.append_count += 1;
         if state.has_graph {
             state.link_queue.push_back(slot);
+            self.unlinked.insert(slot);
         } else if state.get_live_count() >= self.context.cost_model.get_graph_threshold() {
             self.enable_graph(state);
         }
@@ -191,21 +196,13 @@ impl Table {
         state.has_graph = true;
         state.link_queue = (0..state.slot_count)
             .filter(|&slot| self.slots.get_state(slot) == SlotState::Unlinked)
+            .inspect(|&slot| self.unlinked.insert(slot))
             .collect();
-    }
-
-    /// Offers a query to the sample. Returns whether a measurement is due.
-    pub fn record_query(&self, query: &[f32], report: &QueryReport) -> bool {
-        let mut state = self.state.lock();
-        if state.has_graph {
-            state.workload.record_query(query, report);
-        }
-        state.find_due_measurement().is_some()
     }
 
     /// For maintenance, which starts once the table has no `in_place_view`.
     pub fn pin_graph(&self) -> Graph<'_> {
-        Graph::new(self, None, &self.state.lock())
+        Graph::new(self, None)
     }
 
     /// Returns a random live slot and its original vector, or `None` if they are too rare.
@@ -231,6 +228,6 @@ impl Table {
             + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
             + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
             + state.removed_rows.allocation_size()
-            + state.workload.get_memory_bytes()
+            + self.workload.get_memory_bytes()
     }
 }

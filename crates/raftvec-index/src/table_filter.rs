@@ -66,6 +66,13 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
             && (is_certain || self.filter.is_none_or(|filter| filter.matches_row(row)))
     }
 
+    /// Removes those of `slots` that the payload indexes alone reject.
+    pub fn remove_excluded_slots(&self, slots: &mut Vec<u32>) {
+        if let Some(filter) = &self.slot_filter {
+            slots.retain(|&slot| filter.test_slot(slot) != Some(false));
+        }
+    }
+
     /// Lists once each slot that may be accepted. The caller must hold a pin.
     pub fn list_candidates(&self) -> Vec<u32> {
         let mut slots = self
@@ -81,7 +88,7 @@ fn estimate_candidate_scan(table: &Table, filter: &dyn SlotFilter) -> Option<Can
     let estimate = filter.estimate_candidates();
     let entry_cost = VISITED_ENTRY_COST * 128.0 / table.context.config.dimension.max(128) as f32;
     let cost = entry_cost * estimate.visited_count + CANDIDATE_COST * estimate.candidate_count;
-    let slot_count = table.state.lock().slot_count as f32;
+    let slot_count = table.state.get_counters().slot_count as f32;
     (cost < slot_count).then_some(CandidateScan {
         cost: cost as usize,
         rows_per_candidate: (slot_count / estimate.candidate_count.max(1.0)) as usize,

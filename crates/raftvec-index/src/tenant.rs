@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 
 use crate::RowSource;
@@ -26,13 +27,14 @@ impl Tables {
 
 pub(crate) struct Tenant {
     maintenance: Maintenance,
+    /// Replaced only while `state` is locked.
+    tables: ArcSwap<Tables>,
     state: Mutex<TenantState>,
     /// Whether the tenant is in the index's maintenance queue.
     pub is_scheduled: AtomicBool,
 }
 
 struct TenantState {
-    tables: Tables,
     row_count: u64,
     /// This tenant's part of `Context::unlinked_count`.
     published_unlinked_count: u64,
@@ -42,15 +44,15 @@ struct TenantState {
 }
 
 impl TenantState {
-    fn publish_backlog(&mut self) {
-        let current = self.tables.current.state.lock();
+    fn publish_backlog(&mut self, tables: &Tables) {
+        let current = tables.current.state.lock();
         let (mut count, live_count) = (
             current.get_unlinked_count() as u64,
             current.get_live_count() as u64,
         );
         let mut overdue_count = count_overdue_slots(&current) as u64;
         drop(current);
-        if let Some(previous) = &self.tables.previous {
+        if let Some(previous) = &tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);
             // The previous table's backlog stays until the migration ends. It counts in proportion
             // to the rows left to copy, because writers wait for the count to fall.
@@ -62,7 +64,7 @@ impl TenantState {
         if self.is_removed {
             (count, overdue_count) = (0, 0);
         }
-        let context = &self.tables.current.context;
+        let context = &tables.current.context;
         update_total(
             &context.unlinked_count,
             &mut self.published_unlinked_count,
@@ -85,14 +87,14 @@ fn update_total(total: &AtomicU64, summand: &mut u64, value: u64) {
 impl Tenant {
     pub fn new(tables: Tables, row_count: u64) -> Self {
         let mut state = TenantState {
-            tables,
             row_count,
             published_unlinked_count: 0,
             published_overdue_count: 0,
             is_removed: false,
         };
-        state.publish_backlog();
+        state.publish_backlog(&tables);
         Self {
+            tables: ArcSwap::from_pointee(tables),
             maintenance: Maintenance::default(),
             state: Mutex::new(state),
             is_scheduled: AtomicBool::new(false),
@@ -100,7 +102,12 @@ impl Tenant {
     }
 
     pub fn get_tables(&self) -> Tables {
-        self.state.lock().tables.clone()
+        Tables::clone(&self.pin_tables())
+    }
+
+    /// Like `get_tables`, without a write to memory that other threads read.
+    pub fn pin_tables(&self) -> Guard<Arc<Tables>> {
+        self.tables.load()
     }
 
     pub fn get_row_count(&self) -> u64 {
@@ -113,10 +120,10 @@ impl Tenant {
             let records = table.encode_rows(rows);
             let mut state = self.state.lock();
             // A migration that has started meanwhile has another quantizer.
-            if Arc::ptr_eq(&table, &state.tables.current) {
+            if Arc::ptr_eq(&table, &self.pin_tables().current) {
                 table.append_records(&records);
                 state.row_count += rows.len() as u64;
-                return state.publish_backlog();
+                return state.publish_backlog(&self.pin_tables());
             }
         }
     }
@@ -125,7 +132,8 @@ impl Tenant {
         let mut state = self.state.lock();
         // The previous table comes first: once a sweep of the current table can consume the
         // removal, the migration must no longer copy the row.
-        for table in state.tables.previous.iter().chain([&state.tables.current]) {
+        let tables = self.pin_tables();
+        for table in tables.previous.iter().chain([&tables.current]) {
             table.state.lock().removed_rows.extend(rows);
         }
         state.row_count = state.row_count.saturating_sub(rows.len() as u64);
@@ -135,17 +143,26 @@ impl Tenant {
     pub fn mark_removed(&self) {
         let mut state = self.state.lock();
         state.is_removed = true;
-        state.publish_backlog();
+        state.publish_backlog(&self.pin_tables());
     }
 
     pub fn replace_table(&self, table: Table) {
-        let tables = &mut self.state.lock().tables;
-        tables.previous = Some(std::mem::replace(&mut tables.current, Arc::new(table)));
+        let _state = self.state.lock();
+        self.tables.store(Arc::new(Tables {
+            current: table.into(),
+            previous: Some(self.get_tables().current),
+        }));
     }
 
     pub fn drop_previous_table(&self) {
-        // Bound to a variable so that its memory is released after the lock.
-        let _previous = self.state.lock().tables.previous.take();
+        let state = self.state.lock();
+        // The memory of `previous` is released after the lock.
+        let Tables { current, previous } = self.get_tables();
+        self.tables.store(Arc::new(Tables {
+            current,
+            previous: None,
+        }));
+        drop((state, previous));
     }
 
     /// Returns whether rows wait to be linked or swept, or loaded blocks to be copied.
@@ -154,7 +171,13 @@ impl Tenant {
         !state.is_removed
             && (state.published_unlinked_count > 0
                 || self.maintenance.has_sweep_tasks()
-                || state.tables.current.state.lock().in_place_view.is_some())
+                || self
+                    .pin_tables()
+                    .current
+                    .state
+                    .lock()
+                    .in_place_view
+                    .is_some())
     }
 
     pub fn run_maintenance(&self, rows: &impl RowSource) -> Progress {
@@ -169,7 +192,7 @@ impl Tenant {
             return Progress::Advanced;
         }
         let progress = self.maintenance.run_steps(self, rows);
-        self.state.lock().publish_backlog();
+        self.state.lock().publish_backlog(&self.pin_tables());
         progress
     }
 }

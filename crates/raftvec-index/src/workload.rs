@@ -3,6 +3,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+
+use parking_lot::Mutex;
 
 use crate::calibration::SAMPLE_SIZE;
 
@@ -31,61 +35,91 @@ pub(crate) struct QueryReport {
 /// high, and it must not slow the queries without one.
 pub(crate) type ShiftScores = [u8; 2];
 
+/// Searches never wait for it. Concurrent ones may therefore miss the sample or a score.
 pub(crate) struct Workload {
-    sample: VecDeque<Arc<[f32]>>,
-    query_count: usize,
-    /// Cost of the queries since the sample was last measured, in the planner's unit.
-    pub serving_cost: u64,
+    sample: Mutex<VecDeque<Arc<[f32]>>>,
+    /// The length of `sample`.
+    sampled_count: AtomicUsize,
+    query_count: AtomicUsize,
+    serving_cost: AtomicU64,
     /// Saved with the calibrations that they were measured against.
-    pub shift_scores: ShiftScores,
+    shift_scores: [AtomicU8; 2],
 }
 
 impl Default for Workload {
     fn default() -> Self {
         Self {
-            sample: VecDeque::new(),
-            query_count: 0,
-            serving_cost: 0,
-            shift_scores: [INITIAL_SCORE; 2],
+            sample: Mutex::default(),
+            sampled_count: 0.into(),
+            query_count: 0.into(),
+            serving_cost: 0.into(),
+            shift_scores: [INITIAL_SCORE; 2].map(AtomicU8::new),
         }
     }
 }
 
 impl Workload {
-    pub fn record_query(&mut self, query: &[f32], report: &QueryReport) {
-        let score = &mut self.shift_scores[usize::from(report.is_filtered)];
+    pub fn record_query(&self, query: &[f32], report: &QueryReport) {
+        let score = &self.shift_scores[usize::from(report.is_filtered)];
+        let old = score.load(Relaxed);
         match report.is_hard {
-            Some(true) => *score = score.saturating_add(HARD_QUERY_INCREMENT).min(MAX_SCORE),
-            Some(false) => *score = score.saturating_sub(EASY_QUERY_DECREMENT),
+            Some(true) => score.store(
+                old.saturating_add(HARD_QUERY_INCREMENT).min(MAX_SCORE),
+                Relaxed,
+            ),
+            Some(false) => score.store(old.saturating_sub(EASY_QUERY_DECREMENT), Relaxed),
             None => {}
         }
-        self.serving_cost += report.cost as u64;
-        self.query_count += 1;
-        if self.is_sample_full()
-            && (self.is_shifted(false) || self.query_count.is_multiple_of(SAMPLING_INTERVAL))
-        {
-            self.sample.pop_front();
+        self.serving_cost.fetch_add(report.cost as u64, Relaxed);
+        let is_sampled = self
+            .query_count
+            .fetch_add(1, Relaxed)
+            .is_multiple_of(SAMPLING_INTERVAL)
+            || !self.is_sample_full()
+            || self.is_shifted(false);
+        if is_sampled && let Some(mut sample) = self.sample.try_lock() {
+            sample.truncate(SAMPLE_SIZE - 1);
+            sample.push_front(query.into());
+            self.sampled_count.store(sample.len(), Relaxed);
         }
-        if !self.is_sample_full() {
-            self.sample.push_back(query.into());
+    }
+
+    pub fn get_shift_scores(&self) -> ShiftScores {
+        self.shift_scores
+            .each_ref()
+            .map(|score| score.load(Relaxed))
+    }
+
+    pub fn set_shift_scores(&self, scores: ShiftScores) {
+        for (target, score) in self.shift_scores.iter().zip(scores) {
+            target.store(score, Relaxed);
         }
     }
 
     pub fn is_shifted(&self, is_filtered: bool) -> bool {
-        self.shift_scores[usize::from(is_filtered)] >= SHIFTED_SCORE
+        self.get_shift_scores()[usize::from(is_filtered)] >= SHIFTED_SCORE
+    }
+
+    /// Returns the cost of the queries since the sample was last measured, in the planner's unit.
+    pub fn get_serving_cost(&self) -> u64 {
+        self.serving_cost.load(Relaxed)
     }
 
     pub fn is_sample_full(&self) -> bool {
-        self.sample.len() == SAMPLE_SIZE
+        self.sampled_count.load(Relaxed) == SAMPLE_SIZE
     }
 
-    /// Returns the sampled queries for a measurement, and resets `serving_cost`.
-    pub fn copy_sample(&mut self) -> Vec<Arc<[f32]>> {
-        self.serving_cost = 0;
-        self.sample.iter().cloned().collect()
+    /// Returns the sampled queries for a measurement, and resets the serving cost.
+    pub fn copy_sample(&self) -> Vec<Arc<[f32]>> {
+        self.serving_cost.store(0, Relaxed);
+        self.sample.lock().iter().cloned().collect()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.sample.iter().map(|query| size_of_val(&**query)).sum()
+        self.sample
+            .lock()
+            .iter()
+            .map(|query| size_of_val(&**query))
+            .sum()
     }
 }

@@ -239,8 +239,8 @@ impl<'a> TableEncoder<'a> {
                 .collect(),
             change_count: state.change_count,
             checked_change_count: state.checked_change_count,
-            calibrations: state.calibrations.clone(),
-            shift_scores: state.workload.shift_scores,
+            calibrations: (*state.calibrations).clone(),
+            shift_scores: self.table.workload.get_shift_scores(),
         }
     }
 }

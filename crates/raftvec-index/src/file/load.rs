@@ -216,8 +216,8 @@ impl<'a> LoadedTables<'a> {
         state.entry_points = EntryPoints::new(header.entry_points.clone()).into();
         state.change_count = header.change_count;
         state.checked_change_count = header.checked_change_count;
-        state.calibrations = header.calibrations.clone();
-        state.workload.shift_scores = header.shift_scores;
+        state.calibrations = header.calibrations.clone().into();
+        table.workload.set_shift_scores(header.shift_scores);
         if header.has_graph {
             table.enable_graph(&mut state);
         }

@@ -171,7 +171,7 @@ impl<'a> BeamSearch<'a> {
             return is_complete;
         }
         self.has_visited_entry_points = true;
-        self.visit_slots(self.graph.entry_points.get_slots());
+        self.visit_slots(self.graph.get_entry_points().get_slots());
         self.expand_nodes(max_width)
     }
 
@@ -203,10 +203,6 @@ impl<'a> BeamSearch<'a> {
             for &slot in &selected[..selected_count] {
                 self.graph.adjacency.prefetch_list(slot);
             }
-            if 0 > usize::from(self.neighborhood.is_some()) {
-                std::mem::swap(&mut loading, &mut loaded);
-                loading.count = 0;
-            }
             self.compare_batch(loaded, &mut estimates);
             std::mem::swap(&mut loading, &mut loaded);
             // The beam shrinks as nearer nodes are found, so its early width decides nothing.
@@ -232,22 +228,29 @@ impl<'a> BeamSearch<'a> {
     fn visit_near_entry_points(&mut self) {
         let (graph, mut estimates) = (self.graph, Estimates::default());
         let (mut slots, mut minima) = ([0; START_NODE_COUNT], [f32::NAN; START_NODE_COUNT]);
-        graph.entry_points.visit_batches(graph.slots, |batch| {
-            self.query
-                .estimate_distances(self.precision, batch, &mut estimates);
-            let groups = batch.get_slots().chunks(START_NODE_COUNT);
-            for (group, distances) in
-                groups.zip(estimates.distances.as_chunks::<START_NODE_COUNT>().0)
-            {
-                for (lane, &slot) in group.iter().enumerate() {
-                    let is_farther = distances[lane] >= minima[lane];
-                    slots[lane] = select_unpredictable(is_farther, slots[lane], slot);
-                    minima[lane] = select_unpredictable(is_farther, minima[lane], distances[lane]);
+        graph
+            .get_entry_points()
+            .visit_batches(graph.slots, |batch| {
+                self.query
+                    .estimate_distances(self.precision, batch, &mut estimates);
+                let groups = batch.get_slots().chunks(START_NODE_COUNT);
+                for (group, distances) in
+                    groups.zip(estimates.distances.as_chunks::<START_NODE_COUNT>().0)
+                {
+                    for (lane, &slot) in group.iter().enumerate() {
+                        let is_farther = distances[lane] >= minima[lane];
+                        slots[lane] = select_unpredictable(is_farther, slots[lane], slot);
+                        minima[lane] =
+                            select_unpredictable(is_farther, minima[lane], distances[lane]);
+                    }
                 }
-            }
-        });
+            });
         estimates.distances[..START_NODE_COUNT].copy_from_slice(&minima);
-        let count = graph.entry_points.get_slots().len().min(START_NODE_COUNT);
+        let count = graph
+            .get_entry_points()
+            .get_slots()
+            .len()
+            .min(START_NODE_COUNT);
         self.frontier
             .add_entries(&slots[..count], &estimates.distances);
     }

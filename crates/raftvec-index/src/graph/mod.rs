@@ -16,6 +16,8 @@ mod visited_set;
 
 use std::sync::Arc;
 
+use arc_swap::Guard;
+
 pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE, iter_set_bits};
 pub(crate) use beam::{BeamSearch, get_min_beam_width};
 pub(crate) use entry_points::EntryPoints;
@@ -23,25 +25,28 @@ use frontier::Candidate;
 pub(crate) use slot_set::SlotSet;
 
 use crate::file::InPlaceView;
+use crate::shared_state::SearchState;
 use crate::slots::Slots;
-use crate::table::{Pin, Table, TableState};
+use crate::table::Table;
 
 /// Access to a table's graph for the duration of one operation.
 pub(crate) struct Graph<'a> {
     pub slots: &'a Slots,
     pub adjacency: &'a Adjacency,
-    entry_points: Arc<EntryPoints>,
-    _pin: Pin,
+    state: Guard<Arc<SearchState>>,
 }
 
 impl<'a> Graph<'a> {
-    /// `view` is the `in_place_view` of `state`.
-    pub fn new(table: &'a Table, view: Option<&'a InPlaceView>, state: &TableState) -> Self {
+    /// `view` is a recent `in_place_view` of the table.
+    pub fn new(table: &'a Table, view: Option<&'a InPlaceView>) -> Self {
         Self {
             slots: view.map_or(&table.slots, |view| &view.slots),
             adjacency: view.map_or(&table.adjacency, |view| &view.adjacency),
-            entry_points: state.entry_points.clone(),
-            _pin: state.pin.clone(),
+            state: table.state.pin_search_state(),
         }
+    }
+
+    fn get_entry_points(&self) -> &EntryPoints {
+        &self.state.entry_points
     }
 }

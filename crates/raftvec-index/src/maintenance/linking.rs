@@ -43,6 +43,7 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
         .fetch_add(batch.len() as u64, Ordering::Relaxed);
     let mut state = table.state.lock();
     state.linking_slots.retain(|slot| !batch.contains(slot));
+    batch.iter().for_each(|&slot| table.unlinked.remove(slot));
     state.change_count += batch.len() as u64;
     if let Some(&slot) = batch.last()
         && state.entry_points.get_slots().len() < state.get_node_count().isqrt() / 4
@@ -67,10 +68,13 @@ fn take_batch(table: &Table, state: &mut TableState) -> Vec<u32> {
     if state.link_queue.is_empty() {
         state.link_queue.shrink_to(BATCH_SIZE);
     }
-    batch.retain(|&slot| {
-        table.slots.get_state(slot) == SlotState::Unlinked
-            && !state.removed_rows.contains(&table.slots.get_row(slot))
-    });
+    let is_removed = |&mut slot: &mut u32| {
+        table.slots.get_state(slot) != SlotState::Unlinked
+            || state.removed_rows.contains(&table.slots.get_row(slot))
+    };
+    for slot in batch.extract_if(.., is_removed) {
+        table.unlinked.remove(slot);
+    }
     state.linking_slots.extend(&batch);
     batch
 }

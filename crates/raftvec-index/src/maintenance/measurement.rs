@@ -60,11 +60,14 @@ pub(super) struct Measurement {
 
 impl Measurement {
     pub fn start_if_due(table: &Table, rows: &impl RowSource) -> Option<Self> {
-        let mut state = table.state.lock();
-        let source = state.find_due_measurement()?;
+        let state = table.state.lock();
+        let source = state
+            .calibrations
+            .find_due_source(state.change_count, &table.workload)
+            .filter(|_| state.is_graph_usable())?;
         let sampled_queries = match source {
             QuerySource::StoredRows => None,
-            QuerySource::SampledQueries => Some(state.workload.copy_sample()),
+            QuerySource::SampledQueries => Some(table.workload.copy_sample()),
         };
         let (node_count, change_count) = (state.get_node_count(), state.change_count);
         let unscanned_slots = 0..state.slot_count;
@@ -107,7 +110,7 @@ impl Measurement {
         }
         let calibration = self.build_calibration();
         let mut state = table.state.lock();
-        state.calibrations.set_calibration(self.source, calibration);
+        Arc::make_mut(&mut state.calibrations).set_calibration(self.source, calibration);
         Progress::Finished
     }
 
@@ -140,16 +143,11 @@ impl Measurement {
 
     /// Widens one search until it has found the nearest rows.
     fn measure_curves(&mut self, table: &Table, rows: &impl RowSource, probe: &Probe) {
-        let (metric, candidates) = (table.context.config.metric, probe.nearest.iter_rows());
-        let nearest = rerank_rows(
-            metric,
-            &probe.vector,
-            usize::MAX,
-            candidates.collect(),
-            rows,
-        );
+        let (metric, mut candidates) = (table.context.config.metric, Vec::new());
+        probe.nearest.append_rows(&mut candidates);
+        let nearest = rerank_rows(metric, &probe.vector, usize::MAX, candidates, rows);
         let ranks = rank_rows(&nearest);
-        let live_share = table.state.lock().get_live_share();
+        let live_share = table.state.get_counters().live_share;
         let graph = table.pin_graph();
         let mut search = BeamSearch::new(&graph, &probe.query, probe.excluded_slot);
         let mut curves = vec![RecallCurve::default(); probe.k_count];

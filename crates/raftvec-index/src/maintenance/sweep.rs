@@ -146,7 +146,13 @@ impl Sweep {
         let mut state = table.state.lock();
         (self.phase, self.remaining) = match self.phase {
             Phase::Mark(_) => {
-                state.link_queue.retain(|&slot| !deleted.set.contains(slot));
+                state.link_queue.retain(|&slot| {
+                    let is_deleted = deleted.set.contains(slot);
+                    if is_deleted {
+                        table.unlinked.remove(slot);
+                    }
+                    !is_deleted
+                });
                 state.change_count += deleted.slots.len() as u64;
                 self.grace_periods = vec![state.pin.start_grace_period()];
                 (Phase::Drain, 0..0)

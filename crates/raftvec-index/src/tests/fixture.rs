@@ -160,13 +160,9 @@ impl Fixture {
     /// Returns `None` if a query for `k` rows scans.
     pub fn get_beam_width(&self, k: usize) -> Option<f32> {
         let table = self.index.get_tenant(TENANT)?.get_tables().current;
-        let state = table.state.lock();
-        Some(
-            state
-                .calibrations
-                .get_effort(k, state.change_count)?
-                .mean_width,
-        )
+        let calibrations = &table.state.pin_search_state().calibrations;
+        let effort = calibrations.get_effort(k, table.state.get_counters().change_count)?;
+        Some(effort.mean_width)
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
@@ -279,7 +275,7 @@ impl Fixture {
                 .iter()
             {
                 let table_state = table.state.lock();
-                let graph = Graph::new(table, table_state.in_place_view.as_deref(), &table_state);
+                let graph = Graph::new(table, table_state.in_place_view.as_deref());
                 slots.extend((0..table_state.slot_count).map(|slot| {
                     let (state, row) = (table.slots.get_state(slot), table.slots.get_row(slot));
                     let is_live = state.is_searchable()

@@ -47,12 +47,14 @@ impl BeamSearch<'_> {
 
     fn list_nearest_entry_points(&self, count: usize) -> Vec<Entry> {
         let (graph, mut estimates) = (self.graph, Estimates::default());
-        let mut entries = Vec::with_capacity(graph.entry_points.get_slots().len());
-        graph.entry_points.visit_batches(graph.slots, |batch| {
-            self.query
-                .estimate_distances(self.precision, batch, &mut estimates);
-            entries.extend(iter_entries(batch.get_slots(), &estimates));
-        });
+        let mut entries = Vec::with_capacity(graph.get_entry_points().get_slots().len());
+        graph
+            .get_entry_points()
+            .visit_batches(graph.slots, |batch| {
+                self.query
+                    .estimate_distances(self.precision, batch, &mut estimates);
+                entries.extend(iter_entries(batch.get_slots(), &estimates));
+            });
         if entries.len() > count {
             entries.select_nth_unstable(count);
             entries.truncate(count);
