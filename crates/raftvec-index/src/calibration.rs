@@ -7,9 +7,13 @@ use crate::workload::Workload;
 
 /// The values of k that are measured. Others are interpolated.
 pub(crate) const CALIBRATED_KS: [usize; 4] = [1, 10, 100, 1000];
-/// Queries per measurement.
-pub(crate) const SAMPLE_SIZE: usize = 200;
-/// Sampled queries are measured again once serving has cost this many times a measurement's scans.
+/// The least number of queries per measurement.
+pub(crate) const MIN_SAMPLE_SIZE: usize = 200;
+const MAX_SAMPLE_SIZE: usize = 1000;
+/// Keeps the sampled queries at about one byte per row at 128 dimensions.
+const NODES_PER_SAMPLED_QUERY: usize = 400;
+/// Sampled queries are measured again once serving has cost this many times `MIN_SAMPLE_SIZE`
+/// scans. A measurement costs about half as much as those.
 const SERVING_COST_RATIO: usize = 30;
 /// Replaces `SERVING_COST_RATIO` while the workload is shifted, when queries cost several times more.
 const SHIFTED_SERVING_COST_RATIO: usize = 3;
@@ -23,6 +27,12 @@ const MAX_MARGIN_RATIO: f32 = 1.3;
 const FIXED_WIDTH_FACTOR: f32 = 1.5;
 /// A beam's width grows about with this power of its margin.
 pub(crate) const WIDTH_EXPONENT: i32 = 3;
+
+/// Returns the number of queries per measurement. More narrow the confidence interval of the
+/// recall, and therefore the beams.
+pub(crate) fn get_sample_size(node_count: usize) -> usize {
+    (node_count / NODES_PER_SAMPLED_QUERY).clamp(MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE)
+}
 
 /// When a graph search may stop, and what that costs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +142,12 @@ impl Calibrations {
         })
     }
 
+    /// Returns the number of queries to sample for the next measurement.
+    pub fn get_sample_size(&self) -> usize {
+        let stored = self.stored_rows.as_ref();
+        get_sample_size(stored.map_or(0, |calibration| calibration.node_count as usize))
+    }
+
     pub fn get_recall(&self) -> Option<f32> {
         let calibrations = self.stored_rows.iter().chain(&self.sampled_queries);
         calibrations
@@ -151,10 +167,11 @@ impl Calibrations {
             } else {
                 SERVING_COST_RATIO
             };
-            let serving_cost = workload.get_serving_cost() / (ratio * SAMPLE_SIZE) as u64;
+            let serving_cost = workload.get_serving_cost() / (ratio * MIN_SAMPLE_SIZE) as u64;
             is_old(calibration) || serving_cost > calibration.node_count
         });
-        (is_due && workload.is_sample_full()).then_some(QuerySource::SampledQueries)
+        (is_due && workload.get_sampled_count() >= self.get_sample_size())
+            .then_some(QuerySource::SampledQueries)
     }
 
     pub fn set_calibration(&mut self, source: QuerySource, calibration: Calibration) {

@@ -6,7 +6,7 @@ use ordered_float::OrderedFloat;
 
 use crate::kernels::visit_values_within;
 use crate::query::{EncodedQuery, Estimates, Precision};
-use crate::record_batch::{BATCH_LENGTH, RecordBatch};
+use crate::record_batch::BATCH_LENGTH;
 use crate::slots::Slots;
 
 /// Enough for a typical query.
@@ -47,7 +47,9 @@ impl Collector {
     pub fn scan_table(&mut self, scan: Scan, slot_count: u32) {
         let mut estimates = Estimates::default();
         scan.source.visit_searchable(0..slot_count, |batch| {
-            self.scan_batch(scan, batch, &mut estimates);
+            scan.query
+                .estimate_distances(Precision::Full, batch, &mut estimates);
+            self.offer_slots(scan, batch.get_slots(), &estimates);
         });
     }
 
@@ -63,11 +65,9 @@ impl Collector {
             });
     }
 
-    /// Scans the slots of `batch`. `buffer` is overwritten.
-    pub fn scan_batch(&mut self, scan: Scan, batch: &RecordBatch, buffer: &mut Estimates) {
-        scan.query
-            .estimate_distances(Precision::Full, batch, buffer);
-        self.offer_slots(scan, batch.get_slots(), buffer);
+    /// Returns the greatest lower bound of a row that can still be kept.
+    pub fn get_threshold(&self) -> f32 {
+        self.threshold
     }
 
     #[inline(always)]

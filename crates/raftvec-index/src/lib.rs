@@ -29,6 +29,7 @@ mod record_batch;
 mod reuse_log;
 mod rotation;
 mod search;
+mod shared_scan;
 mod shared_state;
 mod slots;
 mod table;

@@ -28,7 +28,7 @@ macro_rules! map_block {
 pub(crate) use map_block;
 
 pub(crate) struct QueryCode {
-    components: Vec<i8>,
+    pub components: Vec<i8>,
     component_sum: i32,
     /// The sum of the first `SCALE_BIT_COUNT` components.
     leading_sum: i32,

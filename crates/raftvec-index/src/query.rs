@@ -58,6 +58,24 @@ impl Default for Estimates {
     }
 }
 
+/// The greatest magnitudes in the headers of some records.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HeaderLimits {
+    scale: f32,
+    squared_norm: f32,
+    center_product: f32,
+}
+
+impl HeaderLimits {
+    pub fn new<'a>(records: impl Iterator<Item = Record<'a>>) -> Self {
+        records.fold(Self::default(), |limits, record| Self {
+            scale: limits.scale.max(record.get_scale()),
+            squared_norm: limits.squared_norm.max(record.get_squared_norm()),
+            center_product: limits.center_product.max(record.get_center_product().abs()),
+        })
+    }
+}
+
 /// A query in the form that is compared with records.
 pub(crate) struct EncodedQuery {
     pub kernel: Kernel,
@@ -148,6 +166,29 @@ impl EncodedQuery {
                     - center_weight * record.get_center_product()
             }
         }
+    }
+
+    /// Returns the rotated residual that the code approximates.
+    pub fn decode_code(&self) -> Vec<f32> {
+        let components = self.code.components.iter();
+        components
+            .map(|&component| self.scale * f32::from(component))
+            .collect()
+    }
+
+    /// Returns the greatest squared distance from the query's code of a record within `limits` whose
+    /// estimate, less its error bound, is at most `threshold`.
+    pub fn bound_code_distance(&self, threshold: f32, limits: HeaderLimits) -> f32 {
+        let norm_sum = self.squared_norm + limits.squared_norm;
+        let max_estimate =
+            threshold + self.bound_error(Precision::Full, 2.0 * norm_sum, limits.scale);
+        let distance = match self.objective {
+            Objective::SquaredDistance { .. } => max_estimate,
+            Objective::InnerProduct { center_weight } => {
+                norm_sum + 2.0 * (max_estimate + center_weight.abs() * limits.center_product)
+            }
+        };
+        distance + FLOAT_TOLERANCE * norm_sum
     }
 
     /// Returns the half width of the interval around the estimate `distance` that holds the true

@@ -7,7 +7,7 @@ use crate::graph::get_min_beam_width;
 const TARGET_RECALL: f32 = 0.96;
 const STANDARD_ERROR_COUNT: f32 = 2.0;
 /// Narrower beams often reach the target, but leave no reserve for an unusual query.
-const MIN_MEAN_WIDTH: f32 = 32.0;
+const MIN_MEAN_WIDTH: f32 = 21.0;
 /// The share of the calibrated queries that are not hard.
 const HARD_WIDTH_QUANTILE: f32 = 0.85;
 /// The range of margins that are considered. Data of low intrinsic dimension has the greatest.

@@ -74,7 +74,11 @@ impl<R: RowSource> SearchRequest<'_, R> {
             .collect_rows(unlinked.as_deref())
             .append_rows(candidates);
         state.is_graph_usable && {
-            table.workload.record_query(self.query, &search.report);
+            table.workload.record_query(
+                self.query,
+                &search.report,
+                state.calibrations.get_sample_size(),
+            );
             let change_count = search.counters.change_count;
             state
                 .calibrations

@@ -8,8 +8,6 @@ use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 
-use crate::calibration::SAMPLE_SIZE;
-
 /// Once the sample is full, one query in this many replaces its oldest.
 const SAMPLING_INTERVAL: usize = 16;
 
@@ -59,7 +57,7 @@ impl Default for Workload {
 }
 
 impl Workload {
-    pub fn record_query(&self, query: &[f32], report: &QueryReport) {
+    pub fn record_query(&self, query: &[f32], report: &QueryReport, sample_size: usize) {
         let score = &self.shift_scores[usize::from(report.is_filtered)];
         let old = score.load(Relaxed);
         match report.is_hard {
@@ -75,10 +73,10 @@ impl Workload {
             .query_count
             .fetch_add(1, Relaxed)
             .is_multiple_of(SAMPLING_INTERVAL)
-            || !self.is_sample_full()
+            || self.get_sampled_count() < sample_size
             || self.is_shifted(false);
         if is_sampled && let Some(mut sample) = self.sample.try_lock() {
-            sample.truncate(SAMPLE_SIZE - 1);
+            sample.truncate(sample_size - 1);
             sample.push_front(query.into());
             self.sampled_count.store(sample.len(), Relaxed);
         }
@@ -105,8 +103,8 @@ impl Workload {
         self.serving_cost.load(Relaxed)
     }
 
-    pub fn is_sample_full(&self) -> bool {
-        self.sampled_count.load(Relaxed) == SAMPLE_SIZE
+    pub fn get_sampled_count(&self) -> usize {
+        self.sampled_count.load(Relaxed)
     }
 
     /// Returns the sampled queries for a measurement, and resets the serving cost.

@@ -6,7 +6,7 @@ use crate::record_batch::BATCH_LENGTH;
 /// The number of distances that are averaged. The mean of fewer is too noisy for a stopping rule.
 pub(super) const MEAN_SAMPLE_COUNT: usize = 10;
 /// A margin is at least this many error bounds, because the order within those is unreliable.
-const MIN_MARGIN_ERROR_COUNT: f32 = 1.5;
+const MIN_MARGIN_ERROR_COUNT: f32 = 1.0;
 
 /// A slot and its estimated distance from a query or node.
 #[derive(Clone, Copy, Debug)]

@@ -7,12 +7,15 @@ use hashbrown::HashMap;
 use rand::prelude::*;
 
 use super::{Progress, STEP_BUDGET};
-use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, SAMPLE_SIZE};
+use crate::calibration::{
+    CALIBRATED_KS, Calibration, MIN_SAMPLE_SIZE, QuerySource, get_sample_size,
+};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
-use crate::query::{EncodedQuery, Estimates};
+use crate::query::EncodedQuery;
 use crate::recall_curve::{Observation, RecallCurve, choose_effort};
 use crate::search::rerank_rows;
+use crate::shared_scan::SharedScan;
 use crate::table::Table;
 use crate::{Neighbor, RowSource};
 
@@ -20,8 +23,13 @@ use crate::{Neighbor, RowSource};
 const SATURATED_RECALL: f32 = 0.99;
 /// Every query is measured up to this width, so that the costs of typical searches are known.
 const MIN_FINAL_WIDTH: usize = 64;
-/// Records in the cache are compared this many times per unit of `STEP_BUDGET`.
-const DISTANCES_PER_COST_UNIT: usize = 4;
+/// The shared scan compares this many pairs per unit of `STEP_BUDGET`.
+const DISTANCES_PER_COST_UNIT: usize = 16;
+/// The number of slots whose codes stay in the cache while all queries are compared with them.
+const SCAN_BLOCK_LENGTH: usize = 512;
+/// The queries after the first `MIN_SAMPLE_SIZE` are measured for this many of `CALIBRATED_KS`. For
+/// the others, recall varies less between queries.
+const SMALL_K_COUNT: usize = 2;
 
 /// A sampled query, and its nearest rows among the slots scanned so far.
 struct Probe {
@@ -52,8 +60,8 @@ pub(super) struct Measurement {
     change_count: u64,
     /// The widest beam that is cheaper than a scan.
     max_width: usize,
-    /// They share one pass over the table, because reading it costs more than comparing a query.
     probes: Vec<Probe>,
+    scan: SharedScan,
     unscanned_slots: Range<u32>,
     curves: [Vec<RecallCurve>; CALIBRATED_KS.len()],
 }
@@ -77,22 +85,28 @@ impl Measurement {
         let k_count = CALIBRATED_KS
             .partition_point(|&k| get_min_beam_width(k) <= max_width)
             .max(1);
-        let create_probe = |vector, slot| Probe::new(table, vector, slot, k_count);
         let mut rng = SmallRng::seed_from_u64(change_count);
-        let probes = match sampled_queries {
-            Some(queries) => {
-                Vec::from_iter(queries.into_iter().map(|query| create_probe(query, None)))
-            }
-            None => (0..SAMPLE_SIZE)
+        let queries: Vec<_> = match sampled_queries {
+            Some(queries) => queries.into_iter().map(|query| (query, None)).collect(),
+            None => (0..get_sample_size(node_count))
                 .filter_map(|_| table.sample_row(rows, &mut rng))
-                .map(|(slot, vector)| create_probe(vector.into(), Some(slot)))
+                .map(|(slot, vector)| (vector.into(), Some(slot)))
                 .collect(),
         };
+        let probes = Vec::from_iter((0..).zip(queries).map(|(index, (vector, slot))| {
+            let max_k_count = if index < MIN_SAMPLE_SIZE {
+                k_count
+            } else {
+                SMALL_K_COUNT
+            };
+            Probe::new(table, vector, slot, k_count.min(max_k_count))
+        }));
         Some(Self {
             source,
             node_count,
             change_count,
             max_width,
+            scan: SharedScan::new(probes.iter().map(|probe| &probe.query)),
             probes,
             unscanned_slots,
             curves: Default::default(),
@@ -115,30 +129,30 @@ impl Measurement {
     }
 
     fn scan_next_slots(&mut self, table: &Table, rows: &impl RowSource) {
-        let Range { start, end } = self.unscanned_slots;
-        let slot_count = STEP_BUDGET * DISTANCES_PER_COST_UNIT / self.probes.len().max(1);
-        self.unscanned_slots.start = end.min(start + slot_count as u32);
         let graph = table.pin_graph();
-        let (source, mut buffer) = (graph.slots, Estimates::default());
-        source.visit_searchable(start..self.unscanned_slots.start, |batch| {
-            for probe in &mut self.probes {
-                let accepts = &|slot| {
-                    Some(slot) != probe.excluded_slot
-                        && source.is_linked(slot)
-                        && rows.is_live(source.get_row(slot))
-                };
-                let query = &probe.query;
-                probe.nearest.scan_batch(
-                    Scan {
-                        source,
-                        query,
-                        accepts,
-                    },
-                    batch,
-                    &mut buffer,
-                );
+        let source = graph.slots;
+        let pair_count = SCAN_BLOCK_LENGTH * self.probes.len().max(1);
+        for _ in 0..(STEP_BUDGET * DISTANCES_PER_COST_UNIT).div_ceil(pair_count) {
+            let slots = self.unscanned_slots.by_ref().take(SCAN_BLOCK_LENGTH);
+            let slots = Vec::from_iter(slots.filter(|&slot| source.is_linked(slot)));
+            if slots.is_empty() {
+                continue;
             }
-        });
+            let selections = self.scan.select_slots(source, &slots, |index, limits| {
+                let Probe { query, nearest, .. } = &self.probes[index];
+                query.bound_code_distance(nearest.get_threshold(), limits)
+            });
+            for (probe, slots) in self.probes.iter_mut().zip(selections) {
+                let scan = Scan {
+                    source,
+                    query: &probe.query,
+                    accepts: &|slot| {
+                        Some(slot) != probe.excluded_slot && rows.is_live(source.get_row(slot))
+                    },
+                };
+                probe.nearest.scan_list(scan, &slots);
+            }
+        }
     }
 
     /// Widens one search until it has found the nearest rows.
