@@ -32,6 +32,12 @@ pub(crate) const PARITY_OFFSET: i32 = 8;
 const MAX_COMPONENT: f32 = 126.0;
 /// The fine plane's header bit, which is the lowest of the high nibble.
 const FINE_HEADER_BIT: i32 = 4;
+/// For the halves of the first group: the components with a dictated parity, and the header bits.
+const HEADER_MASKS: [Line; 2] = {
+    let mut parts = [[0; SCALE_BIT_COUNT]; LINE_BYTES / SCALE_BIT_COUNT];
+    parts[0] = [u8::MAX; SCALE_BIT_COUNT];
+    [bytemuck::must_cast(parts), [1; LINE_BYTES]]
+};
 
 /// An encoded vector. Its code times its scale approximates the rotated residual.
 #[derive(Clone, Copy, Default)]
@@ -70,18 +76,18 @@ impl<'a> Record<'a> {
     pub fn copy_code(self, code: &mut [i8]) {
         let (coarse, fine) = self.get_planes();
         let groups = code.as_chunks_mut::<GROUP_LENGTH>().0;
-        for ((group, coarse), fine) in groups.iter_mut().zip(coarse).zip(fine) {
+        let mut masks = &HEADER_MASKS;
+        for ((group, &coarse), &fine) in groups.iter_mut().zip(coarse).zip(fine) {
+            // Whole lines by value, and masks instead of ranges, because only that vectorizes.
+            let (mut low, mut high) = ([0; LINE_BYTES], [0; LINE_BYTES]);
             for index in 0..LINE_BYTES {
                 let (coarse, fine) = (coarse[index] ^ 0x88, fine[index]);
-                group[index] = (coarse << 4 | fine & 15) as i8;
-                group[LINE_BYTES + index] = (coarse & !15 | fine >> 4) as i8;
+                let addend = (fine & 15).wrapping_sub(PARITY_OFFSET as u8) & masks[0][index];
+                low[index] = (coarse << 4 | fine & 15).wrapping_add(addend);
+                high[index] = (coarse & !15 | fine >> 4) & !masks[1][index];
             }
-        }
-        for (component, fine) in groups[0][..SCALE_BIT_COUNT].iter_mut().zip(&fine[0]) {
-            *component = component.wrapping_add((fine & 15) as i8 - PARITY_OFFSET as i8);
-        }
-        for component in &mut groups[0][LINE_BYTES..] {
-            *component &= !1;
+            *group = bytemuck::must_cast([low, high]);
+            masks = &[[0; LINE_BYTES]; 2];
         }
     }
 }

@@ -13,7 +13,7 @@ const MAX_CLUSTER_SIZE: usize = 1024;
 /// The number of clusters that a row is compared with.
 const PROBE_COUNT: usize = 16;
 /// The number of candidates that are the nearest of all those clusters' members.
-const NEAREST_COUNT: usize = 48;
+const NEAREST_COUNT: usize = 24;
 /// Clusters never merge, so under drift the old ones become this small on average.
 const MIN_MEAN_CLUSTER_SIZE: usize = MAX_CLUSTER_SIZE / 8;
 const K_MEANS_ITERATION_COUNT: usize = 3;

@@ -11,6 +11,7 @@ const LINK_BEAM_WIDTH: usize = 64;
 const ANCHOR_BEAM_WIDTH: usize = 16;
 /// Finds the neighbors that are outside the clusters from which the hints come.
 const HINT_BEAM_WIDTH: usize = 24;
+const HINT_CANDIDATE_COUNT: usize = 52;
 const MIN_HINT_COUNT: usize = 16;
 /// With fewer, a node may be the only way into its cluster, and a search must find its anchor.
 const MIN_OLDER_NEIGHBOR_COUNT: usize = 2;
@@ -112,7 +113,11 @@ impl Graph<'_> {
         self.slots.prefetch_records(&seeds);
         let nearest = self.run_search(slot, &seeds, |search| {
             search.expand_beam(HINT_BEAM_WIDTH);
-            seeds.clone()
+            [
+                &search.list_nearest_visited(HINT_CANDIDATE_COUNT)[..],
+                &seeds,
+            ]
+            .concat()
         });
         let distinct_count = nearest.chunk_by(|a, b| a.distance == b.distance).count();
         (2 * distinct_count > nearest.len()).then_some(nearest)

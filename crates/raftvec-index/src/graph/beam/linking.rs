@@ -4,7 +4,7 @@
 //! get no edges to other clusters, or none to their own, and the graph loses its navigability as
 //! they replace the nodes that were linked while it was sparse.
 
-use super::{BeamSearch, Entry, Estimates, RecordBatch};
+use super::{BeamSearch, Entry, Estimates, Extent, RecordBatch};
 
 const DESCENT_COUNT: usize = 12;
 const MAX_DESCENT_LENGTH: usize = 2;
@@ -43,6 +43,15 @@ impl BeamSearch<'_> {
             .chain(positions)
             .map(Entry::get_slot)
             .collect()
+    }
+
+    /// Returns the nearest `count` visited nodes, expanded or not.
+    pub(in crate::graph) fn list_nearest_visited(&mut self, count: usize) -> Vec<u32> {
+        self.frontier.set_extent(Extent {
+            min_width: count,
+            margin: None,
+        });
+        self.iter_slots().collect()
     }
 
     fn list_nearest_entry_points(&self, count: usize) -> Vec<Entry> {
