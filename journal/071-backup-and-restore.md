@@ -51,6 +51,7 @@ release build, one run each.
 | 10,000 | 8.2 MiB | 0.08 s | 0.05 s | 0.07 s, 1.6 MiB | 0.49 s |
 | 300,000 | 257 MiB | 0.69 s | 0.09 s | 0.10 s, 5.5 MiB | 1.42 s |
 | 3,000,000 | 2.56 GiB | 6.5 s | 0.31 s | 0.83 s, 48 MiB | 10.6 s |
+| 3,000,000, later build | 2.54 GiB | 5.9 s | 0.24 s | 0.57 s, 53 MiB | 10.0 s |
 
 The reused files were in the page cache. Each restore went into a new cluster, left no unlinked
 vector, and exported the same bytes as the source. Time grows no faster than size, so nothing was tuned.

@@ -44,6 +44,10 @@ These are alternating runs with 300,000 rows of 9,000 tenants. The rows time the
 Lines export and the checking pass. A request still has one tenant, so a file that is sorted by tenant
 needs the fewest requests.
 
+The final version at 3,000,000 rows and one shard, one run: import 213 s from .npy and 240 s from 4.8 GB
+of JSON Lines, of which the checking pass is 6.7 s; export 10.3 s and 19.1 s. Linking bounds the import.
+An export of one tenant requests one page at a time, because each page names the start of the next.
+
 ## Files as users save them
 
 A sample was rewritten in 49 ways. Line endings of CRLF, byte order marks, UTF-16 and blank lines give

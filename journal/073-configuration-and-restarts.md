@@ -35,6 +35,12 @@ ONNX Runtime would have been the smallest, but no ONNX copy of all-mpnet-base-v2
 runs. The example uses sentence-transformers, as its readers do. CI takes PyTorch's CPU build from
 conda-forge, which installed in 17 s and takes 2.1 GB. The test took 44 s with the model downloads.
 
+## Packaging
+
+`raftvec demo` passed outside the checkout, both from the 15 MB archive and after
+`cargo install --locked --offline --git` on a local URL. That install does not see `.cargo/config.toml`,
+whose flag only the simulation needs. The quick start's commands ran unchanged with the installed binary.
+
 ## Not verified
 
 The unit passes `systemd-analyze verify`, but has not run under systemd, which was not process 1 on any
