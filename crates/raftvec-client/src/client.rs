@@ -9,7 +9,6 @@ use raftvec_api::{
 use tokio::time::{Instant, timeout_at};
 
 use crate::read::Reader;
-use crate::retry::Destination;
 use crate::routing::Route;
 use crate::topology::{TopologyCache, build_seed};
 use crate::write::Writer;
@@ -114,15 +113,11 @@ impl Client {
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };
-        let destination = Destination {
-            is_write: false,
-            node_id: options.node_id,
-        };
         self.route_request(target, options.timeout, |route| async move {
             Reader {
                 route: &route,
                 request,
-                destination,
+                node_id: options.node_id,
             }
             .read(operation)
             .await

@@ -20,6 +20,7 @@ mod admin;
 mod client;
 mod connector;
 mod grpc;
+mod hedging;
 mod merge;
 mod preconditions;
 mod read;

@@ -7,6 +7,7 @@ use raftvec_api::{
 };
 
 use crate::merge::{extract_description, merge_read_results};
+use crate::replica::RequestClass;
 use crate::retry::{Destination, call_shard};
 use crate::routing::Route;
 
@@ -18,7 +19,7 @@ pub(crate) struct Reader<'a> {
     pub route: &'a Route<'a>,
     /// Supplies the tokens and the staleness bound.
     pub request: &'a ReadRequest,
-    pub destination: Destination,
+    pub node_id: Option<u64>,
 }
 
 impl Reader<'_> {
@@ -61,35 +62,37 @@ impl Reader<'_> {
 
     async fn read_shard(&self, shard_index: u32, operation: &Operation) -> Result<ReadResponse> {
         let shard = self.route.get_shard(shard_index)?;
-        let lookup_hedge_delay = match self
-            .request
-            .get_token_position(&self.route.collection.uuid, shard_index)
-        {
-            Some(_) => &shard.session_hedge_delay,
-            None => &shard.linearizable_hedge_delay,
+        let destination = Destination {
+            class: self.classify_read(shard_index, operation),
+            node_id: self.node_id,
         };
-        let hedge_delay = match operation {
-            Operation::Query(query) if !query.exact => lookup_hedge_delay,
-            Operation::Get(_) => lookup_hedge_delay,
-            _ => &shard.scan_hedge_delay,
-        };
-        let response = call_shard(
-            self.route,
-            shard,
-            self.destination,
-            hedge_delay,
-            |host| async move {
-                let request = self.build_request(shard_index, operation);
-                self.route
-                    .topology
-                    .connector
-                    .read(&host.node, request)
-                    .await
-            },
-        )
+        let response = call_shard(self.route, shard, destination, |host| async move {
+            let request = self.build_request(shard_index, operation);
+            self.route
+                .topology
+                .connector
+                .read(&host.node, request)
+                .await
+        })
         .await?;
         shard.observe_token(response.token.as_ref());
         Ok(response)
+    }
+
+    fn classify_read(&self, shard_index: u32, operation: &Operation) -> RequestClass {
+        let uses_index = match operation {
+            Operation::Query(query) => !query.exact,
+            Operation::Get(_) => true,
+            _ => false,
+        };
+        match self
+            .request
+            .get_token_position(&self.route.collection.uuid, shard_index)
+        {
+            _ if !uses_index => RequestClass::Scan,
+            Some(_) => RequestClass::SessionLookup,
+            None => RequestClass::LinearizableLookup,
+        }
     }
 
     fn build_request(&self, shard_index: u32, operation: &Operation) -> ReadRequest {
@@ -114,7 +117,7 @@ pub(crate) async fn describe_shards(
     let reader = Reader {
         route,
         request: &ReadRequest::default(),
-        destination: Destination::default(),
+        node_id: None,
     };
     let operation = Operation::Describe(describe);
     let reads = route

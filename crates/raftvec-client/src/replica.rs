@@ -1,8 +1,8 @@
 //! What the client has observed of each node and replica: load, failures and latency.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,16 +13,43 @@ use tokio::time::Instant;
 /// requests in flight than a remote one.
 const REMOTE_LOAD_PENALTY: u32 = 16;
 const RESPONSIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Further reads would wait in the connection, where the node cannot refuse them.
-const MAX_IN_FLIGHT_COUNT: u32 = 1_024;
+/// Bounds the memory of one class of reads. It covers the 100 ms of delay at which a node begins
+/// to refuse them itself.
+const MAX_IN_FLIGHT_COUNT: u32 = 16_384;
 const MIN_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(1);
+
+/// Requests with similar latency. Each class has its own loads, limits and hedges, so that the
+/// requests that wait for an election do not affect those that need none.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum RequestClass {
+    /// A read with a token that uses an index.
+    SessionLookup,
+    /// A read without a token that uses an index.
+    LinearizableLookup,
+    /// A read that may visit every item.
+    Scan,
+    Write,
+}
+
+impl RequestClass {
+    /// In the order of the discriminants.
+    pub const ALL: [Self; 4] = [
+        Self::SessionLookup,
+        Self::LinearizableLookup,
+        Self::Scan,
+        Self::Write,
+    ];
+}
+
+/// One value for each [`RequestClass`].
+pub(crate) type PerClass<T> = [T; RequestClass::ALL.len()];
 
 /// A node, shared by all its replicas.
 pub(crate) struct NodeState {
     pub node: Node,
     is_local: bool,
-    in_flight_count: AtomicU32,
+    in_flight_counts: PerClass<AtomicU32>,
     last_response_time: Mutex<Option<Instant>>,
 }
 
@@ -31,28 +58,22 @@ impl NodeState {
         Self {
             node,
             is_local,
-            in_flight_count: AtomicU32::new(0),
+            in_flight_counts: PerClass::default(),
             last_response_time: Mutex::new(None),
         }
     }
 
-    /// Counts a request toward the node's load until the guard is dropped.
-    pub fn track_request(self: &Arc<Self>) -> InFlightGuard {
-        self.in_flight_count.fetch_add(1, Relaxed);
-        InFlightGuard(self.clone())
+    pub fn is_saturated(&self, class: RequestClass) -> bool {
+        self.in_flight_counts[class as usize].load(Relaxed) > MAX_IN_FLIGHT_COUNT
     }
 
-    pub fn is_saturated(&self) -> bool {
-        self.in_flight_count.load(Relaxed) > MAX_IN_FLIGHT_COUNT
-    }
-
-    pub fn get_load(&self) -> u32 {
-        self.in_flight_count.load(Relaxed)
-            + if self.is_local {
-                0
-            } else {
-                REMOTE_LOAD_PENALTY
-            }
+    pub fn get_load(&self, class: RequestClass) -> u32 {
+        let penalty = if self.is_local {
+            0
+        } else {
+            REMOTE_LOAD_PENALTY
+        };
+        self.in_flight_counts[class as usize].load(Relaxed) + penalty
     }
 
     pub fn set_responsive(&self, is_responsive: bool) {
@@ -68,11 +89,22 @@ impl NodeState {
     }
 }
 
-pub(crate) struct InFlightGuard(Arc<NodeState>);
+/// Counts a request toward the load of a replica's node until it is dropped.
+pub(crate) struct InFlightRequest {
+    pub replica: Arc<Replica>,
+    class: RequestClass,
+}
 
-impl Drop for InFlightGuard {
+impl InFlightRequest {
+    pub fn new(replica: Arc<Replica>, class: RequestClass) -> Self {
+        replica.host.in_flight_counts[class as usize].fetch_add(1, Relaxed);
+        Self { replica, class }
+    }
+}
+
+impl Drop for InFlightRequest {
     fn drop(&mut self) {
-        self.0.in_flight_count.fetch_sub(1, Relaxed);
+        self.replica.host.in_flight_counts[self.class as usize].fetch_sub(1, Relaxed);
     }
 }
 
@@ -125,38 +157,5 @@ impl Replica {
             end_time: now + duration,
             duration,
         });
-    }
-}
-
-/// Decides how long an attempt may run before another replica is tried too. The delay follows the
-/// mean latency, so that a saturated shard does not receive every request twice.
-pub(crate) struct HedgeDelay {
-    minimum: Duration,
-    mean_latency_us: AtomicU64,
-}
-
-impl HedgeDelay {
-    const LATENCY_MULTIPLE: u64 = 4;
-    const SMOOTHING_DIVISOR: u64 = 16;
-    const MAXIMUM: Duration = Duration::from_secs(1);
-
-    pub fn new(minimum: Duration) -> Self {
-        Self {
-            minimum,
-            mean_latency_us: AtomicU64::new(0),
-        }
-    }
-
-    pub fn get(&self) -> Duration {
-        Duration::from_micros(self.mean_latency_us.load(Relaxed) * Self::LATENCY_MULTIPLE)
-            .clamp(self.minimum, Self::MAXIMUM)
-    }
-
-    /// Concurrent calls may lose a sample, which an estimate tolerates.
-    pub fn record_latency(&self, latency: Duration) {
-        let weighted_sum = self.mean_latency_us.load(Relaxed) * (Self::SMOOTHING_DIVISOR - 1)
-            + latency.as_micros() as u64;
-        self.mean_latency_us
-            .store(weighted_sum / Self::SMOOTHING_DIVISOR, Relaxed);
     }
 }

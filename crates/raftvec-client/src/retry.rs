@@ -10,13 +10,14 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use raftvec_api::{Error, ErrorCode, Result};
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::replica::{HedgeDelay, NodeState, Replica};
+use crate::hedging::HedgePolicy;
+use crate::replica::{InFlightRequest, NodeState, Replica, RequestClass};
 use crate::routing::{Route, ShardState};
 use crate::topology::convert_to_read_error;
 
@@ -31,12 +32,18 @@ const FORWARDED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const TOPOLOGY_AGE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// Which replicas may take a request.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Destination {
     /// Only the leader takes a write. Any replica takes a read.
-    pub is_write: bool,
+    pub class: RequestClass,
     /// Restricts the call to a single attempt on this node.
     pub node_id: Option<u64>,
+}
+
+impl Destination {
+    fn is_write(self) -> bool {
+        self.class == RequestClass::Write
+    }
 }
 
 /// Calls `send` on replicas of `shard` until one gives a final answer or the deadline passes.
@@ -44,7 +51,6 @@ pub(crate) async fn call_shard<T, F>(
     route: &Route<'_>,
     shard: &ShardState,
     destination: Destination,
-    hedge_delay: &HedgeDelay,
     send: impl Fn(Arc<NodeState>) -> F,
 ) -> Result<T>
 where
@@ -53,7 +59,7 @@ where
     // Attempts that were sent and not refused. While there is one, a write may still apply.
     let unresolved_count = AtomicU32::new(0);
     let run_attempt = |host: Arc<NodeState>| async {
-        if !destination.is_write && host.is_saturated() {
+        if !destination.is_write() && host.is_saturated(destination.class) {
             return Err(Error::overloaded(format!(
                 "too many requests to node {} are in progress",
                 host.node.id
@@ -61,7 +67,7 @@ where
         }
         // A write sent to a paused or cut-off node has an unknown outcome. One that is held back
         // by a failed ping is refused.
-        if destination.is_write && !host.has_responded_recently() {
+        if destination.is_write() && !host.has_responded_recently() {
             route
                 .topology
                 .connector
@@ -76,11 +82,11 @@ where
         }
         result
     };
-    let result = ShardCall::new(route, shard, destination, hedge_delay)
+    let result = ShardCall::new(route, shard, destination)
         .run(run_attempt)
         .await;
     result.map_err(|error| {
-        let may_apply = destination.is_write && unresolved_count.load(Relaxed) > 0;
+        let may_apply = destination.is_write() && unresolved_count.load(Relaxed) > 0;
         if may_apply && !is_recorded_refusal(error.code()) {
             Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
         } else {
@@ -105,7 +111,9 @@ struct ShardCall<'a> {
     route: &'a Route<'a>,
     shard: &'a ShardState,
     destination: Destination,
-    hedge_delay: &'a HedgeDelay,
+    hedge_policy: &'a HedgePolicy,
+    hedge_delay: Duration,
+    hedge_permit: Option<SemaphorePermit<'a>>,
     start_time: Instant,
     next_attempt_time: Instant,
     /// Replicas with a running attempt, oldest first.
@@ -117,18 +125,16 @@ struct ShardCall<'a> {
 }
 
 impl<'a> ShardCall<'a> {
-    fn new(
-        route: &'a Route<'a>,
-        shard: &'a ShardState,
-        destination: Destination,
-        hedge_delay: &'a HedgeDelay,
-    ) -> Self {
+    fn new(route: &'a Route<'a>, shard: &'a ShardState, destination: Destination) -> Self {
         let now = Instant::now();
+        let hedge_policy = &shard.hedge_policies[destination.class as usize];
         Self {
             route,
             shard,
             destination,
-            hedge_delay,
+            hedge_policy,
+            hedge_delay: hedge_policy.get_delay(),
+            hedge_permit: None,
             start_time: now,
             next_attempt_time: now,
             pending_replicas: Vec::new(),
@@ -159,26 +165,38 @@ impl<'a> ShardCall<'a> {
             if now >= retry_deadline {
                 self.next_attempt_time = deadline;
             } else if now >= self.next_attempt_time
+                && self.may_start_attempt()
                 && let Some(replica) = self.start_attempt()?
             {
-                let in_flight_guard = replica.host.track_request();
                 let attempt = run_attempt(replica.host.clone());
-                attempts.push(async move {
-                    let _guard = in_flight_guard;
-                    (attempt.await, replica, now.elapsed())
-                });
+                let request = InFlightRequest::new(replica, self.destination.class);
+                attempts.push(attempt.map(move |result| (result, request, now.elapsed())));
             }
             tokio::select! {
                 biased;
-                Some((result, replica, latency)) = attempts.next() => match result {
+                Some((result, request, latency)) = attempts.next() => match result {
                     Ok(response) => {
-                        self.handle_success(&replica, latency);
+                        self.handle_success(&request.replica, latency);
                         return Ok(response);
                     }
-                    Err(error) => self.handle_error(&replica, error)?,
+                    Err(error) => self.handle_error(&request.replica, error)?,
                 },
-                () = sleep_until(self.next_attempt_time.min(deadline)) => {}
+                () = self.wait_for_next_attempt() => {}
             }
+        }
+    }
+
+    fn may_start_attempt(&self) -> bool {
+        self.pending_replicas.is_empty() || self.hedge_permit.is_some()
+    }
+
+    /// Waits until another attempt may start, or until the deadline.
+    async fn wait_for_next_attempt(&mut self) {
+        let deadline = self.route.deadline;
+        sleep_until(self.next_attempt_time.min(deadline)).await;
+        if !self.may_start_attempt() {
+            let acquisition = self.hedge_policy.acquire_permit();
+            self.hedge_permit = timeout_at(deadline, acquisition).await.ok();
         }
     }
 
@@ -189,7 +207,7 @@ impl<'a> ShardCall<'a> {
             return Ok(None);
         };
         self.pending_replicas.push(replica.clone());
-        self.next_attempt_time = Instant::now() + self.hedge_delay.get();
+        self.next_attempt_time = Instant::now() + self.hedge_delay;
         Ok(Some(replica))
     }
 
@@ -203,7 +221,7 @@ impl<'a> ShardCall<'a> {
                 && !self.is_pending(node_id)
                 && !self.failed_node_ids.contains(&node_id)
         });
-        let replica = if self.destination.is_write {
+        let replica = if self.destination.is_write() {
             let leader_node_id = *self.shard.leader_node_id.lock();
             candidates.min_by_key(|replica| {
                 (
@@ -215,7 +233,7 @@ impl<'a> ShardCall<'a> {
             candidates.min_by_key(|replica| {
                 (
                     replica.is_avoided(),
-                    replica.host.get_load(),
+                    replica.host.get_load(self.destination.class),
                     rand::random::<u32>(),
                 )
             })
@@ -243,7 +261,7 @@ impl<'a> ShardCall<'a> {
             .clamp(MIN_BACKOFF, MAX_BACKOFF)
             .mul_f32(rand::random_range(0.5..1.0));
         if !self.pending_replicas.is_empty() {
-            backoff = backoff.max(self.hedge_delay.get());
+            backoff = backoff.max(self.hedge_delay);
         } else if let Some(node_id) = self.destination.node_id {
             return Err(Error::unavailable(format!(
                 "node {node_id} has no replica of shard {}",
@@ -269,14 +287,17 @@ impl<'a> ShardCall<'a> {
     fn handle_success(&self, replica: &Arc<Replica>, latency: Duration) {
         replica.record_success();
         replica.host.set_responsive(true);
-        self.hedge_delay.record_latency(latency);
-        if self.destination.is_write {
+        if self.destination.is_write() {
             *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
         }
-        self.pending_replicas
-            .iter()
-            .take_while(|earlier| !Arc::ptr_eq(earlier, replica))
-            .for_each(|slower| slower.record_failure());
+        // If the winner was slow too, as during an election, the race says nothing about the others.
+        if latency < self.hedge_delay {
+            self.pending_replicas
+                .iter()
+                .take_while(|earlier| !Arc::ptr_eq(earlier, replica))
+                .for_each(|slower| slower.record_failure());
+        }
+        self.hedge_policy.record_latency(latency);
     }
 
     /// Schedules the next attempt, or returns `error` if it is final.
@@ -309,7 +330,7 @@ impl<'a> ShardCall<'a> {
                 }
             }
             // The other replicas would only receive the whole write to point back at this one.
-            Overloaded if self.destination.is_write => {
+            Overloaded if self.destination.is_write() => {
                 *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
                 return self.end_round();
             }
@@ -341,7 +362,7 @@ impl<'a> ShardCall<'a> {
     fn build_timeout_error(&self) -> Error {
         let (code, problem) = match self.destination {
             _ if self.is_overloaded() => (ErrorCode::Overloaded, "is overloaded"),
-            _ if self.destination.is_write => (
+            _ if self.destination.is_write() => (
                 ErrorCode::Unavailable,
                 "has no reachable leader with a majority",
             ),

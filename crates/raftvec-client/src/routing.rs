@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
@@ -15,7 +14,8 @@ use raftvec_api::{
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::replica::{HedgeDelay, Replica};
+use crate::hedging::HedgePolicy;
+use crate::replica::{PerClass, Replica, RequestClass};
 use crate::topology::TopologyCache;
 use crate::write_id::WriteIdAllocator;
 
@@ -57,13 +57,7 @@ pub(crate) struct ShardState {
     /// The highest log index in any response.
     pub observed_index: AtomicU64,
     pub write_ids: WriteIdAllocator,
-    /// For reads with a token that use an index.
-    pub session_hedge_delay: HedgeDelay,
-    /// For those without one. They wait during an election, which must not delay the others' hedges.
-    pub linearizable_hedge_delay: HedgeDelay,
-    /// For reads that may visit every item.
-    pub scan_hedge_delay: HedgeDelay,
-    pub write_hedge_delay: HedgeDelay,
+    pub hedge_policies: PerClass<HedgePolicy>,
 }
 
 impl ShardState {
@@ -75,10 +69,7 @@ impl ShardState {
             leader_node_id: Mutex::new(None),
             observed_index: AtomicU64::new(0),
             write_ids: WriteIdAllocator::new(),
-            session_hedge_delay: HedgeDelay::new(Duration::from_millis(15)),
-            linearizable_hedge_delay: HedgeDelay::new(Duration::from_millis(15)),
-            scan_hedge_delay: HedgeDelay::new(Duration::from_millis(250)),
-            write_hedge_delay: HedgeDelay::new(Duration::from_millis(250)),
+            hedge_policies: RequestClass::ALL.map(HedgePolicy::new),
         }
     }
 

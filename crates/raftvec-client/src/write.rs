@@ -16,6 +16,7 @@ use tokio::time::timeout_at;
 use crate::merge::{merge_descriptions, merge_write_results};
 use crate::preconditions::check_preconditions;
 use crate::read::describe_shards;
+use crate::replica::RequestClass;
 use crate::retry::{Destination, call_shard};
 use crate::routing::{Route, ShardState};
 use crate::write_id::scope_to_layout;
@@ -173,10 +174,9 @@ impl Writer<'_> {
             self.route,
             shard,
             Destination {
-                is_write: true,
+                class: RequestClass::Write,
                 node_id: self.node_id,
             },
-            &shard.write_hedge_delay,
             |host| async move {
                 let request = WriteRequest {
                     target: Some(self.route.build_target(shard.index)),

@@ -27,6 +27,8 @@ pub struct MockCluster {
     pub topology: Mutex<Topology>,
     /// These nodes receive requests and never answer.
     pub silent_node_ids: Mutex<Vec<u64>>,
+    /// The time that a read without a token waits, as during an election.
+    pub read_index_delay: Duration,
     pub writes: Mutex<Vec<Call<WriteRequest>>>,
     pub reads: Mutex<Vec<Call<ReadRequest>>>,
     pub has_catalog: bool,
@@ -65,6 +67,7 @@ impl MockCluster {
         Self {
             topology: topology.into(),
             silent_node_ids: Mutex::default(),
+            read_index_delay: Duration::ZERO,
             writes: Mutex::default(),
             reads: Mutex::default(),
             has_catalog: true,
@@ -168,6 +171,9 @@ impl NodeConnector for MockCluster {
         let (call, token) = self
             .receive_call(&self.reads, node, request.target.clone(), request)
             .await;
+        if call.request.tokens.is_empty() {
+            tokio::time::sleep(self.read_index_delay).await;
+        }
         Ok(ReadResponse {
             token,
             result: Some((self.read_script)(&call)?),

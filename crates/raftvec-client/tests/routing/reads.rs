@@ -57,6 +57,40 @@ async fn silent_and_recovering_replicas_are_hidden_and_avoided() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_an_election_do_not_block_token_reads() {
+    const WAITING_READ_COUNT: usize = 50_000;
+    let mut cluster =
+        MockCluster::new(1).script_reads(|_| Ok(ReadResult::Page(ItemPage::default())));
+    cluster.read_index_delay = Duration::from_millis(700);
+    let (cluster, session) = cluster.open_session();
+    let get_item = |session: raftvec_client::Session| async move {
+        session.get(build_ids([1]), Projection::default()).await
+    };
+    for _ in 0..WAITING_READ_COUNT {
+        tokio::spawn(get_item(session.clone()));
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(cluster.reads.lock().len() < WAITING_READ_COUNT);
+
+    session.merge_token(&SessionToken::new(UUID, 0, LOG_INDEX));
+    get_item(session.with_timeout(Duration::from_millis(5)))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_add_little_load_when_every_replica_is_slow() {
+    let mut cluster =
+        MockCluster::new(1).script_reads(|_| Ok(ReadResult::Page(ItemPage::default())));
+    cluster.read_index_delay = Duration::from_millis(700);
+    let (cluster, session) = cluster.open_session();
+    try_join_all((0..3_000).map(|_| session.get(build_ids([1]), Projection::default())))
+        .await
+        .unwrap();
+    assert!((3_001..3_200).contains(&cluster.reads.lock().len()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_fails_if_one_shard_does_not_answer() {
     let (_, session) = MockCluster::new(3)
         .script_reads(|call| match call.route.shard_index {
