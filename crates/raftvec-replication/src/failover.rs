@@ -84,7 +84,9 @@ impl Instance {
         }
     }
 
-    /// Sends pre-votes in this voter's time slots while the local vote is `initial_vote`.
+    /// Sends pre-votes in this voter's time slots while the local vote is `initial_vote`, or its
+    /// own candidacy. Voters that detect the failure at different times can still split the vote.
+    /// That aligns their clocks, so the next slots differ again.
     async fn campaign_in_turn(&self, initial_vote: Option<Vote>, stopped_leader: Option<NodeId>) {
         let mut candidates = self.list_voters();
         candidates.retain(|&voter| Some(voter) != stopped_leader);
@@ -93,15 +95,19 @@ impl Instance {
         };
         sleep(FIRST_CAMPAIGN_DELAY + CAMPAIGN_INTERVAL * rank).await;
         for _ in 0..CAMPAIGN_COUNT {
+            let vote = self.log.get_vote();
+            let is_candidate = vote.is_some_and(|vote| {
+                !vote.committed && vote.leader_id.voted_for == self.group.host.node_id
+            });
             // The trigger starts an election even while elections are disabled.
-            if self.log.get_vote() != initial_vote
+            if (vote != initial_vote && !is_candidate)
                 || !self.is_confirmed()
                 || self.applier.is_loading()
             {
                 return;
             }
             _ = self.raft.trigger().elect(true).await;
-            sleep(CAMPAIGN_INTERVAL * candidates.len() as u32).await;
+            sleep(CAMPAIGN_INTERVAL * (candidates.len() as u32 + rank)).await;
         }
     }
 }
