@@ -114,11 +114,14 @@ impl Instance {
             RaftRequest::OfferSnapshot(offer) => {
                 encode_message(&self.handle_snapshot_offer(offer).await?)
             }
-            RaftRequest::ReadIndex { is_catching_up } => {
+            RaftRequest::ReadIndex {
+                is_catching_up,
+                vote,
+            } => {
                 if is_catching_up {
                     self.raft.trigger().reset_backoff([source]).await?;
                 }
-                encode_message(&self.confirm_read_index().await?)
+                encode_message(&self.answer_read_index(source, vote).await?)
             }
             RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
             RaftRequest::AnnounceStart => encode_message(&self.handle_announcement(source).await?),

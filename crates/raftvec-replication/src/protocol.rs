@@ -58,8 +58,12 @@ pub(crate) enum RaftRequest {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     /// A long poll. The response is an `Option<SnapshotResponse>`, absent during the transfer.
     OfferSnapshot(SnapshotOffer),
-    /// The response is the [`LogId`] to read at, confirmed by a majority after the request arrived.
-    ReadIndex { is_catching_up: bool },
+    /// The response is the [`LogId`] to read at, confirmed by a majority after the request was built.
+    ReadIndex {
+        is_catching_up: bool,
+        /// The sender's vote, unless it may have lost a later one.
+        vote: Option<Vote>,
+    },
     /// A long poll. The response is a `bool`: whether the receiver still leads with this vote.
     WatchLeader(Vote),
     /// Tells a leader that the sender's Raft has started. The response is an `Option<u64>`: on the

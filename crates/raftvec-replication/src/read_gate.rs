@@ -27,6 +27,13 @@ struct GateState {
     refreshed_at: Option<Instant>,
 }
 
+impl GateState {
+    fn is_fresh(&self, max_staleness: Duration) -> bool {
+        self.refreshed_at
+            .is_some_and(|instant| instant.elapsed() < max_staleness)
+    }
+}
+
 pub(crate) struct ReadGate {
     state: watch::Sender<GateState>,
     permits: TaskTracker,
@@ -59,8 +66,14 @@ impl ReadGate {
 
     /// Returns whether an applied read index was requested less than `max_staleness` ago.
     pub fn is_fresh(&self, max_staleness: Duration) -> bool {
-        let refreshed_at = self.state.borrow().refreshed_at;
-        refreshed_at.is_some_and(|instant| instant.elapsed() < max_staleness)
+        self.state.borrow().is_fresh(max_staleness)
+    }
+
+    /// Returns a valid permit if a session read at `index` need not wait.
+    pub fn try_admit_read(&self, index: u64, max_staleness: Duration) -> Option<ReadPermit> {
+        let permit = self.create_permit();
+        let state = *self.state.borrow();
+        (state.applied_index >= index && state.is_fresh(max_staleness)).then_some(permit)
     }
 
     pub fn set_applied_index(&self, applied_index: u64) {

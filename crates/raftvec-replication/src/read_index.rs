@@ -16,7 +16,7 @@ use crate::group::{Group, wait_for_value};
 use crate::handler::Rejection;
 use crate::instance::Instance;
 use crate::protocol::RaftRequest;
-use crate::raft::LogId;
+use crate::raft::{LogId, Vote};
 use crate::{NodeId, ReadError, ReadPermit};
 
 /// Interval of the background ReadIndex that lets session reads proceed without one.
@@ -64,6 +64,23 @@ impl ReadRounds {
 
 impl Group {
     pub async fn wait_for_read(
+        &self,
+        consistency: ReadConsistency,
+        timeout: Duration,
+    ) -> Result<ReadPermit, ReadError> {
+        if let ReadConsistency::Session {
+            index,
+            max_staleness,
+        } = consistency
+            && let Some(permit) = self.gate.try_admit_read(index, max_staleness)
+        {
+            return Ok(permit);
+        }
+        // Boxed, so that the future of a read that does not wait is small.
+        Box::pin(self.wait_for_permit(consistency, timeout)).await
+    }
+
+    async fn wait_for_permit(
         &self,
         consistency: ReadConsistency,
         timeout: Duration,
@@ -193,6 +210,7 @@ impl Instance {
         }
         let request = RaftRequest::ReadIndex {
             is_catching_up: !group.gate.is_open(),
+            vote: self.is_confirmed().then(|| self.log.get_vote()).flatten(),
         };
         let log_id: LogId = group
             .call_peer(leader, request, group.host.config.get_request_timeout())
@@ -201,6 +219,51 @@ impl Instance {
         // This reply can precede the first append, and the index may be applied in another history.
         self.check_history(log_id.leader_id.term, [log_id]).ok()?;
         Some(log_id.index)
+    }
+
+    /// On the leader, returns the log id to read at for `follower`, whose request carried `vote`.
+    pub async fn answer_read_index(
+        &self,
+        follower: NodeId,
+        vote: Option<Vote>,
+    ) -> Result<LogId, Rejection> {
+        if let Some(vote) = vote
+            && let Some(log_id) = self.confirm_with_follower(follower, vote).await?
+        {
+            return Ok(log_id);
+        }
+        self.confirm_read_index().await
+    }
+
+    /// Returns the commit position without a heartbeat, if this leader and `follower` are a majority.
+    ///
+    /// The follower held `vote` after its reads arrived, which is all that its acknowledgement of
+    /// a heartbeat would prove, and this leader holds it now. No later leader was therefore elected
+    /// before those reads. A commit position in this term covers all earlier terms.
+    async fn confirm_with_follower(
+        &self,
+        follower: NodeId,
+        vote: Vote,
+    ) -> Result<Option<LogId>, Rejection> {
+        let leader = self.group.host.node_id;
+        if vote.leader_id.voted_for != leader || !self.is_leading_with(vote) {
+            return Ok(None);
+        }
+        let log_id = self.raft.with_raft_state(move |state| {
+            let membership = state.membership_state.effective().membership();
+            let is_majority = membership.get_joint_config().iter().all(|voters| {
+                let witnesses = voters
+                    .iter()
+                    .filter(|voter| [leader, follower].contains(voter));
+                witnesses.count() > voters.len() / 2
+            });
+            let committed = *state.local_committed()?;
+            let is_current = state.server_state.is_leader()
+                && *state.vote_ref() == vote
+                && committed.leader_id.term == vote.leader_id.term;
+            (is_majority && is_current).then_some(committed)
+        });
+        Ok(log_id.await?)
     }
 
     /// On the leader, returns the log id to read at, after a majority has acknowledged a new

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raftvec_replication::ReadConsistency::{self, Linearizable};
-use raftvec_replication::{ReadError, ReplicaPhase};
+use raftvec_replication::{ReadError, ReplicaPhase, ReplicationConfig};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, REQUEST_TIMEOUT};
@@ -121,4 +121,21 @@ async fn read_permit_delays_the_reset_of_a_rebuild() {
     }
     drop(permit);
     cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_and_one_follower_of_five_confirm_no_read_index() {
+    let cluster = Cluster::start_with(5, ReplicationConfig::default()).await;
+    let leader = cluster.wait_for_leader().await;
+    let minority = [leader, leader % 5 + 1];
+    for other in (1..=5).filter(|node_id| !minority.contains(node_id)) {
+        for member in minority {
+            cluster.block_link(member, other);
+            cluster.block_link(other, member);
+        }
+    }
+    assert_eq!(
+        cluster.read_commands(minority[1], Linearizable).await,
+        Err(ReadError::NoMajority)
+    );
 }
