@@ -16,12 +16,15 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 const IDLE_RESET_INTERVAL: Duration = Duration::from_secs(10);
 /// The slowest replica never lowers the write rate below one vector per this interval.
 const MAX_REPLICA_DELAY_PER_VECTOR: Duration = Duration::from_micros(200);
+/// Tenants wait in separate queues, by hash, so that a bulk import does not delay the others.
+const TENANT_QUEUE_COUNT: usize = 256;
 
 /// The vectors that a write adds.
 #[derive(Clone, Copy, Default)]
 pub struct VectorLoad {
     pub vector_count: u64,
     pub max_dimension: u64,
+    pub tenant_hash: u64,
 }
 
 /// Above the limit, admits a write once the backlog is below what it was at the previous
@@ -29,17 +32,19 @@ pub struct VectorLoad {
 /// when a whole index is being rebuilt.
 pub struct LinkThrottle {
     threshold: Mutex<Option<Threshold>>,
-    queue: WaitQueue,
     /// When the last write that waits for the slowest replica is admitted at the latest.
     replica_deadline: parking_lot::Mutex<Instant>,
+    tenant_queues: Vec<WaitQueue>,
 }
 
 impl Default for LinkThrottle {
     fn default() -> Self {
         Self {
             threshold: Mutex::default(),
-            queue: WaitQueue::new(MAX_DELAY),
             replica_deadline: Instant::now().into(),
+            tenant_queues: Vec::from_iter(
+                (0..TENANT_QUEUE_COUNT).map(|_| WaitQueue::new(MAX_DELAY)),
+            ),
         }
     }
 }
@@ -114,7 +119,8 @@ impl LinkThrottle {
                 .min(limit.max(threshold.unlinked_count))
                 .saturating_sub(load.vector_count.div_ceil(4));
         };
-        self.queue.wait_for(admission).await.ok_or_else(|| {
+        let queue = &self.tenant_queues[load.tenant_hash as usize % TENANT_QUEUE_COUNT];
+        queue.wait_for(admission).await.ok_or_else(|| {
             Error::overloaded(format!(
                 "the shard has {} vectors that wait for indexing",
                 get_unlinked_count()
@@ -134,6 +140,7 @@ mod tests {
     const LOAD: VectorLoad = VectorLoad {
         vector_count: 1_000,
         max_dimension: 128,
+        tenant_hash: 0,
     };
     const LIMIT: u64 = UNLINKED_VALUE_LIMIT / 128;
 
@@ -185,6 +192,36 @@ mod tests {
                 "written_count={written_count}"
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_import_that_is_refused_does_not_delay_another_tenant() {
+        let (throttle, start, written_count) =
+            (LinkThrottle::default(), Instant::now(), Cell::new(0));
+        let get_backlog = || LIMIT + written_count.get() - start.elapsed().as_millis() as u64 * 10;
+        let write_vectors = async |load: VectorLoad| {
+            let result = throttle.admit_write(load, get_backlog, || 0).await;
+            result.map(|()| written_count.set(written_count.get() + load.vector_count))
+        };
+        let import = futures::future::join_all((0..100).map(|_| write_vectors(LOAD)));
+        tokio::join!(import, async {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(
+                write_vectors(LOAD).await.unwrap_err().code(),
+                ErrorCode::Overloaded
+            );
+            write_vectors(VectorLoad {
+                vector_count: 1,
+                tenant_hash: 1,
+                ..LOAD
+            })
+            .await
+            .unwrap();
+            assert!(
+                start.elapsed() < Duration::from_millis(1_300),
+                "in simulated time"
+            );
+        });
     }
 
     #[tokio::test(start_paused = true)]

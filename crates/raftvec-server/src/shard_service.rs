@@ -12,6 +12,7 @@ use raftvec_api::{
 };
 use raftvec_mutation::Mutation;
 use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::link_throttle::VectorLoad;
 use crate::metrics::{RequestKind, RequestMetrics};
@@ -142,8 +143,12 @@ fn convert_propose_error(error: ProposeError) -> Error {
     }
 }
 
+fn get_tenant(target: &Option<Target>) -> &str {
+    target.as_ref().map_or("", |target| &target.tenant)
+}
+
 fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsistency {
-    let tenant = request.target.as_ref().map_or("", |target| &target.tenant);
+    let tenant = get_tenant(&request.target);
     // A token need not cover a tenant's declaration, since its items may all be on other shards.
     // Only a linearizable read can therefore conclude that an unknown tenant is empty.
     let knows_tenant = tenant.is_empty() || shard.machine.shard.has_tenant(tenant);
@@ -178,7 +183,10 @@ fn frees_space(request: &WriteRequest) -> bool {
 
 fn measure_vector_load(request: &WriteRequest) -> VectorLoad {
     use write_request::Operation;
-    let mut load = VectorLoad::default();
+    let mut load = VectorLoad {
+        tenant_hash: xxh3_64(get_tenant(&request.target).as_bytes()),
+        ..VectorLoad::default()
+    };
     let add_vector = |vector: &Vector| {
         load.vector_count += 1;
         load.max_dimension = load.max_dimension.max(vector.dimension() as u64);

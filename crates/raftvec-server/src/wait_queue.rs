@@ -15,6 +15,8 @@ pub struct WaitQueue {
     timeout: Duration,
     /// The arrival time of each waiter, under ascending keys.
     arrivals: Mutex<BTreeMap<u64, Instant>>,
+    /// Held by the oldest waiter. Queues that compete for one resource therefore take turns.
+    turn: tokio::sync::Mutex<()>,
 }
 
 struct Waiter<'a> {
@@ -27,13 +29,18 @@ impl WaitQueue {
         Self {
             timeout,
             arrivals: Mutex::default(),
+            turn: tokio::sync::Mutex::default(),
         }
     }
 
     /// Returns the output of `acquisition`, or `None` if the request is refused or times out.
     pub async fn wait_for<T>(&self, acquisition: impl Future<Output = T>) -> Option<T> {
         let _waiter = self.add_waiter()?;
-        timeout(self.timeout, acquisition).await.ok()
+        let acquisition_in_turn = async {
+            let _turn = self.turn.lock().await;
+            acquisition.await
+        };
+        timeout(self.timeout, acquisition_in_turn).await.ok()
     }
 
     fn add_waiter(&self) -> Option<Waiter<'_>> {

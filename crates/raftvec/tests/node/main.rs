@@ -4,9 +4,11 @@ mod backup;
 mod commands;
 mod configuration;
 mod credentials;
+mod fairness;
 mod overload;
 mod permissions;
 mod rolling_restart;
+mod streams;
 
 use anyhow::{Result, ensure};
 
