@@ -29,6 +29,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         })
         .bytes(".")
         .btree_map(".")
+        .boxed(".raftvec.v1.DataRequest.kind.read")
+        .boxed(".raftvec.v1.DataRequest.kind.write")
         .boxed(".raftvec.v1.Error.layout")
         .type_attribute(".raftvec.v1.ItemId", "#[derive(PartialOrd, Ord)]")
         .compile_fds(protox::compile(files, ["proto"])?)?;

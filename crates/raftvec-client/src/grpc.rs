@@ -206,7 +206,7 @@ impl NodeConnector for GrpcConnector {
             return convert_response(node, call.await);
         }
         match connection
-            .call_on_stream(node, data_request::Kind::Write(request))
+            .call_on_stream(node, data_request::Kind::Write(request.into()))
             .await?
         {
             Some(data_response::Kind::Write(response)) => Ok(response),
@@ -221,7 +221,7 @@ impl NodeConnector for GrpcConnector {
             return convert_response(node, call.await);
         }
         match connection
-            .call_on_stream(node, data_request::Kind::Read(request))
+            .call_on_stream(node, data_request::Kind::Read(request.into()))
             .await?
         {
             Some(data_response::Kind::Read(response)) => Ok(response),

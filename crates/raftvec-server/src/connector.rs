@@ -34,7 +34,7 @@ impl NodeConnector for ForwardingConnector {
 
     async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
         if self.is_local(node) {
-            self.shards.read(request).await
+            self.shards.read(request.into()).await
         } else {
             self.peers.read(node, request).await
         }

@@ -37,10 +37,14 @@ impl DataService {
         self.shards.write(request).await
     }
 
-    pub async fn handle_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse> {
+    pub async fn handle_read(
+        &self,
+        caller: &Caller,
+        request: Box<ReadRequest>,
+    ) -> Result<ReadResponse> {
         caller.authorize_read(&request)?;
         if !has_route(&request.target) {
-            return Box::pin(self.router.read(request, RequestOptions::default())).await;
+            return Box::pin(self.router.read(*request, RequestOptions::default())).await;
         }
         request.validate()?;
         self.shards.read(request).await
@@ -60,7 +64,9 @@ impl Data for DataService {
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<ReadResponse>, Status> {
         let caller = Caller::from_extensions(request.extensions())?;
-        let response = self.handle_read(&caller, request.into_inner()).await?;
+        let response = self
+            .handle_read(&caller, request.into_inner().into())
+            .await?;
         Ok(Response::new(response))
     }
 }

@@ -37,14 +37,8 @@ impl RequestMetrics {
         }
     }
 
-    /// Awaits `request`, and records its duration and error code.
-    pub async fn observe_request<T>(
-        &self,
-        kind: RequestKind,
-        request: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let start = Instant::now();
-        let result = request.await;
+    /// Records the duration and error code of a request that began at `start`.
+    pub fn record_request<T>(&self, kind: RequestKind, start: Instant, result: &Result<T>) {
         let kind_label = match kind {
             RequestKind::Read => ("kind", "read"),
             RequestKind::Write => ("kind", "write"),
@@ -52,12 +46,11 @@ impl RequestMetrics {
         self.durations
             .get_or_create(&[kind_label])
             .observe(start.elapsed().as_secs_f64());
-        if let Err(error) = &result {
+        if let Err(error) = result {
             self.errors
                 .get_or_create(&[kind_label, ("code", error.code().as_name())])
                 .inc();
         }
-        result
     }
 }
 

@@ -42,16 +42,22 @@ impl ShardService {
 
     /// Commits a validated write, if this node leads its shard.
     pub async fn write(&self, request: WriteRequest) -> Result<WriteResponse> {
+        let arrival_time = Instant::now();
+        let result = self.commit_write(request).await;
         self.metrics
-            .observe_request(RequestKind::Write, self.commit_write(request))
-            .await
+            .record_request(RequestKind::Write, arrival_time, &result);
+        result
     }
 
     /// Evaluates a validated read, once the replica is as current as the read requires.
-    pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
+    ///
+    /// `request` is boxed because each nested future would hold its own copy.
+    pub async fn read(&self, request: Box<ReadRequest>) -> Result<ReadResponse> {
+        let arrival_time = Instant::now();
+        let result = self.evaluate_read(request, arrival_time).await;
         self.metrics
-            .observe_request(RequestKind::Read, self.evaluate_read(request))
-            .await
+            .record_request(RequestKind::Read, arrival_time, &result);
+        result
     }
 
     async fn commit_write(&self, request: WriteRequest) -> Result<WriteResponse> {
@@ -78,11 +84,14 @@ impl ShardService {
         propose_command(&shard, shard_command::Kind::Write(request)).await
     }
 
-    async fn evaluate_read(&self, request: ReadRequest) -> Result<ReadResponse> {
+    async fn evaluate_read(
+        &self,
+        request: Box<ReadRequest>,
+        arrival_time: Instant,
+    ) -> Result<ReadResponse> {
         let shard = self.find_replica(&request.target)?;
         let machine = shard.machine.clone();
         let _timer = machine.read_latency.start_timer();
-        let arrival_time = Instant::now();
         let permit = shard
             .replica
             .wait_for_read(select_consistency(&shard, &request), CATCH_UP_TIMEOUT)

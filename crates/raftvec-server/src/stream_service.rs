@@ -109,7 +109,7 @@ impl CallHandler {
             }
             data_request::Kind::Write(request) => {
                 // Boxed, so that the future of each read is small.
-                let write = Box::pin(data_service.handle_write(caller, request));
+                let write = Box::pin(data_service.handle_write(caller, *request));
                 data_response::Kind::Write(write.await?)
             }
         })

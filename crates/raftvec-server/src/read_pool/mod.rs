@@ -36,7 +36,7 @@ const SIGNIFICANT_UNLINKED_COUNT: u64 = 1 << 15;
 /// A read that its replica is current enough to answer.
 pub struct ReadyRead {
     pub shard: Arc<ShardReplica>,
-    pub request: ReadRequest,
+    pub request: Box<ReadRequest>,
     pub _permit: ReadPermit,
     /// Whether the read may visit every item of its tenant.
     pub may_scan: bool,
@@ -63,7 +63,7 @@ enum LaneKind {
 
 pub struct ReadPool {
     /// In the order of [`LaneKind`].
-    lanes: [Mutex<Lane<Box<QueuedRead>>>; 3],
+    lanes: [Mutex<Lane<QueuedRead>>; 3],
     costs: CostTable,
     hasher: DefaultHashBuilder,
 }
@@ -101,11 +101,11 @@ impl ReadPool {
             is_delayed: now - read.arrival_time > MAX_LOG_WAIT,
         };
         let (sender, receiver) = oneshot::channel();
-        let queued_read = Box::new(QueuedRead {
+        let queued_read = QueuedRead {
             read,
             class,
             sender,
-        });
+        };
         let needs_worker = self.lanes[kind as usize]
             .lock()
             .add_read(queued_read, scheduling, now);
@@ -176,11 +176,11 @@ impl ReadPool {
 
     /// Evaluates reads of one shard. Each is charged the mean cost. If one makes the batch slow,
     /// all their classes move to [`LaneKind::Lookup`], where each read is measured alone.
-    fn evaluate_reads(&self, reads: &[Box<QueuedRead>]) -> Vec<Result<ReadResponse>> {
+    fn evaluate_reads(&self, reads: &[QueuedRead]) -> Vec<Result<ReadResponse>> {
         let start_time = Instant::now();
         let shard = &reads[0].read.shard.machine.shard;
         let results = shard.read_batch(&Vec::from_iter(
-            reads.iter().map(|queued| &queued.read.request),
+            reads.iter().map(|queued| &*queued.read.request),
         ));
         let mean_cost = start_time.elapsed() / reads.len() as u32;
         for class in reads.iter().filter_map(|queued| queued.class) {

@@ -3,8 +3,7 @@ use futures::{TryStreamExt, stream};
 use prost::Message;
 use raftvec_api::data_stream_client::DataStreamClient;
 use raftvec_api::{
-    Call, CallBatch, DataRequest, DataResponse, ErrorCode, ReadRequest, Reply, data_request,
-    data_response,
+    Call, CallBatch, DataRequest, DataResponse, ErrorCode, Reply, data_request, data_response,
 };
 use raftvec_client::build_channel;
 use raftvec_harness::{ClusterOptions, LocalCluster};
@@ -43,7 +42,7 @@ async fn oversized_batch_ends_its_stream_and_each_bad_call_gets_an_error() -> Re
     assert_eq!(result.unwrap_err().code(), Code::OutOfRange);
 
     let empty_read = DataRequest {
-        kind: Some(data_request::Kind::Read(ReadRequest::default())),
+        kind: Some(data_request::Kind::Read(Box::default())),
     };
     let (requests, expected_messages): (Vec<_>, Vec<_>) = [
         (vec![0xff], "request is malformed"),
