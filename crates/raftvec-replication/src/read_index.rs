@@ -10,7 +10,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use raftvec_mutation::Mutation;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::group::{Group, wait_for_value};
 use crate::handler::Rejection;
@@ -23,6 +23,11 @@ use crate::{NodeId, ReadError, ReadPermit};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_INITIAL_LAG: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// A round costs as much CPU as several queries. After one that this many reads shared, the next
+/// waits for [`BUSY_ROUND_INTERVAL`]. Fewer concurrent reads are never delayed.
+const BUSY_READ_COUNT: u64 = 4;
+/// The timer rounds it up to the next millisecond.
+const BUSY_ROUND_INTERVAL: Duration = Duration::from_micros(500);
 
 /// What a read must observe.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +53,8 @@ struct CompletedRound {
 pub(crate) struct ReadRounds {
     demand: Notify,
     started_count: AtomicU64,
+    /// The reads that have arrived since the last round started.
+    waiting_count: AtomicU64,
     last_completed: watch::Sender<CompletedRound>,
 }
 
@@ -55,6 +62,7 @@ impl ReadRounds {
     /// Returns a commit index that a leader confirmed after this call began.
     pub async fn obtain_read_index(&self) -> u64 {
         let started_count = self.started_count.load(Ordering::SeqCst);
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
         self.demand.notify_one();
         wait_for_value(&self.last_completed, |round| round.number > started_count)
             .await
@@ -173,6 +181,8 @@ impl Instance {
         loop {
             rounds.demand.notified().await;
             let number = rounds.started_count.fetch_add(1, Ordering::SeqCst) + 1;
+            let is_busy = rounds.waiting_count.swap(0, Ordering::Relaxed) >= BUSY_READ_COUNT;
+            let next_round_time = Instant::now() + BUSY_ROUND_INTERVAL;
             match self.run_read_round().await {
                 Some(read_index) => {
                     _ = rounds
@@ -180,6 +190,9 @@ impl Instance {
                         .send_replace(CompletedRound { number, read_index })
                 }
                 None => rounds.demand.notify_one(),
+            }
+            if is_busy && Instant::now() < next_round_time {
+                sleep_until(next_round_time).await;
             }
         }
     }
