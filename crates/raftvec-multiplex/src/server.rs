@@ -1,22 +1,32 @@
 //! The side that answers calls.
 
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::future::{AbortHandle, abortable};
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use hashbrown::HashMap;
 use raftvec_api::{Call, CallBatch, ReplyBatch};
 use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use tokio::task::{unconstrained, yield_now};
+use tokio_util::sync::{CancellationToken, PollSender};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::ReplyStream;
 use crate::outbox::Outbox;
 
-type ReplySender = mpsc::Sender<Result<ReplyBatch, Status>>;
+/// In one turn, the task starts this many bytes of calls and finishes as many of responses. Then
+/// all other tasks run. A flood of calls therefore does not starve the tasks that answer them, and
+/// large responses do not leave new calls in the connection, where nothing can refuse them.
+const WORK_PER_TURN_BYTES: usize = 192 << 10;
+/// The fixed work for a message, a call or a response, as an equivalent size.
+const FIXED_WORK_BYTES: usize = 512;
+/// Covers the responses of one turn.
+const QUEUED_BATCH_COUNT: usize = 4;
 
 /// Runs `handle_call` for each call in `batches`, concurrently, and returns the replies.
 ///
@@ -32,12 +42,20 @@ pub fn serve_calls<F>(
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
-    let (sender, mut receiver) = mpsc::channel(1);
+    let (sender, mut receiver) = mpsc::channel(QUEUED_BATCH_COUNT);
+    let server = CallServer {
+        batches: Some(Box::pin(batches.take_until(stop.cancelled_owned()))),
+        handle_call,
+        last_call_id: 0,
+        running_calls: FuturesUnordered::new(),
+        abort_handles: HashMap::new(),
+        outbox: Outbox::default(),
+        sender: PollSender::new(sender.clone()),
+    };
     // The returned stream is not polled while the client does not read. Calls hold locks and
-    // permits, so they need a task that continues meanwhile.
+    // permits, so they need a task that continues meanwhile. Its turns replace tokio's budget.
     let task = AbortOnDropHandle::new(tokio::spawn(async move {
-        let batches = batches.take_until(stop.cancelled_owned());
-        if let Err(status) = run_calls(batches, handle_call, &sender).await {
+        if let Err(status) = unconstrained(server.run()).await {
             _ = sender.send(Err(status)).await;
         }
     }));
@@ -47,55 +65,113 @@ where
     }))
 }
 
-async fn run_calls<F: Future<Output = Bytes>>(
-    batches: impl Stream<Item = Result<CallBatch, Status>>,
-    handle_call: impl Fn(Bytes) -> F,
-    sender: &ReplySender,
-) -> Result<(), Status> {
-    let mut batches = pin!(batches);
-    let mut running_calls = FuturesUnordered::new();
-    let mut abort_handles = HashMap::<u64, AbortHandle>::new();
-    let mut outbox = Outbox::default();
-    let (mut last_call_id, mut is_accepting) = (0, true);
-    loop {
-        tokio::select! {
-            biased;
-            Some(result) = running_calls.next() => {
-                if let Ok((call_id, response)) = result {
-                    outbox.add_response(call_id, response);
-                    abort_handles.remove(&call_id);
-                }
-            }
-            Ok(permit) = sender.reserve(), if !outbox.is_empty() => {
-                permit.send(Ok(outbox.take_batch()));
-            }
-            batch = batches.next(), if is_accepting && !outbox.is_full() => {
-                let Some(CallBatch { calls, cancelled_call_ids }) = batch.transpose()? else {
-                    is_accepting = false;
-                    outbox.last_call_id = Some(last_call_id);
-                    continue;
-                };
-                for call_id in cancelled_call_ids {
-                    abort_handles.remove(&call_id).iter().for_each(AbortHandle::abort);
-                }
-                for Call { id, request } in calls {
-                    last_call_id = check_call_id(id, last_call_id)?;
-                    let call = handle_call(request).map(move |response| (id, response));
-                    let (call, abort_handle) = abortable(call);
-                    abort_handles.insert(id, abort_handle);
-                    running_calls.push(call);
-                }
-            }
-            else => return Ok(()),
-        }
-    }
+enum TurnOutcome {
+    HasMoreWork,
+    StreamEnded,
 }
 
-fn check_call_id(call_id: u64, previous_id: u64) -> Result<u64, Status> {
-    if call_id <= previous_id {
-        return Err(Status::invalid_argument(format!(
-            "call id is {call_id}; it must be greater than {previous_id}"
-        )));
+struct CallServer<S, H> {
+    /// `None` once no further call may start.
+    batches: Option<Pin<Box<S>>>,
+    handle_call: H,
+    last_call_id: u64,
+    /// Each returns its id and its response, unless it is cancelled.
+    running_calls: FuturesUnordered<BoxFuture<'static, Option<(u64, Bytes)>>>,
+    abort_handles: HashMap<u64, AbortHandle>,
+    outbox: Outbox,
+    sender: PollSender<Result<ReplyBatch, Status>>,
+}
+
+impl<S, H, F> CallServer<S, H>
+where
+    S: Stream<Item = Result<CallBatch, Status>>,
+    H: Fn(Bytes) -> F,
+    F: Future<Output = Bytes> + Send + 'static,
+{
+    async fn run(mut self) -> Result<(), Status> {
+        while let TurnOutcome::HasMoreWork = poll_fn(|context| self.poll_turn(context)).await? {
+            yield_now().await;
+        }
+        Ok(())
     }
-    Ok(call_id)
+
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<TurnOutcome, Status>> {
+        let was_full = self.outbox.is_full();
+        let has_more_calls = !was_full && self.receive_batches(context)?;
+        let has_more_responses = self.collect_responses(context);
+        while !self.outbox.is_empty() && self.sender.poll_reserve(context).is_ready() {
+            if self.sender.send_item(Ok(self.outbox.take_batch())).is_err() {
+                return Poll::Ready(Ok(TurnOutcome::StreamEnded));
+            }
+        }
+        if has_more_calls || has_more_responses || (was_full && !self.outbox.is_full()) {
+            Poll::Ready(Ok(TurnOutcome::HasMoreWork))
+        } else if self.batches.is_none() && self.running_calls.is_empty() && self.outbox.is_empty()
+        {
+            Poll::Ready(Ok(TurnOutcome::StreamEnded))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Returns whether it stopped at the turn's limit.
+    fn receive_batches(&mut self, context: &mut Context<'_>) -> Result<bool, Status> {
+        let mut work_bytes = 0;
+        while work_bytes < WORK_PER_TURN_BYTES
+            && let Some(batches) = &mut self.batches
+            && let Poll::Ready(batch) = batches.poll_next_unpin(context)?
+        {
+            let Some(batch) = batch else {
+                self.batches = None;
+                self.outbox.last_call_id = Some(self.last_call_id);
+                break;
+            };
+            work_bytes += (1 + batch.cancelled_call_ids.len()) * FIXED_WORK_BYTES;
+            for call_id in batch.cancelled_call_ids {
+                if let Some(abort_handle) = self.abort_handles.remove(&call_id) {
+                    abort_handle.abort();
+                }
+            }
+            for call in batch.calls {
+                work_bytes += call.request.len() + FIXED_WORK_BYTES;
+                self.start_call(call)?;
+            }
+        }
+        Ok(work_bytes >= WORK_PER_TURN_BYTES)
+    }
+
+    /// Polls the call at once, so that only calls that the handler has admitted are kept.
+    fn start_call(&mut self, Call { id, request }: Call) -> Result<(), Status> {
+        if id <= self.last_call_id {
+            return Err(Status::invalid_argument(format!(
+                "call id is {id}; it must be greater than {}",
+                self.last_call_id
+            )));
+        }
+        self.last_call_id = id;
+        let (call, abort_handle) = abortable((self.handle_call)(request));
+        let mut call = call.map(move |response| Some((id, response.ok()?))).boxed();
+        if let Some((_, response)) = (&mut call).now_or_never().flatten() {
+            self.outbox.add_response(id, response);
+        } else {
+            self.abort_handles.insert(id, abort_handle);
+            self.running_calls.push(call);
+        }
+        Ok(())
+    }
+
+    /// Returns whether it stopped at the turn's limit.
+    fn collect_responses(&mut self, context: &mut Context<'_>) -> bool {
+        let mut work_bytes = 0;
+        while work_bytes < WORK_PER_TURN_BYTES
+            && let Poll::Ready(Some(output)) = self.running_calls.poll_next_unpin(context)
+        {
+            if let Some((call_id, response)) = output {
+                work_bytes += response.len() + FIXED_WORK_BYTES;
+                self.abort_handles.remove(&call_id);
+                self.outbox.add_response(call_id, response);
+            }
+        }
+        work_bytes >= WORK_PER_TURN_BYTES
+    }
 }

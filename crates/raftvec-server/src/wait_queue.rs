@@ -77,7 +77,7 @@ mod tests {
         let queue = WaitQueue::new(Duration::from_secs(4));
         let mut oldest = queue.wait_for(pending::<()>()).boxed();
         assert_eq!((&mut oldest).now_or_never(), None);
-        assert_eq!(queue.wait_for(ready(1)).await, Some(1));
+        assert_eq!(queue.wait_for(ready(1)).now_or_never(), None);
         tokio::time::advance(Duration::from_secs(2)).await;
         assert_eq!(queue.wait_for(ready(2)).now_or_never(), Some(None));
         drop(oldest);

@@ -56,7 +56,8 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
-    /// Returns the next value, as an error if its timeout has expired.
+    /// Returns the next value, as an error if its timeout has expired. A tenant's last value does
+    /// not expire, so a tenant that sends one at a time is never refused.
     pub fn pop(&mut self, now: Instant) -> Option<Result<T, T>> {
         let Entry::Occupied(mut entry) = self.waiters.entry(*self.turns.front()?) else {
             unreachable!("every tenant with a turn has waiters");
@@ -65,7 +66,7 @@ impl<T> FairQueue<T> {
             arrival_time,
             value,
         } = entry.get_mut().pop_front()?;
-        let is_expired = now - arrival_time > self.timeout;
+        let is_expired = now - arrival_time > self.timeout && !entry.get().is_empty();
         if entry.get().is_empty() {
             entry.remove();
             self.turns.pop_front();
@@ -97,10 +98,11 @@ mod tests {
     fn only_the_delayed_tenant_is_refused() {
         let (mut queue, start) = (FairQueue::new(TIMEOUT), Instant::now());
         assert_eq!(queue.push(1, 10, start), Ok(()));
-        assert_eq!(queue.push(1, 11, start + TIMEOUT / 2), Err(11));
-        assert_eq!(queue.push(2, 20, start + TIMEOUT), Ok(()));
-        assert_eq!(queue.pop(start + 2 * TIMEOUT), Some(Err(10)));
-        assert_eq!(queue.pop(start + 2 * TIMEOUT), Some(Ok(20)));
-        assert_eq!(queue.push(1, 12, start + 2 * TIMEOUT), Ok(()));
+        assert_eq!(queue.push(1, 11, start), Ok(()));
+        assert_eq!(queue.push(1, 12, start + TIMEOUT / 2), Err(12));
+        assert_eq!(queue.push(2, 20, start + TIMEOUT / 2), Ok(()));
+        let results = Vec::from_iter(std::iter::from_fn(|| queue.pop(start + 2 * TIMEOUT)));
+        assert_eq!(results, [Err(10), Ok(11), Ok(20)]);
+        assert_eq!(queue.push(1, 13, start + 2 * TIMEOUT), Ok(()));
     }
 }

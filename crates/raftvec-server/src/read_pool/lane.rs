@@ -132,7 +132,7 @@ mod tests {
         assert_eq!(Vec::from_iter(starts), [0, 1, 3]);
         assert_eq!(lane.take_batch(now).reads, Vec::from_iter(0..8));
         assert!(!lane.release_idle_worker());
-        assert_eq!(lane.take_batch(now + 2 * TIMEOUT).expired_reads, [8, 9]);
+        assert_eq!(lane.take_batch(now + 2 * TIMEOUT).expired_reads, [8]);
         assert!((0..3).all(|_| lane.release_idle_worker()));
         assert_eq!(lane.add_read(10, CHEAP, now), Ok(true));
     }

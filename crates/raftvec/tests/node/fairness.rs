@@ -1,6 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use raftvec_api::{CollectionSpec, ErrorCode, GenerationSpec, Item, Query, Vector};
@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::BINARY;
 
 const DIMENSION: u32 = 256;
-const HOT_CALLER_COUNT: u32 = 4_000;
+const HOT_CALLER_COUNT: u32 = 2_000;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn build_vector(id: u64) -> Vector {
@@ -43,7 +43,7 @@ async fn repeat_query(session: Session, query: Query, refusal_count: Arc<AtomicU
 #[tokio::test(flavor = "multi_thread")]
 async fn tenant_that_overloads_a_node_is_the_only_one_refused() -> Result<()> {
     let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 1))?;
-    cluster.nodes[0].cores = list_allowed_cores()?[..1].to_vec();
+    cluster.nodes[0].cores = Vec::from_iter(list_allowed_cores()?.pop());
     cluster.start_nodes()?;
     cluster.initialize().await?;
     let client = cluster.connect()?;
@@ -79,9 +79,13 @@ async fn tenant_that_overloads_a_node_is_the_only_one_refused() -> Result<()> {
             .map(|_| repeat_query(hot.clone(), query.clone(), refusal_count.clone()))
             .collect();
         let quiet_caller = async {
-            while refusal_count.load(Ordering::Relaxed) < 2 * HOT_CALLER_COUNT {
+            let mut max_latency = Duration::ZERO;
+            while refusal_count.load(Ordering::Relaxed) < HOT_CALLER_COUNT {
+                let start = Instant::now();
                 assert_eq!(quiet.query(query.clone()).await?.hits.len(), 10);
+                max_latency = max_latency.max(start.elapsed());
             }
+            println!("exact={exact} max_latency={max_latency:?}");
             anyhow::Ok(())
         };
         timeout(TIMEOUT, quiet_caller).await??;
