@@ -5,13 +5,14 @@
 //! are hedged too, since the shard deduplicates them: that finds the successor of a silent leader
 //! without abandoning a leader that is only slow.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use raftvec_api::{Error, ErrorCode, Result};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -107,6 +108,21 @@ fn is_recorded_refusal(code: ErrorCode) -> bool {
     )
 }
 
+/// Removes the oldest finished attempt and returns its output. `FuturesUnordered` would reschedule
+/// the task once for each call, because it yields after it has polled all its futures.
+fn poll_attempts<F: Future + Unpin>(
+    attempts: &mut Vec<F>,
+    context: &mut Context<'_>,
+) -> Poll<F::Output> {
+    for index in 0..attempts.len() {
+        if let Poll::Ready(output) = attempts[index].poll_unpin(context) {
+            drop(attempts.remove(index));
+            return Poll::Ready(output);
+        }
+    }
+    Poll::Pending
+}
+
 struct ShardCall<'a> {
     route: &'a Route<'a>,
     shard: &'a ShardState,
@@ -150,7 +166,7 @@ impl<'a> ShardCall<'a> {
     {
         let deadline = self.route.deadline;
         let retry_deadline = deadline - MAX_DEADLINE_MARGIN.min((deadline - self.start_time) / 4);
-        let mut attempts = FuturesUnordered::new();
+        let mut attempts = Vec::with_capacity(1);
         loop {
             let now = Instant::now();
             if self.route.collection.is_deleted.load(Relaxed) && attempts.is_empty() {
@@ -168,13 +184,13 @@ impl<'a> ShardCall<'a> {
                 && self.may_start_attempt()
                 && let Some(replica) = self.start_attempt()?
             {
-                let attempt = run_attempt(replica.host.clone());
+                let attempt = Box::pin(run_attempt(replica.host.clone()));
                 let request = InFlightRequest::new(replica, self.destination.class);
                 attempts.push(attempt.map(move |result| (result, request, now.elapsed())));
             }
             tokio::select! {
                 biased;
-                Some((result, request, latency)) = attempts.next() => match result {
+                (result, request, latency) = poll_fn(|context| poll_attempts(&mut attempts, context)) => match result {
                     Ok(response) => {
                         self.handle_success(&request.replica, latency);
                         return Ok(response);
