@@ -11,6 +11,8 @@ use super::{check_status, get_last_error};
 
 /// The size of a transparent huge page.
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The smallest page size of Linux.
+const PAGE_BYTES: usize = 4096;
 
 /// A memory mapping whose bytes never change once it is shared.
 pub(super) struct Region {
@@ -24,8 +26,8 @@ unsafe impl Send for Region {}
 unsafe impl Sync for Region {}
 
 impl Region {
-    /// Maps all of `file`, reads it and keeps its pages from being evicted. An unreadable page is an
-    /// error here, and so never a `SIGBUS` later.
+    /// Maps all of `file`, reads it and keeps its pages from being evicted, so no later read can
+    /// cause a `SIGBUS`.
     ///
     /// # Safety
     ///
@@ -33,10 +35,29 @@ impl Region {
     pub unsafe fn map_and_lock(file: &File) -> io::Result<Self> {
         let length = file.metadata()?.len() as usize;
         let region = Self::map(length, libc::PROT_READ, 0, file.as_raw_fd())?;
+        // `mlock` populates under the lock of the address space, which other loading threads then
+        // wait for. A page fault does not, but it reports an unreadable page as a `SIGBUS`.
+        let flags = if region.is_cached()? {
+            libc::MLOCK_ONFAULT
+        } else {
+            0
+        };
         // SAFETY: the region owns the range.
-        let status = unsafe { libc::mlock(region.address, length) };
+        let status = unsafe { libc::mlock2(region.address, length, flags) };
         check_status("mlock, which RLIMIT_MEMLOCK limits,", status)?;
+        for byte in region.as_slice().iter().step_by(PAGE_BYTES) {
+            std::hint::black_box(*byte);
+        }
         Ok(region)
+    }
+
+    /// Returns whether all pages are in the page cache.
+    fn is_cached(&self) -> io::Result<bool> {
+        let mut states = vec![1; self.length.div_ceil(PAGE_BYTES)];
+        // SAFETY: the region owns the range, and `states` has a byte for each of its pages.
+        let status = unsafe { libc::mincore(self.address, self.length, states.as_mut_ptr()) };
+        check_status("mincore", status)?;
+        Ok(states.iter().all(|state| state & 1 == 1))
     }
 
     pub fn as_slice(&self) -> &[u8] {
