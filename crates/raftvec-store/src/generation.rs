@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::item::{ItemRecord, ItemTable};
-use crate::rows::{Location, ParseResult, Record, Rewrite, Segment, Table, ensure};
+use crate::rows::{Location, ParseResult, Record, Rewrite, Segment, Table, ensure, hash_row_data};
 
 /// A row number that no table reaches.
 const UNSET_CELL: u64 = u64::MAX;
@@ -36,6 +36,32 @@ impl Segment<VectorRecord> {
             "the vectors have uniform_length={length:?}, but dimension={dimension}"
         );
         Ok(())
+    }
+}
+
+/// Returns the values of `vector`, normalized if `metric` is cosine.
+pub(crate) fn decode_vector(vector: &Vector, metric: Metric) -> Vec<f32> {
+    let mut values = vector.to_floats();
+    if metric == Metric::Cosine {
+        normalize_vector(&mut values);
+    }
+    values
+}
+
+/// The data of a vector row, and its [`hash_row_data`].
+pub(crate) struct StoredVector {
+    pub values: Vec<f32>,
+    hash: u64,
+}
+
+impl StoredVector {
+    pub fn new(vector: &Vector, metric: Metric) -> Self {
+        Self::from_values(decode_vector(vector, metric))
+    }
+
+    pub fn from_values(values: Vec<f32>) -> Self {
+        let hash = hash_row_data(bytemuck::cast_slice(&values));
+        Self { values, hash }
     }
 }
 
@@ -174,13 +200,21 @@ impl Generation {
     }
 
     /// Stores the vector of the item at `item`, which must not have had one. Returns its row number.
-    pub fn attach_vector(&mut self, items: &ItemTable, item: Location, values: &[f32]) -> u64 {
+    pub fn attach_vector(
+        &mut self,
+        items: &ItemTable,
+        item: Location,
+        vector: &StoredVector,
+    ) -> u64 {
         let row_number = self.vectors.next_row_number;
         let record = VectorRecord {
             item_row_number: items.get_row_number(item),
         };
-        self.vectors
-            .append_row(record, &[bytemuck::cast_slice(values)]);
+        self.vectors.append_row(
+            record,
+            &[bytemuck::cast_slice(&vector.values)],
+            Some(vector.hash),
+        );
         self.map_vector(items, item, row_number);
         row_number
     }
@@ -195,15 +229,6 @@ impl Generation {
             vector.dimension(),
             self.get_name()
         )))
-    }
-
-    /// Replaces `values` with those of `vector`, normalized if the metric is cosine.
-    pub fn decode_vector(&self, vector: &Vector, values: &mut Vec<f32>) {
-        values.clear();
-        values.extend(vector.iter_floats());
-        if self.metadata.spec.metric() == Metric::Cosine {
-            normalize_vector(values);
-        }
     }
 
     fn map_vector(&self, items: &ItemTable, item: Location, row_number: u64) {

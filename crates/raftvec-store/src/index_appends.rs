@@ -13,10 +13,8 @@ pub(crate) struct IndexAppends(Vec<GenerationAppends>);
 
 struct GenerationAppends {
     index: Arc<GenerationIndex>,
-    /// Tenant ids and row numbers. Not empty.
-    rows: Vec<(u32, u64)>,
-    /// The concatenated vectors of `rows`.
-    values: Vec<f32>,
+    /// Tenant ids, row numbers and vectors.
+    rows: Vec<(u32, u64, Vec<f32>)>,
 }
 
 impl IndexAppends {
@@ -25,34 +23,27 @@ impl IndexAppends {
         index: &Arc<GenerationIndex>,
         tenant_id: u32,
         row_number: u64,
-        values: &[f32],
+        values: Vec<f32>,
     ) {
+        let row = (tenant_id, row_number, values);
         let mut generations = self.0.iter_mut();
         match generations.find(|appends| Arc::ptr_eq(&appends.index, index)) {
-            Some(appends) => {
-                appends.rows.push((tenant_id, row_number));
-                appends.values.extend_from_slice(values);
-            }
+            Some(appends) => appends.rows.push(row),
             None => self.0.push(GenerationAppends {
                 index: index.clone(),
-                rows: vec![(tenant_id, row_number)],
-                values: values.to_vec(),
+                rows: vec![row],
             }),
         }
     }
 
     pub fn apply_to_indexes(self) {
-        for GenerationAppends {
-            index,
-            rows,
-            values,
-        } in self.0
-        {
-            let mut vectors = values.chunks_exact(values.len() / rows.len());
+        for GenerationAppends { index, rows } in self.0 {
             let runs = rows.chunk_by(|left, right| left.0 == right.0);
             for batch in runs.flat_map(|run| run.chunks(MAX_ROWS_PER_INDEX_CALL)) {
-                let row_numbers = batch.iter().map(|&(_, row_number)| row_number);
-                index.append_rows(batch[0].0, &Vec::from_iter(row_numbers.zip(&mut vectors)));
+                let vectors = batch
+                    .iter()
+                    .map(|(_, row_number, values)| (*row_number, &values[..]));
+                index.append_rows(batch[0].0, &Vec::from_iter(vectors));
             }
         }
     }

@@ -160,7 +160,7 @@ impl ItemTable {
             tenant_id: key.tenant_id,
             id_text_bytes: id_text.len() as u32,
         };
-        self.append_row(record, &[id_text, payload])
+        self.append_row(record, &[id_text, payload], None)
     }
 
     pub fn get_key(&self, location: Location) -> Key<'_> {

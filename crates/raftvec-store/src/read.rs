@@ -11,6 +11,7 @@ use raftvec_index::{Neighbor, search_exact};
 
 use crate::filter::{ItemFilter, VectorFilter};
 use crate::generation::Generation;
+use crate::generation::decode_vector;
 use crate::item::Id;
 use crate::rows::Location;
 use crate::tenant::{Declaration, Tenant};
@@ -51,8 +52,7 @@ impl View {
             tenant.get_missing_count(generation_index),
         )?;
         let generation = &self.generations[generation_index];
-        let mut values = Vec::new();
-        generation.decode_vector(vector, &mut values);
+        let values = decode_vector(vector, generation.metadata.spec.metric());
 
         let mut size = ResponseSize::default();
         let hits = self

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
-use raftvec_api::{Get, ReadRequest, ReadResponse, Result, Target};
+use raftvec_api::{GenerationSpec, Get, ReadRequest, ReadResponse, Result, Target};
 use raftvec_snapshot::{Manifest, Repository};
 
 use crate::apply::{DecodedEntry, State, decode_entries};
@@ -101,11 +101,18 @@ impl Shard {
         let commands = entries.iter().flat_map(|(_, command)| command);
         let is_pipelined = entries.len() > ENTRIES_PER_GROUP
             && commands.map(Bytes::len).sum::<usize>() >= MIN_PIPELINED_BYTES;
+        let generations = if is_pipelined {
+            self.list_generation_specs()
+        } else {
+            Vec::new()
+        };
         let results = std::thread::scope(|scope| {
             let decoder = Worker::new(scope, "apply-decoder", is_pipelined);
             let indexers =
                 std::array::from_fn(|_| Worker::new(scope, "apply-indexer", is_pipelined));
-            let mut groups = decoder.map_ahead(entries.chunks(ENTRIES_PER_GROUP), decode_entries);
+            let mut groups = decoder.map_ahead(entries.chunks(ENTRIES_PER_GROUP), |group| {
+                decode_entries(group, &generations)
+            });
             let mut results = Vec::with_capacity(entries.len());
             while results.len() < entries.len() {
                 let view_groups = groups
@@ -329,6 +336,14 @@ impl Shard {
         Ok((self.published_view.load(), locations))
     }
 
+    fn list_generation_specs(&self) -> Vec<GenerationSpec> {
+        let view = self.published_view.load();
+        view.generations
+            .iter()
+            .map(|generation| generation.metadata.spec.clone())
+            .collect()
+    }
+
     /// Applies `groups` and publishes one view. Only the calling thread changes the rows, so the
     /// pipeline does not affect the result.
     fn apply_groups<'scope>(
@@ -339,10 +354,10 @@ impl Shard {
     ) {
         indexers[INDEXER_COUNT - 1].submit_task(|| self.remove_unreachable_rows());
         let mut state = self.state.write();
-        for (group, indexer) in groups.zip(indexers.iter().cycle()) {
+        for (mut group, indexer) in groups.zip(indexers.iter().cycle()) {
             results.extend(
                 group
-                    .iter()
+                    .iter_mut()
                     .map(|entry| self.apply_entry(&mut state, entry)),
             );
             let appends = std::mem::take(&mut state.index_appends);
@@ -363,7 +378,7 @@ impl Shard {
         queue.remove_unreachable_rows(&self.published_view.load());
     }
 
-    fn apply_entry(&self, state: &mut State, entry: &DecodedEntry) -> Bytes {
+    fn apply_entry(&self, state: &mut State, entry: &mut DecodedEntry) -> Bytes {
         let result = state.apply_entry(entry);
         if entry.log_index.is_multiple_of(DIGEST_INTERVAL) {
             self.record_digest(&state.view);

@@ -58,12 +58,14 @@ impl<'scope> Worker<'scope> {
     pub fn map_ahead<I: Send + 'scope, T: Send + 'scope>(
         &self,
         mut inputs: impl Iterator<Item = I>,
-        convert: fn(I) -> T,
+        convert: impl Fn(I) -> T + Copy + Send + 'scope,
     ) -> impl Iterator<Item = T> {
         let mut results = VecDeque::new();
         std::iter::from_fn(move || {
-            for input in inputs.by_ref().take(LOOKAHEAD_COUNT - results.len()) {
-                results.push_back(self.submit_task(move || convert(input)));
+            // Submitting several inputs at a time wakes the worker less often.
+            if results.len() <= LOOKAHEAD_COUNT / 2 {
+                let batch = inputs.by_ref().take(LOOKAHEAD_COUNT - results.len());
+                results.extend(batch.map(|input| self.submit_task(move || convert(input))));
             }
             results.pop_front().map(TaskResult::wait_for_value)
         })

@@ -3,12 +3,12 @@
 use raftvec_api::{BackfillVector, Error, Filter, Item, ItemId, Result, Vector};
 use raftvec_mutation::{Mutation, is_enabled};
 
-use super::State;
+use super::{PreparedVectors, State};
+use crate::generation::StoredVector;
 use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
 use crate::index_removal::IndexRemoval;
 use crate::item::{Id, Key};
-use crate::prefetch::prefetch_value;
 use crate::rows::Location;
 use crate::tenant::Tenant;
 use crate::view::{View, require_field};
@@ -27,7 +27,7 @@ impl State {
             id_map: &mut self.id_map,
             index_appends: &mut self.index_appends,
             index_removals: &mut self.index_removals,
-            values: Vec::new(),
+            prepared_vectors: &mut self.prepared_vectors,
         };
         let affected_count = operation(&mut writer)?;
         if affected_count > 0 {
@@ -45,8 +45,7 @@ pub(super) struct ItemWriter<'a> {
     pub id_map: &'a mut IdMap,
     index_appends: &'a mut IndexAppends,
     pub index_removals: &'a mut Vec<IndexRemoval>,
-    /// A reusable buffer for one decoded vector.
-    values: Vec<f32>,
+    prepared_vectors: &'a mut PreparedVectors,
 }
 
 impl ItemWriter<'_> {
@@ -61,9 +60,6 @@ impl ItemWriter<'_> {
         }
         self.prefetch_items(&ids);
         for ((item, id), vectors) in items.iter().zip(ids).zip(vectors.chunks(generation_count)) {
-            for vector in vectors.iter().flatten() {
-                prefetch_value(&*vector.values);
-            }
             let location = self.replace_item(id, self.view.applied_index, &item.payload);
             for (generation_index, vector) in vectors.iter().enumerate() {
                 if let Some(vector) = vector {
@@ -195,17 +191,24 @@ impl ItemWriter<'_> {
     }
 
     pub fn attach_vector(&mut self, item: Location, generation_index: usize, vector: &Vector) {
-        let mut values = std::mem::take(&mut self.values);
-        self.view.generations[generation_index].decode_vector(vector, &mut values);
-        self.attach_values(item, generation_index, &values);
-        self.values = values;
+        let metric = self.view.generations[generation_index]
+            .metadata
+            .spec
+            .metric();
+        let vector = self.prepared_vectors.take_vector(vector, metric);
+        self.attach_stored_vector(item, generation_index, vector);
     }
 
-    fn attach_values(&mut self, item: Location, generation_index: usize, values: &[f32]) {
+    fn attach_stored_vector(
+        &mut self,
+        item: Location,
+        generation_index: usize,
+        vector: StoredVector,
+    ) {
         let generation = &mut self.view.generations[generation_index];
-        let row_number = generation.attach_vector(&self.view.items, item, values);
+        let row_number = generation.attach_vector(&self.view.items, item, &vector);
         self.index_appends
-            .push_row(&generation.index, self.tenant.id, row_number, values);
+            .push_row(&generation.index, self.tenant.id, row_number, vector.values);
         self.tenant.coverages[generation_index].vector_count += 1;
     }
 
@@ -262,7 +265,7 @@ impl ItemWriter<'_> {
         };
         let copy = self.replace_item(id, version, payload);
         for (index, values) in kept_vectors {
-            self.attach_values(copy, index, &values);
+            self.attach_stored_vector(copy, index, StoredVector::from_values(values));
         }
         copy
     }

@@ -2,6 +2,7 @@
 //! write changes nothing.
 
 mod bulk_deletes;
+mod decoding;
 mod edits;
 mod generations;
 mod items;
@@ -15,11 +16,12 @@ use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, Result, SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, WriteRequest,
-    WriteResponse, shard_command, shard_command_result,
+    Error, Result, ShardCommandResult, WriteRequest, WriteResponse, shard_command,
+    shard_command_result,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 
+pub(crate) use self::decoding::{DecodedEntry, PreparedVectors, decode_entries};
 use crate::ShardConfig;
 use crate::deduplication::{Admission, DeduplicationTable};
 use crate::id_map::IdMap;
@@ -33,25 +35,13 @@ pub(crate) struct State {
     pub view: View,
     pub id_map: IdMap,
     pub deduplication: DeduplicationTable,
+    /// Those of the entry that is being applied.
+    pub prepared_vectors: PreparedVectors,
     pub index_appends: IndexAppends,
     /// Rows that died since the view was last published.
     pub index_removals: Vec<IndexRemoval>,
     /// What the last snapshot stored. The next one stores the difference, and replaces this.
     pub saved_state: Arc<Mutex<Option<SavedState>>>,
-}
-
-/// A log entry whose command, if it has one, is decoded.
-pub(crate) struct DecodedEntry {
-    pub log_index: u64,
-    command: Option<Result<shard_command::Kind>>,
-}
-
-pub(crate) fn decode_entries(entries: &[(u64, Option<Bytes>)]) -> Vec<DecodedEntry> {
-    let decode_entry = |(log_index, command): &(u64, Option<Bytes>)| DecodedEntry {
-        log_index: *log_index,
-        command: command.as_ref().map(decode_command),
-    };
-    entries.iter().map(decode_entry).collect()
 }
 
 impl State {
@@ -60,6 +50,7 @@ impl State {
             view: View::new(config),
             id_map: IdMap::new(),
             deduplication: DeduplicationTable::default(),
+            prepared_vectors: PreparedVectors::default(),
             index_appends: IndexAppends::default(),
             index_removals: Vec::new(),
             saved_state: Arc::default(),
@@ -67,7 +58,8 @@ impl State {
     }
 
     /// Returns the encoded [`ShardCommandResult`], or no bytes for an entry without a command.
-    pub fn apply_entry(&mut self, entry: &DecodedEntry) -> Bytes {
+    pub fn apply_entry(&mut self, entry: &mut DecodedEntry) -> Bytes {
+        self.prepared_vectors = std::mem::take(&mut entry.vectors);
         self.view.applied_index = entry.log_index;
         let command = entry.command.as_ref();
         let result = command.map_or(Ok(Bytes::new()), |command| self.apply_command(command));
@@ -184,18 +176,6 @@ impl State {
             generation.vectors.compact_segments(extra_bytes, |_| {});
         }
     }
-}
-
-fn decode_command(bytes: &Bytes) -> Result<shard_command::Kind> {
-    let command = ShardCommand::decode(bytes.clone())
-        .map_err(|error| Error::invalid_argument(format!("command is malformed: {error}")))?;
-    if command.format_version != SHARD_COMMAND_FORMAT_VERSION {
-        return Err(Error::invalid_argument(format!(
-            "command has format_version={}; expected {SHARD_COMMAND_FORMAT_VERSION}",
-            command.format_version
-        )));
-    }
-    require_field("command kind", command.kind)
 }
 
 fn encode_result(result: Result<WriteResponse>) -> Bytes {

@@ -14,7 +14,7 @@ mod table;
 
 pub(crate) use compaction::Rewrite;
 pub(crate) use liveness::Liveness;
-pub(crate) use segment::{Record, Segment};
+pub(crate) use segment::{Record, Segment, hash_row_data};
 pub(crate) use table::{Location, Table, TableSegment};
 
 /// The outcome of parsing stored bytes. The error describes the check that failed.

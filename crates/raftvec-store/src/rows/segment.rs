@@ -98,14 +98,22 @@ impl<R: Record> Segment<R> {
     }
 
     /// Appends a row whose data is the concatenation of `data_parts`, and returns its offset.
-    pub(super) fn append_row(&mut self, row_number: u64, record: R, data_parts: &[&[u8]]) -> usize {
+    pub(super) fn append_row(
+        &mut self,
+        row_number: u64,
+        record: R,
+        data_parts: &[&[u8]],
+        data_hash: Option<u64>,
+    ) -> usize {
         let offset = self.get_row_count();
         debug_assert!(!self.is_sealed);
         self.file.take();
         self.data.push(offset, data_parts);
         self.row_numbers.push(row_number);
         self.records.push(record);
-        self.checksums.push(self.compute_checksum(offset));
+        let data_hash = data_hash.unwrap_or_else(|| hash_row_data(self.get_data(offset)));
+        self.checksums
+            .push(self.compute_checksum(offset, data_hash));
         offset
     }
 
@@ -129,9 +137,14 @@ impl<R: Record> Segment<R> {
         self.file.take();
     }
 
-    pub(super) fn compute_checksum(&self, offset: usize) -> u32 {
+    pub(super) fn compute_checksum(&self, offset: usize, data_hash: u64) -> u32 {
         let record = bytemuck::bytes_of(&self.records[offset]);
         let seed = xxh3_64_with_seed(record, self.row_numbers.get(offset));
-        (seed ^ XxHash3_64::oneshot(self.get_data(offset))) as u32
+        (seed ^ data_hash) as u32
     }
+}
+
+/// Returns the part of a row's checksum that does not depend on its number or its record.
+pub(crate) fn hash_row_data(data: &[u8]) -> u64 {
+    XxHash3_64::oneshot(data)
 }

@@ -7,7 +7,7 @@ use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 use super::column::Column;
 use super::row_data::RowData;
 use super::row_numbers::RowNumbers;
-use super::{ParseResult, Record, Segment, ensure};
+use super::{ParseResult, Record, Segment, ensure, hash_row_data};
 use crate::snapshot::create_damage_error;
 
 const FORMAT_VERSION: u32 = 2;
@@ -85,7 +85,7 @@ impl<R: Record> Segment<R> {
     fn verify_row_checksums(&self) -> ParseResult<()> {
         for (offset, &checksum) in self.checksums.iter().enumerate() {
             ensure!(
-                checksum == self.compute_checksum(offset),
+                checksum == self.compute_checksum(offset, hash_row_data(self.get_data(offset))),
                 "row_number={} in memory does not match its checksum",
                 self.row_numbers.get(offset)
             );

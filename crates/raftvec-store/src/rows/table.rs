@@ -240,8 +240,14 @@ impl<R: Record> Table<R> {
         start_count.checked_sub(1)
     }
 
-    /// Appends a row whose data is the concatenation of `data_parts`.
-    pub fn append_row(&mut self, record: R, data_parts: &[&[u8]]) -> Location {
+    /// Appends a row whose data is the concatenation of `data_parts`. `data_hash` is its
+    /// [`hash_row_data`](super::hash_row_data), if that is known.
+    pub fn append_row(
+        &mut self,
+        record: R,
+        data_parts: &[&[u8]],
+        data_hash: Option<u64>,
+    ) -> Location {
         if self
             .segments
             .last()
@@ -252,7 +258,7 @@ impl<R: Record> Table<R> {
         let segment_index = self.segments.len() - 1;
         let segment = &mut self.segments[segment_index];
         let rows = Arc::make_mut(&mut segment.rows);
-        let offset = rows.append_row(self.next_row_number, record, data_parts);
+        let offset = rows.append_row(self.next_row_number, record, data_parts, data_hash);
         if rows.get_total_bytes() >= self.segment_bytes
             || rows.get_row_count() == R::MAX_SEGMENT_ROW_COUNT
         {

@@ -13,7 +13,6 @@ use crate::apply::State;
 use crate::deduplication::DeduplicationTable;
 use crate::generation::{Generation, GenerationMetadata, check_generation_spec};
 use crate::id_map::IdMap;
-use crate::index_appends::IndexAppends;
 use crate::item::ItemTable;
 use crate::rows::{ParseResult, Record, Segment, Table, TableSegment, ensure};
 use crate::tenant::Tenant;
@@ -62,8 +61,7 @@ pub(crate) fn restore_state(
         id_map,
         deduplication: DeduplicationTable::from_records(saved.state.clients.clone()),
         saved_state: Arc::new(Some(saved).into()),
-        index_appends: IndexAppends::default(),
-        index_removals: Vec::new(),
+        ..State::new(config.clone())
     })
 }
 
