@@ -40,6 +40,8 @@ impl Region {
         let flags = if region.is_cached()? {
             libc::MLOCK_ONFAULT
         } else {
+            // After a failure, `mlock` reads the remaining pages or reports the error.
+            _ = fill_page_cache(file, length);
             0
         };
         // SAFETY: the region owns the range.
@@ -118,6 +120,13 @@ impl Region {
         unsafe { libc::madvise(address, length, libc::MADV_HUGEPAGE) };
         Ok(Self { address, length })
     }
+}
+
+/// Reads `file` without copying it. Page faults would read it into new huge pages, which in a virtual
+/// machine takes up to four times as long (journal 041).
+fn fill_page_cache(file: &File, length: usize) -> io::Result<usize> {
+    let sink = File::options().write(true).open("/dev/null")?;
+    Ok(rustix::fs::sendfile(sink, file, Some(&mut 0), length)?)
 }
 
 impl Drop for Region {
