@@ -7,7 +7,7 @@ use super::file_name::format_temporary_name;
 use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository};
 use crate::data_file::{TRAILER, hash_block};
-use crate::file_system::{HUGE_PAGE_BYTES, remove_or_warn};
+use crate::file_system::remove_or_warn;
 use crate::{BLOCK_BYTES, FileRef, Result};
 
 impl Repository {
@@ -63,12 +63,10 @@ impl FileWriter {
         })
     }
 
-    /// Writes whole, aligned huge pages. The page cache then holds the file in huge pages, which a
-    /// restart maps three times faster.
+    /// Writes one block at a time. A larger write would allocate huge pages in the page cache, whose
+    /// first touch can occupy a core for milliseconds (journal 043).
     fn append(&mut self, mut data: &[u8]) -> Result<()> {
-        while let Some((prefix, suffix)) =
-            data.split_at_checked(HUGE_PAGE_BYTES - self.buffer.len())
-        {
+        while let Some((prefix, suffix)) = data.split_at_checked(BLOCK_BYTES - self.buffer.len()) {
             self.buffer.extend_from_slice(prefix);
             self.write_buffer()?;
             data = suffix;
@@ -78,14 +76,12 @@ impl FileWriter {
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        const { assert!(HUGE_PAGE_BYTES.is_multiple_of(BLOCK_BYTES)) };
         let offset = self.block_hashes.len() * BLOCK_BYTES;
         self.output.write_at(offset as u64, &self.buffer)?;
         if let Identity::Streaming(hasher) = &mut self.identity {
             hasher.update(&self.buffer);
         }
-        self.block_hashes
-            .extend(self.buffer.chunks(BLOCK_BYTES).map(hash_block));
+        self.block_hashes.push(hash_block(&self.buffer));
         self.buffer.clear();
         Ok(())
     }
