@@ -6,7 +6,7 @@ use ordered_float::OrderedFloat;
 
 use crate::kernels::visit_values_within;
 use crate::query::{EncodedQuery, Estimates, Precision};
-use crate::record_batch::BATCH_LENGTH;
+use crate::shortlist::Shortlist;
 use crate::slots::Slots;
 
 /// Enough for a typical query.
@@ -70,13 +70,30 @@ impl Collector {
         self.threshold
     }
 
+    /// Scans the searchable ones of `slots`, most of which are expected to be accepted. The collector
+    /// must be empty.
+    pub fn scan_likely_matches(&mut self, scan: Scan, mut slots: Vec<u32>) {
+        scan.source.retain_searchable(&mut slots);
+        let mut shortlist = Shortlist::new(self.k);
+        scan.source
+            .estimate_distances(scan.query, slots.iter().copied(), |slots, estimates| {
+                shortlist.offer_slots(slots, estimates);
+            });
+        let (nearest_slots, cutoff) = shortlist.into_slots();
+        nearest_slots
+            .iter()
+            .for_each(|&slot| scan.source.prefetch_row(slot));
+        self.scan_list(scan, &nearest_slots);
+        if self.threshold > cutoff {
+            *self = Self::new(self.k);
+            self.scan_list(scan, &slots);
+        }
+    }
+
     #[inline(always)]
     fn offer_slots(&mut self, scan: Scan, slots: &[u32], estimates: &Estimates) {
         let Estimates { distances, errors } = estimates;
-        let mut lower_bounds = [0.0; BATCH_LENGTH];
-        for index in 0..BATCH_LENGTH {
-            lower_bounds[index] = distances[index] - errors[index];
-        }
+        let lower_bounds = estimates.compute_lower_bounds();
         // This includes NaN, so a slot whose estimate overflowed is reranked.
         visit_values_within(&lower_bounds, slots.len(), self.threshold, |index| {
             if !self.is_beyond_threshold(lower_bounds[index]) && (scan.accepts)(slots[index]) {

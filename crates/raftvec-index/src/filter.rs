@@ -37,7 +37,16 @@ pub trait SlotFilter {
     fn estimate_candidates(&self) -> CandidateEstimate;
 
     /// Lists once each slot for which [`Self::test_slot`] is not false.
-    fn list_candidates(&self) -> Vec<u32>;
+    fn list_candidates(&self) -> Candidates;
+}
+
+/// The slots that may match a [`SlotFilter`].
+#[derive(Default)]
+pub struct Candidates {
+    /// Those that indexes select.
+    pub indexed_slots: Vec<u32>,
+    /// Those that no index covers.
+    pub unindexed_slots: Vec<u32>,
 }
 
 /// The expected work of [`SlotFilter::list_candidates`].

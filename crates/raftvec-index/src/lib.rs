@@ -31,6 +31,7 @@ mod rotation;
 mod search;
 mod shared_scan;
 mod shared_state;
+mod shortlist;
 mod slots;
 mod table;
 mod table_filter;
@@ -41,7 +42,9 @@ mod unlinked_set;
 mod workload;
 
 pub use file::{FileId, FileStore, IndexCapture, LoadError, SavedIndex};
-pub use filter::{CandidateEstimate, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
+pub use filter::{
+    CandidateEstimate, Candidates, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter,
+};
 pub use generation::{GenerationIndex, IndexStatistics};
 pub use metric::{Metric, Neighbor, normalize_vector, search_exact};
 

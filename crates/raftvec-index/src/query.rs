@@ -76,6 +76,17 @@ impl HeaderLimits {
     }
 }
 
+impl Estimates {
+    #[inline(always)]
+    pub fn compute_lower_bounds(&self) -> [f32; BATCH_LENGTH] {
+        let mut lower_bounds = self.distances;
+        for (bound, error) in lower_bounds.iter_mut().zip(&self.errors) {
+            *bound -= error;
+        }
+        lower_bounds
+    }
+}
+
 /// A query in the form that is compared with records.
 pub(crate) struct EncodedQuery {
     pub kernel: Kernel,

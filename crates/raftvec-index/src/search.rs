@@ -109,7 +109,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             collector.scan_list(Scan { accepts, ..scan }, unlinked);
             self.report.cost += unlinked.len();
         } else if let Some(estimate) = filter.candidate_scan {
-            collector.scan_list(scan, &filter.list_candidates());
+            filter.scan_candidates(&mut collector, scan);
             self.report.cost += estimate.cost;
         } else {
             collector.scan_table(scan, self.counters.slot_count);

@@ -106,6 +106,21 @@ impl Slots {
         SlotState::load(&self.states.get(slot)[0])
     }
 
+    pub fn retain_searchable(&self, slots: &mut Vec<u32>) {
+        let states = self.states.get_view();
+        let (slice, mut kept_count) = (slots.as_mut_slice(), 0);
+        // A branch on the state would wait for each cache miss that it mispredicts.
+        for index in 0..slice.len() {
+            let slot = slice[index];
+            if let Some(&later_slot) = slice.get(index + BATCH_LENGTH) {
+                prefetch_slice(states.get(later_slot));
+            }
+            slice[kept_count] = slot;
+            kept_count += usize::from(SlotState::load(&states.get(slot)[0]).is_searchable());
+        }
+        slots.truncate(kept_count);
+    }
+
     pub fn copy_states(&self, slot_count: u32) -> Vec<SlotState> {
         let mut copy = Vec::with_capacity(slot_count as usize);
         for (_, states) in self.states.iter_chunks(0..slot_count) {

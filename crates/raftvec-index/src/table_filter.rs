@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use crate::collector::{Collector, Scan};
 use crate::table::Table;
 use crate::{RowFilter, RowSource, SlotBlock, SlotFilter};
 
 /// Cost of reading one entry of a payload index, in the planner's unit at 128 dimensions.
 const VISITED_ENTRY_COST: f32 = 0.25;
 /// Cost of scanning one row at a scattered address.
-const CANDIDATE_COST: f32 = 2.5;
+const CANDIDATE_COST: f32 = 2.0;
 
-/// An estimate for the scan of [`TableFilter::list_candidates`].
+/// An estimate for [`TableFilter::scan_candidates`].
 #[derive(Clone, Copy)]
 pub(crate) struct CandidateScan {
     /// In the planner's unit.
@@ -73,14 +74,18 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         }
     }
 
-    /// Lists once each slot that may be accepted. The caller must hold a pin.
-    pub fn list_candidates(&self) -> Vec<u32> {
-        let mut slots = self
+    /// Scans the slots that may be accepted, with an empty `collector`.
+    pub fn scan_candidates(&self, collector: &mut Collector, scan: Scan) {
+        let candidates = self
             .slot_filter
             .as_ref()
-            .map_or_else(Vec::new, |filter| filter.list_candidates());
-        slots.retain(|&slot| self.table.slots.get_state(slot).is_searchable());
-        slots
+            .map(|filter| filter.list_candidates());
+        let mut candidates = candidates.unwrap_or_default();
+        collector.scan_likely_matches(scan, candidates.indexed_slots);
+        // These have slow tests, which only those nearer than the results so far need.
+        scan.source
+            .retain_searchable(&mut candidates.unindexed_slots);
+        collector.scan_list(scan, &candidates.unindexed_slots);
     }
 }
 

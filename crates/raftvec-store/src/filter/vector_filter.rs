@@ -3,7 +3,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use raftvec_api::{Condition, Filter, Predicate, Result};
-use raftvec_index::{CandidateEstimate, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
+use raftvec_index::{
+    CandidateEstimate, Candidates, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter,
+};
 
 use super::block::{Block, Space};
 use super::block_filter::BlockFilter;
@@ -131,19 +133,21 @@ impl SlotFilter for TableFilter<'_> {
         }
     }
 
-    fn list_candidates(&self) -> Vec<u32> {
-        let blocks = self.0.iter().zip((0..).step_by(SLOTS_PER_BLOCK as usize));
-        let mut slots = Vec::with_capacity(self.estimate_candidates().candidate_count as usize);
-        for (block, first_slot) in blocks.clone() {
-            let offsets = block.list_indexed_candidates().into_iter();
-            slots.extend(offsets.map(|offset| first_slot + u32::from(offset)));
+    fn list_candidates(&self) -> Candidates {
+        let mut candidates = Candidates::default();
+        candidates
+            .indexed_slots
+            .reserve(self.estimate_candidates().candidate_count as usize);
+        for (block, first_slot) in self.0.iter().zip((0..).step_by(SLOTS_PER_BLOCK as usize)) {
+            let to_slot = |offset| first_slot + u32::from(offset);
+            let indexed_offsets = block.list_indexed_candidates();
+            candidates
+                .indexed_slots
+                .extend(indexed_offsets.into_iter().map(to_slot));
+            candidates
+                .unindexed_slots
+                .extend(block.iter_unindexed_offsets().map(to_slot));
         }
-        // A scan tests only the slots that are nearer than its results so far, so those whose tests
-        // are slow go last.
-        for (block, first_slot) in blocks {
-            let offsets = block.iter_unindexed_offsets();
-            slots.extend(offsets.map(|offset| first_slot + u32::from(offset)));
-        }
-        slots
+        candidates
     }
 }

@@ -170,6 +170,23 @@ fn indexes_that_cover_different_rows_are_combined() {
 }
 
 #[test]
+fn scan_of_matches_is_exact_when_the_nearest_are_deleted() {
+    let mut replica = Replica::new(&["a"]);
+    replica.write(create_payload_index("seed"));
+    replica.write(upsert_ids(0..3_000, &["a"]));
+    replica.finish_maintenance();
+    let query = create_filtered_query(0, 10, &Filter::range("seed", ..600_i64));
+    for _ in 0..5 {
+        let nearest_ids = replica.query_ids(Query {
+            exact: true,
+            ..query.clone()
+        });
+        assert_eq!(replica.query_ids(query.clone()), nearest_ids);
+        replica.write(delete_ids(nearest_ids));
+    }
+}
+
+#[test]
 fn number_of_declared_indexes_is_limited() {
     let mut replica = Replica::new(&["a"]);
     for number in (0..limits::MAX_PAYLOAD_INDEX_COUNT).chain([0]) {
