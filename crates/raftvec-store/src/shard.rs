@@ -14,6 +14,7 @@ use raftvec_api::{GenerationSpec, Get, ReadRequest, ReadResponse, Result, Target
 use raftvec_snapshot::{Manifest, Repository};
 
 use crate::apply::{DecodedEntry, State, decode_entries};
+use crate::filter::Priority;
 use crate::index_removal::RemovalQueue;
 use crate::item::{Id, Key};
 use crate::rows::Location;
@@ -225,17 +226,22 @@ impl Shard {
         }
         // A clone, unlike the published view, does not delay removals while this low-priority
         // thread waits for a core.
-        let clone_view = || View::clone(&self.published_view.load());
-        let payload_indexes = self.published_view.load().payload_indexes.clone();
-        payload_indexes.review_fields(&self.published_view.load());
-        let did_index_payloads = payload_indexes.index_next_block(clone_view);
         let generations = self.published_view.load().generations.clone();
         let outcomes = generations
             .iter()
             .map(|generation| generation.index.run_maintenance(generation));
-        outcomes.fold(did_index_payloads, |did_any_work, did_work| {
-            did_any_work | did_work
-        })
+        let did_vector_work =
+            outcomes.fold(false, |did_any_work, did_work| did_any_work | did_work);
+
+        let payload_indexes = self.published_view.load().payload_indexes.clone();
+        payload_indexes.review_fields(&self.published_view.load());
+        let lowest_priority = if did_vector_work {
+            Priority::Requested
+        } else {
+            Priority::Background
+        };
+        let clone_view = || View::clone(&self.published_view.load());
+        payload_indexes.index_next_block(lowest_priority, clone_view) || did_vector_work
     }
 
     /// Returns whether the last entry left compaction unfinished. Any further entry continues it.

@@ -114,6 +114,7 @@ impl Run {
         .await?;
         let item_count = result.with_context(|| format!("step {name:?} failed"))?;
         let duration: Duration = timer.0.iter().sum();
+        eprintln!("  {item_count} items in {duration:.1?}");
         self.steps.push(StepFigures {
             name,
             item_count,

@@ -8,6 +8,7 @@ use raftvec_index::SlotBlock;
 
 use super::value_index::{ValueIndex, ValueIndexBuilder};
 use crate::generation::Generation;
+use crate::prefetch::prefetch_value;
 use crate::rows::Location;
 use crate::view::View;
 
@@ -17,6 +18,7 @@ const ROWS_PER_CHANGED_ROW: usize = 16;
 const UNINDEXED_ROW_COST: usize = 4;
 /// Rows are located in groups, so that their cache misses overlap.
 const READ_GROUP_ROW_COUNT: usize = 32;
+const PREFETCHED_BYTES: usize = 512;
 
 /// A sequence of blocks.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -62,8 +64,9 @@ enum RowSource<'a> {
     Slots(&'a Generation, SlotBlock),
 }
 
-enum RowState {
-    Live(Location),
+enum RowState<'a> {
+    /// With the payload.
+    Live(&'a [u8]),
     /// Neither the view nor a later one sees the row.
     Dead,
     /// The vector index already has a row that only later views see.
@@ -122,7 +125,7 @@ impl<'a> Block<'a> {
         }
     }
 
-    fn locate_row(&self, offset: u16) -> RowState {
+    fn locate_row(&self, offset: u16) -> RowState<'a> {
         let location = match &self.source {
             &RowSource::Segment(segment_index) => {
                 let offset = usize::from(offset);
@@ -139,7 +142,10 @@ impl<'a> Block<'a> {
                 row => row.and_then(|row| generation.find_item(&self.view.items, row)),
             },
         };
-        location.map_or(RowState::Dead, RowState::Live)
+        let payload = location.map(|location| self.view.items.get_payload(location));
+        payload
+            .inspect(|payload| prefetch_value(&payload[..payload.len().min(PREFETCHED_BYTES)]))
+            .map_or(RowState::Dead, RowState::Live)
     }
 }
 
@@ -178,9 +184,8 @@ impl BlockIndex {
                         future_row_count += 1;
                         skipped_offsets.push(offset);
                     }
-                    Some(RowState::Live(location)) => {
-                        if !builder.parse_row(offset, path, block.view.items.get_payload(location))
-                        {
+                    Some(RowState::Live(payload)) => {
+                        if !builder.parse_row(offset, path, payload) {
                             skipped_offsets.push(offset);
                         }
                     }

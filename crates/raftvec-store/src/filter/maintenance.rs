@@ -57,9 +57,13 @@ impl PayloadIndexes {
     }
 
     /// Indexes one block, and returns whether any needed it. `load_view` returns the newest view.
-    pub fn index_next_block(&self, load_view: impl FnOnce() -> View) -> bool {
+    pub fn index_next_block(
+        &self,
+        lowest_priority: Priority,
+        load_view: impl FnOnce() -> View,
+    ) -> bool {
         let view = std::cell::LazyCell::new(load_view);
-        while let Some((field, priority)) = self.take_scheduled_field() {
+        while let Some((field, priority)) = self.take_scheduled_field(lowest_priority) {
             let blocks = field.space.list_blocks(&view);
             let Some(block) = field.claim_block(&blocks) else {
                 field.drop_obsolete_indexes(&blocks, view.applied_index);

@@ -15,5 +15,5 @@ mod value_index;
 mod vector_filter;
 
 pub(crate) use item_filter::ItemFilter;
-pub(crate) use registry::PayloadIndexes;
+pub(crate) use registry::{PayloadIndexes, Priority};
 pub(crate) use vector_filter::VectorFilter;

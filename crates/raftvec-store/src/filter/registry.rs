@@ -20,9 +20,10 @@ const MAX_AUTOMATIC_FIELD_COUNT: usize = 16;
 
 /// The order in which maintenance serves fields.
 #[derive(Clone, Copy)]
-pub(super) enum Priority {
+pub(crate) enum Priority {
     /// Reads are slow for lack of the index.
     Requested = 0,
+    /// Waits until the vector indexes need no work.
     Background = 1,
 }
 
@@ -74,9 +75,13 @@ impl PayloadIndexes {
         }
     }
 
-    pub(super) fn take_scheduled_field(&self) -> Option<(Arc<Field>, Priority)> {
+    pub(super) fn take_scheduled_field(
+        &self,
+        lowest_priority: Priority,
+    ) -> Option<(Arc<Field>, Priority)> {
         [Priority::Requested, Priority::Background]
             .into_iter()
+            .take(lowest_priority as usize + 1)
             .find_map(|priority| {
                 let field = self.queues[priority as usize].lock().pop_front()?;
                 field.is_scheduled[priority as usize].store(false, SeqCst);
