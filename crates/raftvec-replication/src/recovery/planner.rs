@@ -4,12 +4,9 @@
 
 use std::time::Duration;
 
-/// A replica that serves sooner by replay may take this long to reach full speed, even if a
-/// transfer would reach it earlier.
-const FULL_SPEED_ALLOWANCE: Duration = Duration::from_secs(4);
-/// It may also take this many durations of the transfer. A replica that serves slowly is worth more
-/// than one that does not serve, and a transfer loads its peers and the network.
-const FULL_SPEED_TRANSFER_FACTOR: f64 = 2.0;
+/// A replica that serves sooner by replay may reach full speed this much later than by a transfer,
+/// which loads its peers and the network.
+const FULL_SPEED_ALLOWANCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryMethod {
@@ -38,8 +35,7 @@ impl RecoveryRates {
         let serve_seconds =
             log_bytes as f64 * (1.0 / self.bytes_per_second + self.apply_seconds_per_byte);
         let full_speed_seconds = serve_seconds + log_bytes as f64 * self.link_seconds_per_byte;
-        let allowed_seconds =
-            (FULL_SPEED_TRANSFER_FACTOR * transfer_seconds).max(FULL_SPEED_ALLOWANCE.as_secs_f64());
+        let allowed_seconds = transfer_seconds + FULL_SPEED_ALLOWANCE.as_secs_f64();
         if serve_seconds < transfer_seconds && full_speed_seconds < allowed_seconds {
             RecoveryMethod::Replay
         } else {
@@ -79,6 +75,7 @@ mod tests {
     #[test]
     fn index_is_adopted_when_relinking_takes_longer() {
         assert_eq!(choose_method(800_000, 200e6, 30e-6), Transfer);
+        assert_eq!(choose_method(800_000, 150e6, 13e-6), Transfer);
         assert_eq!(choose_method(800_000, 20e6, 30e-6), Replay);
         assert_eq!(choose_method(800_000, 200e6, 0.0), Replay);
     }
