@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 
 use super::parse_json;
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// Keeps the list of cuts smaller than the text that they remove.
 const MIN_CUT_BYTES: usize = 64;
 
@@ -25,7 +26,14 @@ pub struct JsonBody {
 }
 
 impl JsonBody {
-    pub fn new(text: Bytes) -> Self {
+    /// Ignores a byte order mark. An empty body stands for `{}`.
+    pub fn new(mut text: Bytes) -> Self {
+        if let Some(rest) = text.strip_prefix(BYTE_ORDER_MARK) {
+            text = text.slice_ref(rest);
+        }
+        if text.trim_ascii().is_empty() {
+            text = Bytes::from_static(b"{}");
+        }
         Self {
             text,
             outline: OnceLock::new(),

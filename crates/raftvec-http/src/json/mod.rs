@@ -17,17 +17,10 @@ use serde_json::Value;
 
 use self::bounded::Bounded;
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const MAX_QUOTED_VALUE_BYTES: usize = 100;
 
-/// Parses a request body. An empty one stands for `{}`.
+/// Parses JSON, with an error that names the field.
 pub fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
-    let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
-    let body = if body.trim_ascii().is_empty() {
-        b"{}"
-    } else {
-        body
-    };
     serde_json::from_slice(body).map_err(|error| {
         // Tracking the path costs an allocation for each key, so only a failed parse pays for it.
         let mut deserializer = serde_json::Deserializer::from_slice(body);
