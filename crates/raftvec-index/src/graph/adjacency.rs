@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::SlotSet;
 use crate::column::Column;
 use crate::file::{SavedBlocks, SavedLists};
 use crate::kernels::{find_equal_words, prefetch_slice};
@@ -188,6 +189,20 @@ impl LockedList<'_> {
         let mut edges = Vec::with_capacity(MAX_DEGREE + 1);
         edges.extend(self.iter());
         edges
+    }
+
+    pub fn count_edges(&self) -> usize {
+        find_equal_words(&load_words(self.words), 0).count_zeros() as usize
+    }
+
+    /// Removes the edges into `targets` from the words whose bits are set in `mask`.
+    pub fn remove_edges(&self, mask: u32, targets: &SlotSet) {
+        for index in iter_set_bits(mask) {
+            let word = self.words[index].load(Ordering::Relaxed);
+            if word >= Edge::MIN.0 && targets.contains(Edge(word).get_target()) {
+                self.set_word(index, 0);
+            }
+        }
     }
 
     /// Adds an edge that is not an anchor, unless one leads to `target`. Returns false if it does

@@ -6,50 +6,57 @@ use crate::kernels::find_equal_words;
 
 /// A list that keeps this many edges is not repaired. The reverse edges of new nodes refill it.
 const REPAIRED_DEGREE: usize = 20;
-/// Candidates that are tested for occlusion, per lost edge.
-const CANDIDATES_PER_LOST_EDGE: usize = 8;
+/// Candidates that are tested for occlusion, per edge that is added.
+const CANDIDATES_PER_ADDED_EDGE: usize = 8;
 
 impl Graph<'_> {
     /// Replaces the edges from `owner` into `deleted` with edges to the deleted nodes' neighbors.
     pub fn repair_node(&self, owner: u32, deleted: &SlotSet) {
         // This check needs no lock, because an edge keeps its word until it is removed.
-        let mut targets = iter_targets(owner, self.adjacency.iter_words(owner));
-        if !targets.any(|target| deleted.contains(target)) {
+        let mut lost_words = 0;
+        for (index, target) in iter_targets(owner, self.adjacency.iter_words(owner)).enumerate() {
+            lost_words |= u32::from(deleted.contains(target)) << index;
+        }
+        if lost_words == 0 {
             return;
         }
         let list = self.adjacency.lock_list(owner);
+        if list.count_edges() >= REPAIRED_DEGREE + lost_words.count_ones() as usize {
+            return list.remove_edges(lost_words, deleted);
+        }
         let mut edges = list.to_vec();
-        let lost: Vec<Edge> = edges
-            .extract_if(.., |edge| deleted.contains(edge.get_target()))
-            .collect();
-        let target_degree = (edges.len() + lost.len()).min(REPAIRED_DEGREE);
+        let target_degree = edges.len().min(REPAIRED_DEGREE);
+        let lost = Vec::from_iter(edges.extract_if(.., |edge| deleted.contains(edge.get_target())));
         if edges.len() < target_degree {
-            lost.iter()
-                .for_each(|edge| self.adjacency.prefetch_list(edge.get_target()));
-            edges
-                .iter()
-                .for_each(|edge| self.slots.prefetch_records(&[edge.get_target()]));
-            let mut slots = Vec::with_capacity(lost.len() * MAX_DEGREE);
-            for edge in &lost {
-                slots.extend(
-                    self.adjacency
-                        .iter_edges(edge.get_target())
-                        .map(Edge::get_target),
-                );
-            }
-            // The list lost an edge, so at least one word remains for the owner.
-            let mut excluded = [owner; MAX_DEGREE];
-            for (word, edge) in excluded.iter_mut().zip(&edges) {
-                *word = edge.get_target();
-            }
-            slots.retain(|&slot| !deleted.contains(slot) && find_equal_words(&excluded, slot) == 0);
-            slots.sort_unstable();
-            slots.dedup();
+            let mut slots = self.list_new_neighbors(owner, &edges, &lost);
+            slots.retain(|&slot| !deleted.contains(slot));
             let mut candidates = self.sort_by_distance(owner, &slots);
-            candidates.truncate(lost.len() * CANDIDATES_PER_LOST_EDGE);
+            candidates.truncate((target_degree - edges.len()) * CANDIDATES_PER_ADDED_EDGE);
             self.add_replacements(&mut edges, &candidates, target_degree);
         }
         list.set_edges(&edges);
+    }
+
+    /// Returns the neighbors of the `lost` targets, other than `owner` and the `kept` targets.
+    fn list_new_neighbors(&self, owner: u32, kept: &[Edge], lost: &[Edge]) -> Vec<u32> {
+        for edge in lost {
+            self.adjacency.prefetch_list(edge.get_target());
+        }
+        // The list lost an edge, so at least one word remains for the owner.
+        let mut excluded = [owner; MAX_DEGREE];
+        for (word, edge) in excluded.iter_mut().zip(kept) {
+            *word = edge.get_target();
+        }
+        self.slots.prefetch_records(&excluded[..=kept.len()]);
+        let mut slots = Vec::with_capacity(lost.len() * MAX_DEGREE);
+        for edge in lost {
+            let edges = self.adjacency.iter_edges(edge.get_target());
+            slots.extend(edges.map(Edge::get_target));
+        }
+        slots.retain(|&slot| find_equal_words(&excluded, slot) == 0);
+        slots.sort_unstable();
+        slots.dedup();
+        slots
     }
 
     /// Prefers candidates that no existing edge leads toward, then the nearest.
