@@ -212,6 +212,7 @@ impl GenerationIndex {
     }
 
     /// Does a few milliseconds of linking, delete repair or calibration with any recent `rows`.
+    /// With a large link backlog, some calls take up to about a second.
     ///
     /// Returns false if there is nothing to do now. Searches create work too, so call it
     /// periodically even without writes.

@@ -162,6 +162,11 @@ impl Session {
         state: &TableState,
         batch_size: usize,
     ) -> Option<Batch> {
+        // A batch can take a second. One core keeps linking, because throttled writers wait for that.
+        let running_count = Arc::strong_count(&self.partition) - 1;
+        if running_count >= (rayon::current_num_threads() - 1).max(1) {
+            return None;
+        }
         let remaining_count = self.unassigned_slots.len().saturating_sub(batch_size);
         let mut queued_slots = Vec::new();
         if remaining_count == 0 {
