@@ -10,8 +10,8 @@ const LINK_BEAM_WIDTH: usize = 64;
 /// Narrower than any query's beam, so a query expands every node that this search does.
 const ANCHOR_BEAM_WIDTH: usize = 16;
 /// Finds the neighbors that are outside the clusters from which the hints come.
-const HINT_BEAM_WIDTH: usize = 24;
-const HINT_CANDIDATE_COUNT: usize = 52;
+const HINT_BEAM_WIDTH: usize = 40;
+const HINT_CANDIDATE_COUNT: usize = 68;
 const MIN_HINT_COUNT: usize = 16;
 /// With fewer, a node may be the only way into its cluster, and a search must find its anchor.
 const MIN_OLDER_NEIGHBOR_COUNT: usize = 2;
