@@ -7,8 +7,8 @@ use prost::Message;
 use raftvec_api::{
     ConditionalUpsert, Error, ErrorCode, ReadRequest, ReadResponse, Result,
     SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, Target, Upsert, Vector,
-    WriteRequest, WriteResponse, generation_change, shard_command, shard_command_result,
-    write_request,
+    WriteRequest, WriteResponse, generation_change, payload_edit, shard_command,
+    shard_command_result, write_request,
 };
 use raftvec_mutation::Mutation;
 use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
@@ -76,7 +76,7 @@ impl ShardService {
         machine
             .link_throttle
             .admit_write(
-                measure_vector_load(&request),
+                measure_vector_load(&shard, &request),
                 || machine.shard.get_unlinked_count(),
                 || shard.replica.get_max_pending_work_count(),
             )
@@ -190,7 +190,7 @@ fn frees_space(request: &WriteRequest) -> bool {
     }
 }
 
-fn measure_vector_load(request: &WriteRequest) -> VectorLoad {
+fn measure_vector_load(shard: &ShardReplica, request: &WriteRequest) -> VectorLoad {
     use write_request::Operation;
     let mut load = VectorLoad {
         tenant_hash: xxh3_64(get_tenant(&request.target).as_bytes()),
@@ -218,6 +218,16 @@ fn measure_vector_load(request: &WriteRequest) -> VectorLoad {
             .iter()
             .flat_map(|entry| &entry.vector)
             .for_each(add_vector),
+        Some(Operation::EditPayload(edit)) => {
+            // An edit copies its items' vectors. The matches of a filter delay only later writes.
+            let item_count = match &edit.selection {
+                Some(payload_edit::Selection::Ids(list)) => list.ids.len(),
+                _ => 1,
+            };
+            let dimensions = shard.machine.shard.list_dimensions();
+            load.vector_count = (item_count * dimensions.len()) as u64;
+            load.max_dimension = dimensions.into_iter().max().map_or(0, u64::from);
+        }
         _ => {}
     }
     load

@@ -298,6 +298,16 @@ impl Shard {
             .sum()
     }
 
+    /// Returns the dimension of each generation.
+    pub fn list_dimensions(&self) -> Vec<u32> {
+        let generations = &self.published_view.load().generations;
+        Vec::from_iter(
+            generations
+                .iter()
+                .map(|generation| generation.metadata.spec.dimension),
+        )
+    }
+
     /// Returns the log index of the last applied entry.
     pub fn get_applied_index(&self) -> u64 {
         self.published_view.load().applied_index

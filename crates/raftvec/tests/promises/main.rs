@@ -1,6 +1,7 @@
 //! The product's promises and semantics, checked through the Rust client on real processes.
 
 mod durability;
+mod edits;
 mod fixture;
 mod generations;
 mod items;
