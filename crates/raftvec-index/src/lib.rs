@@ -64,6 +64,9 @@ pub trait RowSource {
 
     /// Returns the original vector of `row`. It must be `Some` for a live row.
     fn get_vector(&self, row: u64) -> Option<&[f32]>;
+
+    /// Starts loading what the other methods need to find `rows` into the cache.
+    fn prefetch_rows(&self, _rows: &[u64]) {}
 }
 
 /// A predicate that results must satisfy. It is called only on live rows.

@@ -156,6 +156,15 @@ impl<R: RowSource> TableSearch<'_, R> {
         is_complete.then_some(())
     }
 
+    /// Prefetches what testing and collecting `slots` reads.
+    fn prefetch_slots(&self, slots: &[u32]) {
+        let source = self.graph.slots;
+        slots.iter().for_each(|&slot| source.prefetch_row(slot));
+        source.prefetch_records(slots);
+        let rows = Vec::from_iter(slots.iter().map(|&slot| source.get_row(slot)));
+        self.filter.rows.prefetch_rows(&rows);
+    }
+
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
     /// is estimated to be cheaper.
     ///
@@ -176,7 +185,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         loop {
             self.expand_search(&mut search, rank)?;
             if rows_per_match <= 1 {
-                search.prefetch_nearest(rank + self.k);
+                self.prefetch_slots(&Vec::from_iter(search.iter_slots().take(rank + self.k / 2)));
             }
             let width = search.get_width();
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));

@@ -21,7 +21,7 @@ pub(crate) struct CandidateScan {
 
 pub(crate) struct TableFilter<'a, R> {
     table: &'a Table,
-    rows: &'a R,
+    pub rows: &'a R,
     filter: Option<RowFilter<'a>>,
     slot_filter: Option<Box<dyn SlotFilter + 'a>>,
     /// A slot that is reused after `slot_filter` was created normally gets a row that `rows` lacks.

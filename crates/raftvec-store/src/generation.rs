@@ -11,8 +11,11 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::item::{ItemRecord, ItemTable};
+use crate::prefetch::prefetch_value;
 use crate::rows::{Location, ParseResult, Record, Rewrite, Segment, Table, ensure, hash_row_data};
 
+/// Covers a text id and a typical payload.
+const PREFETCHED_ITEM_BYTES: usize = 256;
 /// A row number that no table reaches.
 const UNSET_CELL: u64 = u64::MAX;
 
@@ -195,6 +198,16 @@ impl Generation {
         items.find_live_row(record.item_row_number)
     }
 
+    /// Starts loading the items that have the vector rows `row_numbers`, and the start of their data.
+    pub fn prefetch_items(&self, items: &ItemTable, row_numbers: impl Iterator<Item = u64>) {
+        let vectors = self.vectors.prefetch_rows(row_numbers).into_iter();
+        let records = vectors.map(|(_, vector)| self.vectors.get_record(vector));
+        for (_, item) in items.prefetch_rows(records.map(|record| record.item_row_number)) {
+            let data = items.get_segment(item).get_data(item.offset);
+            prefetch_value(&data[..data.len().min(PREFETCHED_ITEM_BYTES)]);
+        }
+    }
+
     pub fn get_values(&self, vector: Location) -> &[f32] {
         bytemuck::cast_slice(self.vectors.get_segment(vector).get_data(vector.offset))
     }
@@ -251,6 +264,10 @@ impl Generation {
 }
 
 impl RowSource for Generation {
+    fn prefetch_rows(&self, rows: &[u64]) {
+        self.vectors.prefetch_rows(rows.iter().copied());
+    }
+
     fn is_live(&self, row: u64) -> bool {
         self.vectors.find_live_row(row).is_some()
     }

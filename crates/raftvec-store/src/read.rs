@@ -55,8 +55,9 @@ impl View {
         let values = decode_vector(vector, generation.metadata.spec.metric());
 
         let mut size = ResponseSize::default();
-        let hits = self
-            .find_neighbors(&tenant, generation, &values, query)?
+        let neighbors = self.find_neighbors(&tenant, generation, &values, query)?;
+        generation.prefetch_items(&self.items, neighbors.iter().map(|neighbor| neighbor.row));
+        let hits = neighbors
             .into_iter()
             .filter_map(|Neighbor { row, score }| {
                 Some((generation.find_item(&self.items, row)?, score))
