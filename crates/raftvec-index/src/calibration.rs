@@ -19,8 +19,12 @@ const SERVING_COST_RATIO: usize = 30;
 const SHIFTED_SERVING_COST_RATIO: usize = 3;
 /// A calibration is repeated once the changes since reach this fraction of its node count.
 const MAX_AGE: f32 = 0.5;
-/// The relative growth of the margin per unit of age. It is about 4% when the graph doubles.
-const MARGIN_GROWTH_PER_AGE: f32 = 0.1;
+/// The margin grows by this times the squared age: little until a new measurement is due, and fast
+/// if that is late.
+const MARGIN_GROWTH: f32 = 0.2;
+/// Two measurements of the same queries differ by up to this factor. A margin that is too low by it
+/// costs about 0.01 of recall, which the target allows for.
+const MARGIN_NOISE_RATIO: f32 = 1.08;
 /// The margin of the sampled queries is raised to that of the stored rows by at most this factor.
 const MAX_MARGIN_RATIO: f32 = 1.3;
 /// A fixed width has the recall of a margin if it is this multiple of the margin's `hard_width`.
@@ -100,7 +104,8 @@ impl Calibration {
             (lower, _) if index > 0 || k == 1 => lower.scale_widths(ratio),
             _ => return None,
         };
-        Some(effort.scale_margin(1.0 + MARGIN_GROWTH_PER_AGE * self.get_age(change_count)))
+        let age = self.get_age(change_count);
+        Some(effort.scale_margin(1.0 + MARGIN_GROWTH * age * age))
     }
 }
 
@@ -129,7 +134,7 @@ impl Calibrations {
         let sampled = calibration.get_effort(k, change_count)?;
         let margin_ratio = stored.margin / sampled.margin;
         if margin_ratio <= MAX_MARGIN_RATIO {
-            return Some(sampled.scale_margin(margin_ratio.max(1.0)));
+            return Some(sampled.scale_margin((margin_ratio / MARGIN_NOISE_RATIO).max(1.0)));
         }
         // Queries that are far from all rows need a small margin, and the stored rows' margin
         // would make their beams very wide. A fixed width protects the other queries instead.

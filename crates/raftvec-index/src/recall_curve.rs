@@ -6,8 +6,9 @@ use crate::graph::get_min_beam_width;
 /// The lower confidence bound of the mean recall must reach this. The promise is 0.95.
 const TARGET_RECALL: f32 = 0.96;
 const STANDARD_ERROR_COUNT: f32 = 2.0;
-/// Narrower beams often reach the target, but leave no reserve for an unusual query.
-const MIN_MEAN_WIDTH: f32 = 21.0;
+/// A margin at least gives the median query this width. A fixed width often reaches the target by
+/// itself, but only a margin widens the beam of an unusual query.
+const MIN_MEDIAN_WIDTH: f32 = 20.0;
 /// The share of the calibrated queries that are not hard.
 const HARD_WIDTH_QUANTILE: f32 = 0.85;
 /// The range of margins that are considered. Data of low intrinsic dimension has the greatest.
@@ -69,7 +70,7 @@ pub(crate) fn choose_effort(
     k: usize,
     max_width: usize,
 ) -> Option<(SearchEffort, f32)> {
-    let (mut low, mut high) = MARGIN_RANGE;
+    let (mut low, mut high) = (find_min_margin(curves), MARGIN_RANGE.1);
     let mut sufficient = None;
     for _ in 0..BISECTION_COUNT {
         let margin = (low * high).sqrt();
@@ -81,6 +82,17 @@ pub(crate) fn choose_effort(
         }
     }
     sufficient.filter(|(effort, _)| effort.mean_width <= max_width as f32)
+}
+
+/// Queries whose nearest rows are all copies of one vector have no margin, and do not count.
+fn find_min_margin(curves: &[RecallCurve]) -> f32 {
+    let points = curves.iter().filter_map(|RecallCurve(points)| {
+        points.iter().rfind(|point| point.width <= MIN_MEDIAN_WIDTH)
+    });
+    let mut margins = Vec::from_iter(points.map(|point| point.margin));
+    margins.retain(|margin| (MARGIN_RANGE.0..MARGIN_RANGE.1).contains(margin));
+    margins.sort_unstable_by(f32::total_cmp);
+    *margins.get(margins.len() / 2).unwrap_or(&MARGIN_RANGE.0)
 }
 
 fn evaluate_margin(
@@ -108,12 +120,9 @@ fn evaluate_margin(
     let standard_error = squares.sum::<f32>().sqrt() / count;
     // The last term allows for one query with recall 0 that the sample happened not to contain.
     let lower_bound = mean_recall - STANDARD_ERROR_COUNT * standard_error - 1.0 / count;
-    // The widths are capped, so that a few very hard queries do not satisfy the minimum for all.
-    let capped_widths = widths.iter().map(|width| width.min(effort.hard_width));
     Some(Evaluation {
         effort,
         mean_recall,
-        is_sufficient: lower_bound >= TARGET_RECALL
-            && capped_widths.sum::<f32>() / count >= MIN_MEAN_WIDTH,
+        is_sufficient: lower_bound >= TARGET_RECALL,
     })
 }

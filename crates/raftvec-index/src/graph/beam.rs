@@ -18,6 +18,8 @@ use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 const MAX_COARSE_ERROR: f32 = 1.5;
 /// The number of entry points from which a search starts.
 const START_NODE_COUNT: usize = 16;
+/// The greatest number of nodes that are added to a beam which consists mostly of duplicates.
+const MAX_DUPLICATE_WIDENING: usize = 256;
 /// A beam of this width also visits the entry points from which the search did not start.
 const ALL_ENTRY_POINTS_WIDTH: usize = 256;
 /// A step expands one node per this many in the beam. More would often be wasted, because the
@@ -125,6 +127,11 @@ impl<'a> BeamSearch<'a> {
         // nodes are reached only from farther ones.
         if neighborhood.error > neighborhood.get_margin_unit(neighborhood.distance) {
             self.expand_beam(2 * self.get_width());
+        }
+        // Copies of one vector explore only one point, and would hide the paths that lead past it.
+        let duplicate_count = self.frontier.count_duplicates();
+        if duplicate_count > self.get_width() / 2 {
+            self.expand_beam(self.get_width() + duplicate_count.min(MAX_DUPLICATE_WIDENING));
         }
         !self.frontier.overflow.is_empty()
     }
@@ -276,14 +283,6 @@ impl<'a> BeamSearch<'a> {
     /// Returns the slots of the beam, nearest first.
     pub fn iter_slots(&self) -> impl Iterator<Item = u32> {
         self.frontier.beam.iter().map(|entry| entry.get_slot())
-    }
-
-    /// Prefetches the states, row numbers and whole records of the nearest `count` nodes.
-    pub fn prefetch_nearest(&self, count: usize) {
-        for slot in self.iter_slots().take(count) {
-            self.graph.slots.prefetch_row(slot);
-            self.graph.slots.prefetch_records(&[slot]);
-        }
     }
 
     /// Returns the beam indexes of the nodes that satisfy `accepts`, in ascending order. `accepts`

@@ -241,6 +241,14 @@ impl Frontier {
         distances.sum::<f32>() / MEAN_SAMPLE_COUNT as f32
     }
 
+    /// Returns the number of beam entries that have the distance of their predecessor.
+    pub fn count_duplicates(&self) -> usize {
+        let pairs = self.beam.windows(2);
+        pairs
+            .filter(|pair| pair[0].get_distance() == pair[1].get_distance())
+            .count()
+    }
+
     /// Marks the nearest unexpanded entry of the beam as expanded, and returns its slot.
     #[inline(always)]
     pub fn take_unexpanded(&mut self) -> Option<u32> {

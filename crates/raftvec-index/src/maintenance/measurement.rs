@@ -7,9 +7,7 @@ use hashbrown::HashMap;
 use rand::prelude::*;
 
 use super::{Progress, STEP_BUDGET};
-use crate::calibration::{
-    CALIBRATED_KS, Calibration, MIN_SAMPLE_SIZE, QuerySource, get_sample_size,
-};
+use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, get_sample_size};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::query::EncodedQuery;
@@ -26,10 +24,10 @@ const MIN_FINAL_WIDTH: usize = 64;
 /// The shared scan compares this many pairs per unit of `STEP_BUDGET`.
 const DISTANCES_PER_COST_UNIT: usize = 16;
 /// The number of slots whose codes stay in the cache while all queries are compared with them.
-const SCAN_BLOCK_LENGTH: usize = 512;
-/// The queries after the first `MIN_SAMPLE_SIZE` are measured for this many of `CALIBRATED_KS`. For
-/// the others, recall varies less between queries.
-const SMALL_K_COUNT: usize = 2;
+const SCAN_BLOCK_LENGTH: usize = 256;
+/// The greatest number of queries for each of `CALIBRATED_KS`. A large k is expensive to measure,
+/// and its recall varies less between queries.
+const MAX_QUERY_COUNTS: [usize; CALIBRATED_KS.len()] = [usize::MAX, usize::MAX, 400, 80];
 
 /// A sampled query, and its nearest rows among the slots scanned so far.
 struct Probe {
@@ -94,11 +92,7 @@ impl Measurement {
                 .collect(),
         };
         let probes = Vec::from_iter((0..).zip(queries).map(|(index, (vector, slot))| {
-            let max_k_count = if index < MIN_SAMPLE_SIZE {
-                k_count
-            } else {
-                SMALL_K_COUNT
-            };
+            let max_k_count = MAX_QUERY_COUNTS.partition_point(|&count| index < count);
             Probe::new(table, vector, slot, k_count.min(max_k_count))
         }));
         Some(Self {

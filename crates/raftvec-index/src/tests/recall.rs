@@ -9,6 +9,19 @@ use crate::*;
 const DIMENSION: usize = 64;
 const ROW_COUNT: usize = 10_000;
 
+/// Returns 100 rows and 3 queries for each of 100 clusters.
+fn sample_ordered_clusters(generator: &mut Generator, separation: f32) -> [Vec<Vec<f32>>; 2] {
+    let (mut vectors, mut queries) = (Vec::new(), Vec::new());
+    for center in generator.sample_gaussian(100) {
+        let mut cluster = map_components(generator.sample_gaussian(103), |axis, value| {
+            value + separation * center[axis]
+        });
+        queries.extend(cluster.split_off(100));
+        vectors.extend(cluster);
+    }
+    [vectors, queries]
+}
+
 #[test]
 fn recall_holds_for_every_k() {
     let mut generator = Generator::new(DIMENSION, 1);
@@ -116,14 +129,7 @@ fn recall_holds_for_dot_product_with_varied_norms() {
 #[test]
 fn recall_holds_for_separated_clusters_that_arrive_in_order() {
     let mut generator = Generator::new(DIMENSION, 6);
-    let (mut vectors, mut queries) = (Vec::new(), Vec::new());
-    for center in generator.sample_gaussian(100) {
-        let mut cluster = map_components(generator.sample_gaussian(103), |axis, value| {
-            value + 10.0 * center[axis]
-        });
-        queries.extend(cluster.split_off(100));
-        vectors.extend(cluster);
-    }
+    let [vectors, queries] = sample_ordered_clusters(&mut generator, 10.0);
     Fixture::build(Metric::Euclidean, vectors).assert_recall(&queries, 10, None);
 }
 
@@ -162,4 +168,28 @@ fn recall_holds_while_the_data_moves_to_a_large_offset() {
     fixture.append_vectors(sample_shifted(500));
     fixture.finish_maintenance();
     assert!(fixture.measure_rerank_depth(&sample_shifted(20), 10) < 30);
+}
+
+#[test]
+fn recall_holds_when_duplicates_between_the_clusters_arrive_after_the_calibration() {
+    let mut generator = Generator::new(DIMENSION, 11);
+    let [vectors, queries] = sample_ordered_clusters(&mut generator, 2.0);
+    let mut fixture = Fixture::build(Metric::Euclidean, vectors);
+    fixture.append_vectors(vec![vec![0.0; DIMENSION]; 200]);
+    fixture.finish_maintenance();
+    fixture.assert_recall(&queries, 10, None);
+}
+
+#[test]
+fn recall_holds_for_a_minority_of_queries_from_other_topics() {
+    let mut generator = Generator::new(DIMENSION, 12);
+    let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(ROW_COUNT));
+    let mut recall_sum = 0.0;
+    for query in Generator::new(DIMENSION, 13).sample_clustered(100) {
+        for ordinary_query in generator.sample_clustered(9) {
+            fixture.search(&ordinary_query, 10, None);
+        }
+        recall_sum += fixture.measure_recall(&[query], 10, None);
+    }
+    assert!(recall_sum / 100.0 >= MIN_RECALL, "recall_sum={recall_sum}");
 }
