@@ -5,12 +5,14 @@ use std::collections::BinaryHeap;
 use ordered_float::OrderedFloat;
 
 use crate::kernels::visit_values_within;
-use crate::query::{EncodedQuery, Estimates, Precision};
+use crate::query::{EncodedQuery, Estimates};
 use crate::shortlist::Shortlist;
 use crate::slots::Slots;
 
+/// The number of slots that a scan of a table lists at a time.
+const SCAN_BLOCK_LENGTH: u32 = 8192;
 /// Enough for a typical query.
-const INITIAL_CAPACITY: usize = 32;
+pub(crate) const INITIAL_CAPACITY: usize = 32;
 
 /// What a [`Collector`] compares, and which slots it may keep.
 #[derive(Clone, Copy)]
@@ -45,12 +47,10 @@ impl Collector {
 
     /// Scans the searchable slots below `slot_count`.
     pub fn scan_table(&mut self, scan: Scan, slot_count: u32) {
-        let mut estimates = Estimates::default();
-        scan.source.visit_searchable(0..slot_count, |batch| {
-            scan.query
-                .estimate_distances(Precision::Full, batch, &mut estimates);
-            self.offer_slots(scan, batch.get_slots(), &estimates);
-        });
+        for start in (0..slot_count).step_by(SCAN_BLOCK_LENGTH as usize) {
+            let slots = start..slot_count.min(start + SCAN_BLOCK_LENGTH);
+            self.scan_list(scan, &scan.source.list_searchable(slots));
+        }
     }
 
     /// Like `scan_table`, for slots that need not be contiguous.
@@ -58,11 +58,15 @@ impl Collector {
         if slots.is_empty() {
             return;
         }
-        let slots = slots.iter().copied();
-        scan.source
-            .estimate_distances(scan.query, slots, |slots, estimates| {
+        scan.source.estimate_near_distances(
+            scan.query,
+            slots,
+            self.threshold,
+            |slots, estimates| {
                 self.offer_slots(scan, slots, estimates);
-            });
+                self.threshold
+            },
+        );
     }
 
     /// Returns the greatest lower bound of a row that can still be kept.
@@ -75,10 +79,15 @@ impl Collector {
     pub fn scan_likely_matches(&mut self, scan: Scan, mut slots: Vec<u32>) {
         scan.source.retain_searchable(&mut slots);
         let mut shortlist = Shortlist::new(self.k);
-        scan.source
-            .estimate_distances(scan.query, slots.iter().copied(), |slots, estimates| {
+        scan.source.estimate_near_distances(
+            scan.query,
+            &slots,
+            f32::INFINITY,
+            |slots, estimates| {
                 shortlist.offer_slots(slots, estimates);
-            });
+                shortlist.cutoff
+            },
+        );
         let (nearest_slots, cutoff) = shortlist.into_slots();
         nearest_slots
             .iter()
@@ -92,7 +101,9 @@ impl Collector {
 
     #[inline(always)]
     fn offer_slots(&mut self, scan: Scan, slots: &[u32], estimates: &Estimates) {
-        let Estimates { distances, errors } = estimates;
+        let Estimates {
+            distances, errors, ..
+        } = estimates;
         let lower_bounds = estimates.compute_lower_bounds();
         // This includes NaN, so a slot whose estimate overflowed is reranked.
         visit_values_within(&lower_bounds, slots.len(), self.threshold, |index| {

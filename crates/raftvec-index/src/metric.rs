@@ -1,5 +1,6 @@
 //! Exact scores on original vectors.
 
+use crate::collector::INITIAL_CAPACITY;
 use crate::kernels::Kernel;
 
 /// How vectors are compared.
@@ -78,7 +79,7 @@ pub fn search_exact<'a>(
     vectors: impl IntoIterator<Item = (u64, &'a [f32])>,
 ) -> Vec<Neighbor> {
     let compare = |a: &(f64, u64), b: &(f64, u64)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1));
-    let mut nearest = Vec::new();
+    let mut nearest = Vec::with_capacity(INITIAL_CAPACITY);
     let mut threshold = f64::INFINITY;
     for (row, vector) in vectors {
         let sort_key = metric.compute_sort_key(query, vector);

@@ -3,7 +3,7 @@
 //! The unit of cost is the scan of one row, about 5 ns at 128 dimensions.
 
 /// A table gets a graph once a search with this beam width is cheaper than a scan.
-const BREAK_EVEN_BEAM_WIDTH: usize = 64;
+const BREAK_EVEN_BEAM_WIDTH: usize = 40;
 /// About 20 distances at random addresses, and the beam's bookkeeping.
 const EXPANSION_COST: usize = 64;
 /// At this width, insertions into the sorted beam double the cost of an expansion.

@@ -49,6 +49,8 @@ pub(crate) struct Estimates {
     pub distances: [f32; BATCH_LENGTH],
     /// The results of [`EncodedQuery::bound_error`]. Set only by [`Precision::Full`].
     pub errors: [f32; BATCH_LENGTH],
+    /// The scales of the records. Set only by [`Precision::Coarse`].
+    pub scales: [f32; BATCH_LENGTH],
 }
 
 impl Default for Estimates {
@@ -223,20 +225,28 @@ impl EncodedQuery {
         }
     }
 
+    /// Returns the greatest coarse estimate of a record whose true distance is at most `threshold`.
+    /// Only one side of the comparison has an error, so this takes two error bounds.
+    pub fn bound_coarse_distance(&self, threshold: f32, max_scale: f32) -> f32 {
+        threshold + 2.0 * self.bound_error(Precision::Coarse, threshold, max_scale)
+    }
+
+    /// Returns the distances and the scales.
     #[inline(always)]
-    fn estimate_coarse<S: Simd>(&self, simd: S, records: RecordBlock) -> Block<f32> {
+    fn estimate_coarse<S: Simd>(&self, simd: S, records: RecordBlock) -> [Block<f32>; 2] {
         let [products, squared_norms] = self.code.multiply_coarse(simd, records);
         let scales = map_block!(|lane| read_scale(records.get_lines(lane, 0).0));
         let products = map_block!(|lane| self.scale * scales[lane] * products[lane] as f32);
         if let Objective::InnerProduct { .. } = self.objective {
-            return map_block!(|lane| -products[lane]);
+            return [map_block!(|lane| -products[lane]), scales];
         }
         let step = self.roundings[Precision::Coarse as usize].step;
         let bias = self.unit_squared_error * step * step;
-        map_block!(|lane| {
+        let distances = map_block!(|lane| {
             let squared_norm = scales[lane] * scales[lane] * (squared_norms[lane] as f32 - bias);
             self.squared_norm + squared_norm - 2.0 * products[lane]
-        })
+        });
+        [distances, scales]
     }
 
     /// Returns the distances and their error bounds.
@@ -284,13 +294,18 @@ struct Estimation<'a> {
 impl SimdOperation for Estimation<'_> {
     #[inline(always)]
     fn run_with<S: Simd>(self, simd: S) {
-        let Estimates { distances, errors } = self.estimates;
+        let Estimates {
+            distances,
+            errors,
+            scales,
+        } = self.estimates;
         let (distances, errors) = (distances.as_chunks_mut().0, errors.as_chunks_mut().0);
         let blocks = self.records.iter_blocks().enumerate();
         match self.precision {
             Precision::Coarse => {
                 for (index, block) in blocks {
-                    distances[index] = self.query.estimate_coarse(simd, block);
+                    [distances[index], scales.as_chunks_mut().0[index]] =
+                        self.query.estimate_coarse(simd, block);
                 }
             }
             Precision::Full => {

@@ -17,7 +17,7 @@ pub(crate) struct Shortlist {
     /// The number of entries whose upper bounds `cutoff` covers.
     length: usize,
     /// Every offered slot whose lower bound does not exceed this is in `entries`.
-    cutoff: f32,
+    pub cutoff: f32,
     entries: Vec<Entry>,
     /// The number of entries at which `cutoff` is lowered.
     capacity: usize,

@@ -13,9 +13,9 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 
 use crate::column::Column;
 use crate::file::{SavedBlocks, SavedRecords};
-use crate::kernels::prefetch_slice;
+use crate::kernels::{prefetch_slice, visit_values_within};
 use crate::query::{EncodedQuery, Estimates, Precision};
-use crate::record::Record;
+use crate::record::{Record, find_max_magnitude};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 
 /// The life cycle of a slot. The values are part of the file format.
@@ -129,6 +129,18 @@ impl Slots {
         copy
     }
 
+    pub fn list_searchable(&self, slots: Range<u32>) -> Vec<u32> {
+        let (mut searchable, mut count) = (vec![0; slots.len()], 0);
+        for (slots, states) in self.states.iter_chunks(slots) {
+            for (slot, state) in slots.zip(states) {
+                searchable[count] = slot;
+                count += usize::from(SlotState::load(&state[0]).is_searchable());
+            }
+        }
+        searchable.truncate(count);
+        searchable
+    }
+
     pub fn is_linked(&self, slot: u32) -> bool {
         self.get_state(slot) == SlotState::Linked
     }
@@ -177,47 +189,73 @@ impl Slots {
         prefetch_slice(self.rows.get(slot));
     }
 
-    /// Passes batches of `slots` and their estimates in full precision to `consume`. Each batch is
-    /// prefetched while the previous one is compared.
+    /// Passes batches of `slots` and their estimates in full precision to `consume`.
     #[inline(always)]
     pub fn estimate_distances(
         &self,
         query: &EncodedQuery,
         slots: impl Iterator<Item = u32>,
+        consume: impl FnMut(&[u32], &Estimates),
+    ) {
+        self.estimate_batches(query, Precision::Full, slots, consume);
+    }
+
+    /// Like `estimate_distances`, but may omit slots that the coarse plane shows to be farther than
+    /// `threshold`. `consume` returns the new threshold.
+    #[inline(always)]
+    pub fn estimate_near_distances(
+        &self,
+        query: &EncodedQuery,
+        slots: &[u32],
+        mut threshold: f32,
+        mut consume: impl FnMut(&[u32], &Estimates) -> f32,
+    ) {
+        let mut refine_slots = |slots: &[u32], threshold: &mut f32| {
+            self.estimate_distances(query, slots.iter().copied(), |slots, estimates| {
+                *threshold = consume(slots, estimates);
+            });
+        };
+        if slots.len() <= BATCH_LENGTH || query.get_min_precision() == Precision::Full {
+            return refine_slots(slots, &mut threshold);
+        }
+        let mut near_slots = Vec::with_capacity(2 * BATCH_LENGTH);
+        self.estimate_batches(
+            query,
+            Precision::Coarse,
+            slots.iter().copied(),
+            |slots, estimates| {
+                let max_scale = find_max_magnitude(&estimates.scales[..slots.len()]);
+                let limit = query.bound_coarse_distance(threshold, max_scale);
+                visit_values_within(&estimates.distances, slots.len(), limit, |index| {
+                    near_slots.push(slots[index])
+                });
+                if near_slots.len() >= BATCH_LENGTH / 4 {
+                    refine_slots(&near_slots, &mut threshold);
+                    near_slots.clear();
+                }
+            },
+        );
+        refine_slots(&near_slots, &mut threshold);
+    }
+
+    /// Each batch is prefetched while the previous one is compared.
+    #[inline(always)]
+    fn estimate_batches(
+        &self,
+        query: &EncodedQuery,
+        precision: Precision,
+        slots: impl Iterator<Item = u32>,
         mut consume: impl FnMut(&[u32], &Estimates),
     ) {
         let (mut loading, mut loaded) = (&mut RecordBatch::default(), &mut RecordBatch::default());
         let (mut slots, mut estimates) = (slots.fuse(), Estimates::default());
-        loaded.load_slots(self, Precision::Full, &mut slots);
+        loaded.load_slots(self, precision, &mut slots);
         while loaded.count > 0 {
-            loading.load_slots(self, Precision::Full, &mut slots);
-            query.estimate_distances(Precision::Full, loaded, &mut estimates);
+            loading.load_slots(self, precision, &mut slots);
+            query.estimate_distances(precision, loaded, &mut estimates);
             consume(loaded.get_slots(), &estimates);
             std::mem::swap(&mut loading, &mut loaded);
         }
-    }
-
-    /// Passes the searchable ones of `slots` and their records to `consume`, at most `BATCH_LENGTH`
-    /// at a time.
-    #[inline(always)]
-    pub fn visit_searchable(&self, slots: Range<u32>, mut consume: impl FnMut(&RecordBatch)) {
-        let (mut batch, mut count) = (RecordBatch::default(), 0);
-        let mut finish_batch = |batch: &mut _, count| {
-            let batch: &mut RecordBatch = batch;
-            batch.count = count;
-            self.locate_records(batch);
-            consume(batch);
-        };
-        for (slots, states) in self.states.iter_chunks(slots) {
-            for (slot, state) in slots.zip(states) {
-                batch.slots[count] = slot;
-                count += usize::from(SlotState::load(&state[0]).is_searchable());
-                if count == BATCH_LENGTH {
-                    finish_batch(&mut batch, std::mem::take(&mut count));
-                }
-            }
-        }
-        finish_batch(&mut batch, count);
     }
 
     /// Sets the records of `batch` to those of its slots.

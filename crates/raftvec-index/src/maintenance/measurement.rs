@@ -77,9 +77,12 @@ impl Measurement {
         };
         let (node_count, change_count) = (state.get_node_count(), state.change_count);
         let unscanned_slots = 0..state.slot_count;
+        let max_width = table
+            .context
+            .cost_model
+            .get_break_even_width(state.get_live_count());
         drop(state);
 
-        let max_width = table.context.cost_model.get_break_even_width(node_count);
         let k_count = CALIBRATED_KS
             .partition_point(|&k| get_min_beam_width(k) <= max_width)
             .max(1);
