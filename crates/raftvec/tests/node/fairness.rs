@@ -24,6 +24,7 @@ async fn upsert_items(session: &Session, item_count: u64) -> Result<()> {
     let items = (0..item_count).map(|id| Item {
         id: Some(id.into()),
         vectors: vec![build_vector(id)],
+        payload: "{}".into(),
         ..Item::default()
     });
     session.upsert(items.collect()).await?;
