@@ -16,6 +16,8 @@ const RESPONSIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the memory of one class of reads. It covers the 100 ms of delay at which a node begins
 /// to refuse them itself.
 const MAX_IN_FLIGHT_COUNT: u32 = 16_384;
+/// A replica counts as overloaded for this long after it refused a read.
+const OVERLOAD_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(1);
 
@@ -113,6 +115,7 @@ impl Drop for InFlightRequest {
 pub(crate) struct Replica {
     pub host: Arc<NodeState>,
     avoidance: Mutex<Option<Avoidance>>,
+    last_overload_time: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -126,6 +129,7 @@ impl Replica {
         Self {
             host,
             avoidance: Mutex::new(None),
+            last_overload_time: Mutex::new(None),
         }
     }
 
@@ -138,6 +142,17 @@ impl Replica {
         self.avoidance
             .lock()
             .is_some_and(|avoidance| Instant::now() < avoidance.end_time)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.last_overload_time
+            .lock()
+            .is_some_and(|time| time.elapsed() < OVERLOAD_INTERVAL)
+    }
+
+    pub fn record_overload(&self) {
+        *self.last_overload_time.lock() = Some(Instant::now());
+        self.record_failure();
     }
 
     pub fn record_success(&self) {

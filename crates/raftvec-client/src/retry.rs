@@ -351,8 +351,12 @@ impl<'a> ShardCall<'a> {
                 return self.end_round();
             }
             Overloaded => {
-                replica.record_failure();
-                if self.pending_replicas.is_empty()
+                replica.record_overload();
+                let replicas = self.shard.replicas.load_full();
+                if replicas
+                    .iter()
+                    .all(|replica| replica.is_overloaded() || replica.is_avoided())
+                    && self.pending_replicas.is_empty()
                     && !self.acquire_overload_retry(self.start_time.elapsed())
                 {
                     return Err(self.build_timeout_error());

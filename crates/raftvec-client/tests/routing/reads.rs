@@ -91,6 +91,19 @@ async fn hedges_add_little_load_when_every_replica_is_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_overloaded_replica_fails_no_read() {
+    let (_, session) = MockCluster::new(1)
+        .script_reads(|call| match call.node_id {
+            1 => Err(Error::overloaded("slow node")),
+            _ => Ok(ReadResult::Count(1)),
+        })
+        .open_session();
+    try_join_all((0..300).map(|_| session.count(None)))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_fails_if_one_shard_does_not_answer() {
     let (_, session) = MockCluster::new(3)
         .script_reads(|call| match call.route.shard_index {
