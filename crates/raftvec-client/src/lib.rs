@@ -28,6 +28,7 @@ mod replica;
 mod retry;
 mod routing;
 mod session;
+mod timestamp;
 mod topology;
 mod write;
 mod write_id;

@@ -29,6 +29,11 @@ impl Reader<'_> {
         if let [shard_index] = self.route.shard_indexes[..] {
             return self.read_shard(shard_index, operation).await;
         }
+        // Boxed, so that the future of a read from one shard is small.
+        Box::pin(self.read_all_shards(operation)).await
+    }
+
+    async fn read_all_shards(&self, operation: &Operation) -> Result<ReadResponse> {
         let parts = self.split_operation(operation);
         let reads = parts
             .iter()

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use raftvec_api::Node;
 use tokio::time::Instant;
 
+use crate::timestamp::Timestamp;
+
 /// Forwarding costs CPU on two nodes, so the local node is preferred until it has this many more
 /// requests in flight than a remote one.
 const REMOTE_LOAD_PENALTY: u32 = 16;
@@ -52,7 +54,7 @@ pub(crate) struct NodeState {
     pub node: Node,
     is_local: bool,
     in_flight_counts: PerClass<AtomicU32>,
-    last_response_time: Mutex<Option<Instant>>,
+    last_response_time: Timestamp,
 }
 
 impl NodeState {
@@ -61,7 +63,7 @@ impl NodeState {
             node,
             is_local,
             in_flight_counts: PerClass::default(),
-            last_response_time: Mutex::new(None),
+            last_response_time: Timestamp::new(),
         }
     }
 
@@ -79,15 +81,12 @@ impl NodeState {
     }
 
     pub fn set_responsive(&self, is_responsive: bool) {
-        *self.last_response_time.lock() = is_responsive.then(Instant::now);
+        self.last_response_time
+            .set(is_responsive.then(Instant::now));
     }
 
     pub fn has_responded_recently(&self) -> bool {
-        self.is_local
-            || self
-                .last_response_time
-                .lock()
-                .is_some_and(|time| time.elapsed() < RESPONSIVE_INTERVAL)
+        self.is_local || self.last_response_time.is_within(RESPONSIVE_INTERVAL)
     }
 }
 
@@ -114,22 +113,19 @@ impl Drop for InFlightRequest {
 /// recover independently.
 pub(crate) struct Replica {
     pub host: Arc<NodeState>,
-    avoidance: Mutex<Option<Avoidance>>,
-    last_overload_time: Mutex<Option<Instant>>,
-}
-
-#[derive(Clone, Copy)]
-struct Avoidance {
-    end_time: Instant,
-    duration: Duration,
+    /// Unset by a success.
+    avoidance_end_time: Timestamp,
+    avoidance_duration: Mutex<Duration>,
+    last_overload_time: Timestamp,
 }
 
 impl Replica {
     pub fn new(host: Arc<NodeState>) -> Self {
         Self {
             host,
-            avoidance: Mutex::new(None),
-            last_overload_time: Mutex::new(None),
+            avoidance_end_time: Timestamp::new(),
+            avoidance_duration: Mutex::default(),
+            last_overload_time: Timestamp::new(),
         }
     }
 
@@ -139,38 +135,33 @@ impl Replica {
 
     /// An avoided replica is tried last, but it is never excluded.
     pub fn is_avoided(&self) -> bool {
-        self.avoidance
-            .lock()
-            .is_some_and(|avoidance| Instant::now() < avoidance.end_time)
+        self.avoidance_end_time
+            .get()
+            .is_some_and(|end_time| Instant::now() < end_time)
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.last_overload_time
-            .lock()
-            .is_some_and(|time| time.elapsed() < OVERLOAD_INTERVAL)
+        self.last_overload_time.is_within(OVERLOAD_INTERVAL)
     }
 
     pub fn record_overload(&self) {
-        *self.last_overload_time.lock() = Some(Instant::now());
+        self.last_overload_time.set(Some(Instant::now()));
         self.record_failure();
     }
 
     pub fn record_success(&self) {
-        *self.avoidance.lock() = None;
+        self.avoidance_end_time.set(None);
     }
 
     /// Avoids the replica for twice as long as the last time. Concurrent failures count once.
     pub fn record_failure(&self) {
         let now = Instant::now();
-        let mut avoidance = self.avoidance.lock();
-        let duration = match *avoidance {
-            Some(current) if now < current.end_time => return,
-            Some(previous) => MAX_AVOIDANCE.min(previous.duration * 2),
+        let mut duration = self.avoidance_duration.lock();
+        *duration = match self.avoidance_end_time.get() {
+            Some(end_time) if now < end_time => return,
+            Some(_) => MAX_AVOIDANCE.min(*duration * 2),
             None => MIN_AVOIDANCE,
         };
-        *avoidance = Some(Avoidance {
-            end_time: now + duration,
-            duration,
-        });
+        self.avoidance_end_time.set(Some(now + *duration));
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use crate::NodeConnector;
 use crate::replica::{NodeState, Replica};
 use crate::routing::CollectionState;
+use crate::timestamp::Timestamp;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without a failure, a client learns of a new replica after this long.
@@ -36,7 +37,8 @@ pub(crate) struct TopologyCache {
     table: ArcSwap<RoutingTable>,
     install_lock: Mutex<()>,
     /// Locked for as long as a background refresh runs.
-    last_refresh_time: Arc<tokio::sync::Mutex<Instant>>,
+    refresh_lock: Arc<tokio::sync::Mutex<()>>,
+    last_refresh_time: Timestamp,
 }
 
 /// Describes a node of which only an address is known.
@@ -51,13 +53,16 @@ pub(crate) fn build_seed(address: String) -> Node {
 
 impl TopologyCache {
     pub fn new(seeds: Vec<Node>, connector: Arc<dyn NodeConnector>) -> Self {
+        let last_refresh_time = Timestamp::new();
+        last_refresh_time.set(Some(Instant::now()));
         Self {
             is_forwarding: seeds.iter().any(|seed| connector.is_local(seed)),
             connector,
             seeds,
             table: ArcSwap::default(),
             install_lock: Mutex::new(()),
-            last_refresh_time: Arc::new(Instant::now().into()),
+            refresh_lock: Arc::default(),
+            last_refresh_time,
         }
     }
 
@@ -110,12 +115,12 @@ impl TopologyCache {
     /// Starts a refresh unless one is running or ended within `max_age`. It asks a random node,
     /// because any one node may be cut off from the catalog.
     pub fn refresh_in_background(self: &Arc<Self>, max_age: Duration) {
-        let Ok(mut last_refresh_time) = self.last_refresh_time.clone().try_lock_owned() else {
-            return;
-        };
-        if last_refresh_time.elapsed() < max_age {
+        if self.last_refresh_time.is_within(max_age) {
             return;
         }
+        let Ok(guard) = self.refresh_lock.clone().try_lock_owned() else {
+            return;
+        };
         let candidates = self
             .seeds
             .iter()
@@ -128,7 +133,8 @@ impl TopologyCache {
         tokio::spawn(async move {
             // After a failure the cached topology stays in use until the next refresh.
             let _ = cache.fetch_from(&node, false).await;
-            *last_refresh_time = Instant::now();
+            cache.last_refresh_time.set(Some(Instant::now()));
+            drop(guard);
         });
     }
 
