@@ -17,6 +17,8 @@ use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
 const RERANK_PREFETCH_COUNT: usize = 16;
 /// Multiplies the margin while the calibration does not describe the queries.
 const SHIFTED_MARGIN_FACTOR: f32 = 1.5;
+/// A few percent of the calibrated queries have a beam of this many times their `hard_width`.
+const UNUSUAL_WIDTH_RATIO: f32 = 2.0;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
 /// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
@@ -148,9 +150,16 @@ impl<R: RowSource> TableSearch<'_, R> {
         let max_width = 2 * cost_model.get_break_even_width(self.get_scan_cost());
         let mut is_complete = search.expand_margin(rank, effort, max_width);
         self.report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
-        if is_complete && self.table.workload.is_shifted(self.report.is_filtered) {
-            let effort = effort.scale_margin(SHIFTED_MARGIN_FACTOR);
-            is_complete = search.expand_margin(rank, effort, max_width);
+        let is_shifted = self.table.workload.is_shifted(self.report.is_filtered);
+        let is_unusual = search.get_width() as f32 > UNUSUAL_WIDTH_RATIO * effort.hard_width;
+        if is_complete && (is_shifted || is_unusual) {
+            search.explore_other_regions(self.counters.slot_count);
+            let factor = if is_shifted {
+                SHIFTED_MARGIN_FACTOR
+            } else {
+                1.0
+            };
+            is_complete = search.expand_margin(rank, effort.scale_margin(factor), max_width);
         }
         self.report.cost = search.get_width() * cost_model.expansion_cost;
         is_complete.then_some(())

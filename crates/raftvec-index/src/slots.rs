@@ -238,9 +238,10 @@ impl Slots {
         refine_slots(&near_slots, &mut threshold);
     }
 
-    /// Each batch is prefetched while the previous one is compared.
+    /// Like `estimate_distances`, in any precision. Each batch is prefetched while the previous one
+    /// is compared.
     #[inline(always)]
-    fn estimate_batches(
+    pub fn estimate_batches(
         &self,
         query: &EncodedQuery,
         precision: Precision,

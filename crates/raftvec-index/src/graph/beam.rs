@@ -1,9 +1,9 @@
 //! Best-first graph search that can be resumed with a wider beam.
 
 mod linking;
+mod starts;
 
 use std::cell::Cell;
-use std::hint::select_unpredictable;
 
 use super::adjacency::iter_targets;
 use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Margin, Neighborhood, Status};
@@ -16,8 +16,6 @@ use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 /// The coarse plane suffices if its error bound, relative to the distances, is below this over the
 /// square root of the code length. The squared rounding error is then a tenth of those distances.
 const MAX_COARSE_ERROR: f32 = 1.5;
-/// The number of entry points from which a search starts.
-const START_NODE_COUNT: usize = 16;
 /// The greatest number of nodes that are added to a beam which consists mostly of duplicates.
 const MAX_DUPLICATE_WIDENING: usize = 256;
 /// A beam of this width also visits the entry points from which the search did not start.
@@ -227,39 +225,6 @@ impl<'a> BeamSearch<'a> {
             Some(words) => visited.insert_all(iter_targets(slot, words), batch),
             None => visited.insert_all(iter_targets(slot, adjacency.iter_words(slot)), batch),
         }
-    }
-
-    /// Adds the nearest of each of `START_NODE_COUNT` interleaved sets of entry points. Unlike the
-    /// nearest of all, those are selected without a branch.
-    #[inline(never)]
-    fn visit_near_entry_points(&mut self) {
-        let (graph, mut estimates) = (self.graph, Estimates::default());
-        let (mut slots, mut minima) = ([0; START_NODE_COUNT], [f32::NAN; START_NODE_COUNT]);
-        graph
-            .get_entry_points()
-            .visit_batches(graph.slots, |batch| {
-                self.query
-                    .estimate_distances(self.precision, batch, &mut estimates);
-                let groups = batch.get_slots().chunks(START_NODE_COUNT);
-                for (group, distances) in
-                    groups.zip(estimates.distances.as_chunks::<START_NODE_COUNT>().0)
-                {
-                    for (lane, &slot) in group.iter().enumerate() {
-                        let is_farther = distances[lane] >= minima[lane];
-                        slots[lane] = select_unpredictable(is_farther, slots[lane], slot);
-                        minima[lane] =
-                            select_unpredictable(is_farther, minima[lane], distances[lane]);
-                    }
-                }
-            });
-        estimates.distances[..START_NODE_COUNT].copy_from_slice(&minima);
-        let count = graph
-            .get_entry_points()
-            .get_slots()
-            .len()
-            .min(START_NODE_COUNT);
-        self.frontier
-            .add_entries(&slots[..count], &estimates.distances);
     }
 
     fn visit_slots(&mut self, slots: &[u32]) {

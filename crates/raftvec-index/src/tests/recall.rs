@@ -184,12 +184,51 @@ fn recall_holds_when_duplicates_between_the_clusters_arrive_after_the_calibratio
 fn recall_holds_for_a_minority_of_queries_from_other_topics() {
     let mut generator = Generator::new(DIMENSION, 12);
     let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(ROW_COUNT));
-    let mut recall_sum = 0.0;
-    for query in Generator::new(DIMENSION, 13).sample_clustered(100) {
-        for ordinary_query in generator.sample_clustered(9) {
-            fixture.search(&ordinary_query, 10, None);
+    let queries = Generator::new(DIMENSION, 13).sample_clustered(100);
+    assert_minority_recall(&fixture, &queries, &generator.sample_clustered(900), 10);
+}
+
+#[test]
+fn recall_holds_for_queries_between_two_separated_clusters() {
+    for separation in [0.5, 1.0, 4.0] {
+        let mut generator = Generator::new(DIMENSION, 14);
+        let mut vectors = Vec::new();
+        for (index, center) in generator.sample_gaussian(60).into_iter().enumerate() {
+            // Each cluster varies along its own 14 axes.
+            vectors.extend(map_components(
+                generator.sample_gaussian(400),
+                |axis, value| {
+                    separation * center[axis] + f32::from((axis + index) % DIMENSION < 14) * value
+                },
+            ));
         }
-        recall_sum += fixture.measure_recall(&[query], 10, None);
+        vectors.shuffle(&mut generator.rng);
+        let ordinary = vectors.split_off(vectors.len() - 900);
+        let midpoints = Vec::from_iter(ordinary[..200].chunks(2).map(|pair| {
+            Vec::from_iter((0..DIMENSION).map(|axis| pair[0][axis].midpoint(pair[1][axis])))
+        }));
+        let fixture = Fixture::build(Metric::Euclidean, vectors);
+        for k in [1, 10, 100] {
+            assert_minority_recall(&fixture, &midpoints, &ordinary, k);
+            fixture.assert_recall(&midpoints, k, None);
+        }
     }
-    assert!(recall_sum / 100.0 >= MIN_RECALL, "recall_sum={recall_sum}");
+}
+
+/// Asserts the recall of `queries` when each follows nine of `ordinary`.
+#[track_caller]
+fn assert_minority_recall(
+    fixture: &Fixture,
+    queries: &[Vec<f32>],
+    ordinary: &[Vec<f32>],
+    k: usize,
+) {
+    let mut recall = 0.0;
+    for (query, preceding) in queries.chunks(1).zip(ordinary.chunks(9)) {
+        for ordinary_query in preceding {
+            fixture.search(ordinary_query, k, None);
+        }
+        recall += fixture.measure_recall(query, k, None) / queries.len() as f64;
+    }
+    assert!(recall >= MIN_RECALL, "k={k}: recall={recall}");
 }
