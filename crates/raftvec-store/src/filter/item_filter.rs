@@ -138,7 +138,7 @@ impl<'a> ItemFilter<'a> {
             segment_index,
             offset: offset.into(),
         };
-        let is_only_tenant = self.is_only_tenant();
+        let is_only_tenant = self.is_only_tenant(&segment.rows);
         let is_visible = |&offset: &u16| {
             segment.liveness.is_live(offset.into())
                 && (is_only_tenant
@@ -168,8 +168,13 @@ impl<'a> ItemFilter<'a> {
         offsets.into_iter().map(to_location)
     }
 
-    fn is_only_tenant(&self) -> bool {
+    /// Returns true only if all live rows of `segment` belong to the tenant.
+    fn is_only_tenant(&self, segment: &Segment<ItemRecord>) -> bool {
+        let is_own =
+            |offset: &u16| segment.records[usize::from(*offset)].tenant_id == self.tenant.id;
+        let ends = [segment.key_order.first(), segment.key_order.last()];
         self.tenant.item_count == self.view.items.live.row_count as u64
+            || ends.iter().all(|end| end.is_some_and(is_own))
     }
 
     /// Lists the rows with the required ids or the tenant's rows, if that costs less than testing
@@ -178,7 +183,7 @@ impl<'a> ItemFilter<'a> {
         let required_ids = self.predicate.find_required_ids();
         if !segment.is_sealed
             || max_cost < ID_SEARCH_COST
-            || required_ids.is_none() && self.is_only_tenant()
+            || required_ids.is_none() && self.is_only_tenant(segment)
         {
             return None;
         }
