@@ -10,6 +10,8 @@ use super::value_index::ValueIndex;
 use crate::tenant::Tenant;
 use crate::view::View;
 
+const MAX_UNION_VISITS_PER_ROW: f32 = 8.0;
+
 /// A [`Condition`] whose keys are resolved to fields, with negations moved to the leaves.
 pub(super) enum IndexedCondition {
     All(Vec<Self>),
@@ -204,7 +206,8 @@ impl<'a> Node<'a> {
                     .for_each(|(operand, _)| operand.retain_candidates(&mut offsets));
                 offsets
             }
-            Self::Any(operands) => {
+            // With much overlap, testing each row until an operand holds is faster.
+            Self::Any(operands) if self.compute_estimate(row_count).visited <= MAX_UNION_VISITS_PER_ROW => {
                 let lists = operands
                     .iter()
                     .map(|(operand, _)| operand.list_candidates(row_count));
@@ -221,7 +224,7 @@ impl<'a> Node<'a> {
                 }
                 list_distinct_offsets(offsets.into_iter())
             }
-            Self::All(_) | Self::HasNoCode(..) | Self::Unknown => {
+            Self::All(_) | Self::Any(_) | Self::HasNoCode(..) | Self::Unknown => {
                 let mut offsets = Vec::from_iter((0..row_count).map(|offset| offset as u16));
                 self.retain_candidates(&mut offsets);
                 offsets
