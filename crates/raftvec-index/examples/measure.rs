@@ -5,7 +5,9 @@
 
 use std::time::Instant;
 
-use raftvec_index::{GenerationIndex, IndexConfig, Metric, RowFilter, RowSource, search_exact};
+use raftvec_index::{
+    GenerationIndex, IndexConfig, Metric, Neighbor, RowFilter, RowSource, search_exact,
+};
 use raftvec_synthetic::{Corpus, Model};
 use rand::prelude::*;
 use rayon::prelude::*;
@@ -17,6 +19,7 @@ const CONFIG: IndexConfig = IndexConfig {
 const TENANT: u32 = 0;
 /// The most selective filter must still match k rows.
 const MIN_ROW_COUNT: u64 = 10_000;
+const CHECKED_QUERY_COUNT: usize = 500;
 const CHURN_ROUND_COUNT: u64 = 100;
 
 #[derive(Default)]
@@ -105,7 +108,22 @@ impl Benchmark {
             .map(|query| self.index.search(TENANT, query, k, &self.rows, row_filter))
             .collect();
         let rate = query_count as f64 / (get_thread_cpu_seconds() - start);
-        let checked = queries.par_iter().zip(results).rev().take(500);
+        let recall = self.measure_recall(&queries, results, k, filter);
+        println!("{name}, k={k}: {rate:.0} queries/CPU-s, recall {recall:.4}");
+    }
+
+    fn measure_recall(
+        &self,
+        queries: &[Vec<f32>],
+        results: Vec<Vec<Neighbor>>,
+        k: usize,
+        filter: Option<&(dyn Fn(u64) -> bool + Sync)>,
+    ) -> f64 {
+        let checked = queries
+            .par_iter()
+            .zip(results)
+            .rev()
+            .take(CHECKED_QUERY_COUNT);
         let expected_count = checked.len() * k;
         let found_count: usize = checked
             .map(|(query, actual)| {
@@ -120,14 +138,11 @@ impl Benchmark {
                     .count()
             })
             .sum();
-        println!(
-            "{name}, k={k}: {rate:.0} queries/CPU-s, recall {:.4}",
-            found_count as f64 / expected_count as f64
-        );
+        found_count as f64 / expected_count as f64
     }
 
     fn measure_steady_search(&mut self) {
-        self.measure_search("first queries", 200, 10, None);
+        self.measure_search("first queries", 1000, 10, None);
         println!(
             "calibration on queries: {:.1} CPU-s",
             self.finish_maintenance()
@@ -135,8 +150,25 @@ impl Benchmark {
         for _ in 0..3 {
             self.measure_search("no filter", 20_000, 10, None);
         }
+        self.measure_foreign_minority();
         self.measure_self_search();
         println!("{:?}", self.index.get_statistics());
+    }
+
+    /// One query in ten is from a topic that no row has.
+    fn measure_foreign_minority(&mut self) {
+        let ordinary_queries = self.generate_vectors(9 * CHECKED_QUERY_COUNT as u64);
+        let other_corpus = Corpus::new(2, self.corpus.get_row_count(0), 1);
+        let search = |query: &[f32]| self.index.search(TENANT, query, 10, &self.rows, None);
+        let (mut queries, mut results) = (Vec::new(), Vec::new());
+        for (index, ordinary) in (0..).zip(ordinary_queries.chunks(9)) {
+            ordinary.iter().for_each(|query| drop(search(query)));
+            let query = self.model.embed(&other_corpus.generate_query(index).1);
+            results.push(search(&query));
+            queries.push(query);
+        }
+        let recall = self.measure_recall(&queries, results, 10, None);
+        println!("one query in ten from other topics: recall {recall:.4}");
     }
 
     fn measure_self_search(&self) {
