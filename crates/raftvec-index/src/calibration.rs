@@ -13,8 +13,8 @@ const MAX_SAMPLE_SIZE: usize = 1000;
 /// Keeps the sampled queries at about one byte per row at 128 dimensions.
 const NODES_PER_SAMPLED_QUERY: usize = 400;
 /// Sampled queries are measured again once serving has cost this many times `MIN_SAMPLE_SIZE`
-/// scans. A measurement costs about half as much as those.
-const SERVING_COST_RATIO: usize = 30;
+/// scans. A measurement costs about as much as those.
+const SERVING_COST_RATIO: usize = 100;
 /// Replaces `SERVING_COST_RATIO` while the workload is shifted, when queries cost several times more.
 const SHIFTED_SERVING_COST_RATIO: usize = 3;
 /// A calibration is repeated once the changes since reach this fraction of its node count.
@@ -29,6 +29,8 @@ const MARGIN_NOISE_RATIO: f32 = 1.08;
 const MAX_MARGIN_RATIO: f32 = 1.3;
 /// A fixed width has the recall of a margin if it is this multiple of the margin's `hard_width`.
 const FIXED_WIDTH_FACTOR: f32 = 1.5;
+/// A query that is this many times as far from the rows as any measured one scans.
+const MAX_NEAREST_DISTANCE_RATIO: f32 = 2.0;
 /// A beam's width grows about with this power of its margin.
 pub(crate) const WIDTH_EXPONENT: i32 = 3;
 
@@ -76,6 +78,9 @@ pub(crate) struct Calibration {
     pub efforts: [Option<SearchEffort>; CALIBRATED_KS.len()],
     /// The lowest mean recall among `efforts`.
     pub recall: f32,
+    /// The greatest [`BeamSearch::compute_nearest_distance`](crate::graph::BeamSearch::compute_nearest_distance)
+    /// among the queries whose nearest rows were found.
+    pub max_nearest_distance: f32,
     /// The table's node count when the measurement started.
     pub node_count: u64,
     /// The table's `change_count` when the measurement started.
@@ -153,6 +158,14 @@ impl Calibrations {
         get_sample_size(stored.map_or(0, |calibration| calibration.node_count as usize))
     }
 
+    /// Returns whether the measured recall says anything about a query with `nearest_distance`.
+    pub fn covers_nearest_distance(&self, nearest_distance: f32) -> bool {
+        let mut calibrations = self.stored_rows.iter().chain(&self.sampled_queries);
+        calibrations.any(|calibration| {
+            nearest_distance <= MAX_NEAREST_DISTANCE_RATIO * calibration.max_nearest_distance
+        })
+    }
+
     pub fn get_recall(&self) -> Option<f32> {
         let calibrations = self.stored_rows.iter().chain(&self.sampled_queries);
         calibrations
@@ -167,7 +180,7 @@ impl Calibrations {
             return Some(QuerySource::StoredRows);
         }
         let is_due = self.sampled_queries.as_deref().is_none_or(|calibration| {
-            let ratio = if workload.is_shifted(false) {
+            let ratio = if workload.is_persistently_shifted() {
                 SHIFTED_SERVING_COST_RATIO
             } else {
                 SERVING_COST_RATIO

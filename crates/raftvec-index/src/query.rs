@@ -181,6 +181,14 @@ impl EncodedQuery {
         }
     }
 
+    /// Removes the factor from `distance` that does not affect the order of the rows.
+    pub fn normalize_distance(&self, distance: f32) -> f32 {
+        match self.objective {
+            Objective::SquaredDistance { .. } => distance,
+            Objective::InnerProduct { .. } => distance / self.squared_norm.sqrt(),
+        }
+    }
+
     /// Returns the rotated residual that the code approximates.
     pub fn decode_code(&self) -> Vec<f32> {
         let components = self.code.components.iter();

@@ -144,7 +144,8 @@ impl<R: RowSource> TableSearch<'_, R> {
             .then_some(effort)
     }
 
-    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper.
+    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper or the query is
+    /// much farther from the rows than the calibrated ones.
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
         let (effort, cost_model) = (self.find_effort(rank)?, self.table.context.cost_model);
         let max_width = 2 * cost_model.get_break_even_width(self.get_scan_cost());
@@ -162,6 +163,13 @@ impl<R: RowSource> TableSearch<'_, R> {
             is_complete = search.expand_margin(rank, effort.scale_margin(factor), max_width);
         }
         self.report.cost = search.get_width() * cost_model.expansion_cost;
+        if is_complete
+            && !self
+                .calibrations
+                .covers_nearest_distance(search.compute_nearest_distance())
+        {
+            (is_complete, self.report.is_hard) = (false, Some(true));
+        }
         is_complete.then_some(())
     }
 

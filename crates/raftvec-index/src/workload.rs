@@ -98,6 +98,11 @@ impl Workload {
         self.get_shift_scores()[usize::from(is_filtered)] >= SHIFTED_SCORE
     }
 
+    /// Unlike `is_shifted`, this is practically never true by chance.
+    pub fn is_persistently_shifted(&self) -> bool {
+        self.get_shift_scores()[0] > MAX_SCORE - SHIFTED_SCORE
+    }
+
     /// Returns the cost of the queries since the sample was last measured, in the planner's unit.
     pub fn get_serving_cost(&self) -> u64 {
         self.serving_cost.load(Relaxed)

@@ -141,6 +141,15 @@ impl<'a> BeamSearch<'a> {
         (last - mean) / self.neighborhood.unwrap_or_default().get_margin_unit(mean)
     }
 
+    /// Returns how far the query is from the nearest nodes of the non-empty beam, in a unit that is
+    /// the same for all queries.
+    pub fn compute_nearest_distance(&self) -> f32 {
+        let neighborhood = self.neighborhood.unwrap_or_default();
+        let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
+        self.query
+            .normalize_distance(distance.max(neighborhood.error))
+    }
+
     fn start_search(&mut self, extent: Extent) -> Neighborhood {
         self.visited.clear();
         self.frontier.clear();

@@ -62,6 +62,7 @@ pub(super) struct Measurement {
     scan: SharedScan,
     unscanned_slots: Range<u32>,
     curves: [Vec<RecallCurve>; CALIBRATED_KS.len()],
+    max_nearest_distance: f32,
 }
 
 impl Measurement {
@@ -107,6 +108,7 @@ impl Measurement {
             probes,
             unscanned_slots,
             curves: Default::default(),
+            max_nearest_distance: 0.0,
         })
     }
 
@@ -162,7 +164,7 @@ impl Measurement {
         let graph = table.pin_graph();
         let mut search = BeamSearch::new(&graph, &probe.query, probe.excluded_slot);
         let mut curves = vec![RecallCurve::default(); probe.k_count];
-        let mut width = get_min_beam_width(1);
+        let (mut width, mut nearest_distance) = (get_min_beam_width(1), 0f32);
         while width <= self.max_width {
             search.expand_beam(width);
             if search.get_width() < width {
@@ -183,10 +185,16 @@ impl Measurement {
                 });
                 is_saturated &= recall >= SATURATED_RECALL && width >= get_min_beam_width(k);
             }
+            if found_ranks.contains(&0) {
+                nearest_distance = search.compute_nearest_distance();
+            }
             if is_saturated {
                 break;
             }
             width += width / 4;
+        }
+        if nearest_distance.is_finite() {
+            self.max_nearest_distance = self.max_nearest_distance.max(nearest_distance);
         }
         for (all_curves, curve) in self.curves.iter_mut().zip(curves) {
             all_curves.push(curve);
@@ -201,6 +209,7 @@ impl Measurement {
         Calibration {
             recall: recalls.fold(1.0, f32::min),
             efforts: results.map(|result| result.map(|(effort, _)| effort)),
+            max_nearest_distance: self.max_nearest_distance,
             node_count: self.node_count as u64,
             change_count: self.change_count,
         }

@@ -190,13 +190,17 @@ fn recall_holds_for_a_minority_of_queries_from_other_topics() {
 
 #[test]
 fn recall_holds_for_queries_between_two_separated_clusters() {
-    for separation in [0.5, 1.0, 4.0] {
+    for (separation, cluster_count) in [(1.0, 60), (4.0, 60), (8.0, 1000)] {
         let mut generator = Generator::new(DIMENSION, 14);
         let mut vectors = Vec::new();
-        for (index, center) in generator.sample_gaussian(60).into_iter().enumerate() {
+        for (index, center) in generator
+            .sample_gaussian(cluster_count)
+            .into_iter()
+            .enumerate()
+        {
             // Each cluster varies along its own 14 axes.
             vectors.extend(map_components(
-                generator.sample_gaussian(400),
+                generator.sample_gaussian(24_000 / cluster_count),
                 |axis, value| {
                     separation * center[axis] + f32::from((axis + index) % DIMENSION < 14) * value
                 },

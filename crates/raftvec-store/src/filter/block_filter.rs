@@ -207,7 +207,9 @@ impl<'a> Node<'a> {
                 offsets
             }
             // With much overlap, testing each row until an operand holds is faster.
-            Self::Any(operands) if self.compute_estimate(row_count).visited <= MAX_UNION_VISITS_PER_ROW => {
+            Self::Any(operands)
+                if self.compute_estimate(row_count).visited <= MAX_UNION_VISITS_PER_ROW =>
+            {
                 let lists = operands
                     .iter()
                     .map(|(operand, _)| operand.list_candidates(row_count));
