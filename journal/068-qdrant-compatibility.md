@@ -12,7 +12,8 @@ writes, the stock `update_vectors`, and LangChain's MMR search.
   unreachable over HTTP, and deleting it would succeed without effect. So the conversion is in
   `ItemId`, and validation refuses other spellings from generated gRPC clients.
 - **Missing ids in an edit.** Qdrant applies the edit to the existing ids and then answers 404. Here
-  4xx promises no effect, so the ids are read first. That costs one read per edit.
+  4xx promises no effect, so a missing id refuses the edit. The first version read the ids before the
+  write, which was wrong (journal 076). The shard now checks them when it applies the entry.
 - **`update_vectors` without a version** is now accepted, which overturns 022. The caller asked for
   an unconditional write, and the version-checked backfill has its own route.
 - **MMR** runs on the receiving node, over the merged candidates. Shards know nothing of it.

@@ -115,6 +115,23 @@ impl GenerationSpec {
     }
 }
 
+impl write_request::Operation {
+    /// Lists the ids that must exist for the operation to apply.
+    pub fn list_required_ids(&self) -> Vec<&ItemId> {
+        match self {
+            Self::UpdateVectors(update) if update.requires_existing_ids => {
+                update.items.iter().flat_map(|item| &item.id).collect()
+            }
+            Self::EditPayload(PayloadEdit {
+                selection: Some(payload_edit::Selection::Ids(list)),
+                requires_existing_ids: true,
+                ..
+            }) => list.ids.iter().collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl ConditionalUpsert {
     fn validate(&self) -> Result<()> {
         check_enum::<UpsertMode>("mode", self.mode)?;

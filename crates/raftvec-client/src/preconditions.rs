@@ -11,7 +11,7 @@ use raftvec_api::{
 };
 
 use crate::merge::merge_descriptions;
-use crate::read::describe_shards;
+use crate::read::{describe_shards, find_existing_ids};
 use crate::routing::Route;
 
 /// Checks an operation that spans several shards.
@@ -45,6 +45,22 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
         },
         _ => Ok(()),
     }
+}
+
+/// Returns the index of the first of `parts` that requires an id which does not exist.
+pub(crate) async fn find_part_with_missing_id(
+    route: &Route<'_>,
+    parts: &[(u32, Operation)],
+) -> Result<Option<usize>> {
+    let ids_by_part = Vec::from_iter(parts.iter().map(|(_, part)| part.list_required_ids()));
+    let required_ids = Vec::from_iter(ids_by_part.iter().flatten().copied().cloned());
+    if required_ids.is_empty() {
+        return Ok(None);
+    }
+    let existing_ids = Box::pin(find_existing_ids(route, required_ids)).await?;
+    Ok(ids_by_part
+        .iter()
+        .position(|ids| ids.iter().any(|id| !existing_ids.contains(id))))
 }
 
 async fn describe(route: &Route<'_>) -> Result<Description> {

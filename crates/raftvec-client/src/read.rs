@@ -1,12 +1,15 @@
 //! Fans a read out to its shards.
 
+use std::collections::HashSet;
+
 use futures::future::{join_all, try_join_all};
 use raftvec_api::read_request::Operation;
 use raftvec_api::{
-    Describe, Description, Get, ReadRequest, ReadResponse, Result, Scroll, SessionToken,
+    Describe, Description, Get, ItemId, Projection, ReadRequest, ReadResponse, Result, Scroll,
+    SessionToken,
 };
 
-use crate::merge::{extract_description, merge_read_results};
+use crate::merge::{extract_description, extract_page, merge_read_results};
 use crate::replica::RequestClass;
 use crate::retry::{Destination, call_shard};
 use crate::routing::Route;
@@ -134,4 +137,22 @@ pub(crate) async fn describe_shards(
         .into_iter()
         .map(extract_description)
         .collect()
+}
+
+/// Returns those of `ids` that a linearizable read finds.
+pub(crate) async fn find_existing_ids(
+    route: &Route<'_>,
+    ids: Vec<ItemId>,
+) -> Result<HashSet<ItemId>> {
+    let reader = Reader {
+        route,
+        request: &ReadRequest::default(),
+        node_id: None,
+    };
+    let operation = Operation::Get(Get {
+        ids,
+        projection: Some(Projection::default()),
+    });
+    let page = extract_page(reader.read(&operation).await?)?;
+    Ok(page.items.into_iter().filter_map(|item| item.id).collect())
 }

@@ -152,6 +152,7 @@ impl Session {
         let edit = PayloadEdit {
             selection: Some(selection),
             change: Some(change),
+            requires_existing_ids: false,
         };
         self.write(WriteOperation::EditPayload(edit), None).await
     }

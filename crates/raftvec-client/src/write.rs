@@ -14,7 +14,7 @@ use raftvec_api::{
 use tokio::time::timeout_at;
 
 use crate::merge::{merge_descriptions, merge_write_results};
-use crate::preconditions::check_preconditions;
+use crate::preconditions::{check_preconditions, find_part_with_missing_id};
 use crate::read::describe_shards;
 use crate::replica::RequestClass;
 use crate::retry::{Destination, call_shard};
@@ -39,11 +39,17 @@ impl Writer<'_> {
         if let Operation::DeclareTenant(declaration) = operation {
             return Box::pin(self.declare_tenant(declaration.clone())).await;
         }
-        let parts = self.split_operation(operation);
+        let mut parts = self.split_operation(operation);
         if parts.len() > 1 {
             check_preconditions(self.route, operation).await?;
+            // Only that shard can tell a write to refuse from the retry of one that has applied.
+            if let Some(index) = find_part_with_missing_id(self.route, &parts).await? {
+                parts.swap(0, index);
+                return self.write_through_first_shard(&parts).await;
+            }
         }
         match operation {
+            // One log orders conflicting changes to a name, so it has one meaning on all shards.
             Operation::ChangeGeneration(GenerationChange {
                 kind: Some(Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_)),
             }) => self.write_through_first_shard(&parts).await,
@@ -87,12 +93,14 @@ impl Writer<'_> {
                     Operation::UpdateVectors(UpdateVectors {
                         items,
                         condition: update.condition.clone(),
+                        requires_existing_ids: update.requires_existing_ids,
                     })
                 },
             ),
             Operation::EditPayload(PayloadEdit {
                 selection: Some(Selection::Ids(list)),
                 change,
+                requires_existing_ids,
             }) => route.split_by_id(
                 &list.ids,
                 |id| Some(id),
@@ -100,6 +108,7 @@ impl Writer<'_> {
                     Operation::EditPayload(PayloadEdit {
                         selection: Some(Selection::Ids(IdList { ids })),
                         change: change.clone(),
+                        requires_existing_ids: *requires_existing_ids,
                     })
                 },
             ),
@@ -107,8 +116,7 @@ impl Writer<'_> {
         }
     }
 
-    /// Lets the first shard's log decide between conflicting changes to a generation's name, so
-    /// that the name cannot get different meanings on different shards.
+    /// Sends the other parts only once the first has applied.
     async fn write_through_first_shard(&self, parts: &[(u32, Operation)]) -> Result<WriteResponse> {
         let (first_part, other_parts) = parts.split_at(1);
         let mut results = self.write_parts(first_part).await;

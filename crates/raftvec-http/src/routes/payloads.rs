@@ -52,6 +52,7 @@ fn parse_edit(
     let edit = PayloadEdit {
         selection: Some(selection),
         change: Some(change),
+        requires_existing_ids: true,
     };
     Ok((body.shard_key, Operation::EditPayload(edit)))
 }

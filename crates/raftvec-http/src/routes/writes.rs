@@ -1,14 +1,10 @@
 //! Upsert, delete, vector updates and backfill.
 
-use std::collections::HashSet;
-
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Backfill, ConditionalUpsert, Error, ItemId, PayloadEdit, Projection, Result, UpdateVectors,
-    Upsert, UpsertMode, WriteResponse,
+    Backfill, ConditionalUpsert, Error, Result, UpdateVectors, Upsert, UpsertMode, WriteResponse,
 };
-use raftvec_client::Session;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -40,34 +36,7 @@ pub async fn write_body(
     parse: fn(&Context) -> Result<ParsedWrite>,
 ) -> HttpResult {
     let (context, (shard_key, operation)) = context.convert_body(parse).await?;
-    if let Some(ids) = list_required_ids(&operation) {
-        check_existence(&context.get_session(shard_key.clone())?, ids).await?;
-    }
     execute_write(&context, shard_key, operation).await
-}
-
-/// Returns the ids that Qdrant's API requires to exist, and that a shard would skip if they do not.
-fn list_required_ids(operation: &Operation) -> Option<Vec<ItemId>> {
-    match operation {
-        Operation::UpdateVectors(update) => {
-            update.items.iter().map(|item| item.id.clone()).collect()
-        }
-        Operation::EditPayload(PayloadEdit {
-            selection: Some(Selection::Ids(list)),
-            ..
-        }) => Some(list.ids.clone()),
-        _ => None,
-    }
-}
-
-/// The check precedes the write, because a 404 promises that nothing was changed.
-async fn check_existence(session: &Session, ids: Vec<ItemId>) -> Result<()> {
-    let items = session.get(ids.clone(), Projection::default()).await?;
-    let existing_ids: HashSet<_> = items.into_iter().filter_map(|item| item.id).collect();
-    match ids.iter().find(|id| !existing_ids.contains(id)) {
-        Some(id) => Err(Error::not_found(format!("id {id} does not exist"))),
-        None => Ok(()),
-    }
 }
 
 #[derive(Deserialize)]
@@ -173,6 +142,7 @@ fn parse_vector_update(context: &Context) -> Result<ParsedWrite> {
     let update = UpdateVectors {
         items: items.collect::<Result<_>>()?,
         condition: body.update_filter.map(Into::into),
+        requires_existing_ids: true,
     };
     Ok((body.shard_key, Operation::UpdateVectors(update)))
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_EDITED_BYTES};
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::{
-    ConditionalUpsert, Error, PayloadEdit, PayloadEditor, Result, UpdateVectors, UpsertMode,
+    ConditionalUpsert, Error, ItemId, PayloadEdit, PayloadEditor, Result, UpdateVectors, UpsertMode,
 };
 
 use super::items::{ItemWriter, add_id_context};
@@ -31,6 +31,15 @@ impl ItemWriter<'_> {
             selected.extend(is_selected.then(|| item.clone()));
         }
         self.upsert_items(&selected)
+    }
+
+    pub fn check_existence(&self, ids: &[&ItemId]) -> Result<()> {
+        for &id in ids {
+            if self.find_item(Id::from_message(Some(id))?).is_none() {
+                return Err(Error::not_found(format!("id {id} does not exist")));
+            }
+        }
+        Ok(())
     }
 
     pub fn update_vectors(&mut self, update: &UpdateVectors) -> Result<usize> {

@@ -131,12 +131,14 @@ impl State {
             Operation::ConditionalUpsert(upsert) => {
                 self.write_items(tenant, |writer| writer.upsert_conditionally(upsert))?
             }
-            Operation::UpdateVectors(update) => {
-                self.write_items(tenant, |writer| writer.update_vectors(update))?
-            }
-            Operation::EditPayload(edit) => {
-                self.write_items(tenant, |writer| writer.edit_payloads(edit))?
-            }
+            Operation::UpdateVectors(update) => self.write_items(tenant, |writer| {
+                writer.check_existence(&operation.list_required_ids())?;
+                writer.update_vectors(update)
+            })?,
+            Operation::EditPayload(edit) => self.write_items(tenant, |writer| {
+                writer.check_existence(&operation.list_required_ids())?;
+                writer.edit_payloads(edit)
+            })?,
             Operation::ChangePayloadIndex(change) => {
                 self.view.change_payload_index(change)?;
                 0

@@ -219,6 +219,7 @@ fn payload_edit_past_a_limit_changes_nothing() {
     });
     let set_field = |filter, name: &str, length| {
         Write::EditPayload(PayloadEdit {
+            requires_existing_ids: false,
             selection: Some(payload_edit::Selection::Filter(filter)),
             change: Some(payload_edit::Change::Set(SetPayload {
                 payload: json!({ name: "x".repeat(length) }).to_string().into(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use raftvec_api::SessionToken;
 use raftvec_harness::wait_until;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::api::*;
 
@@ -110,6 +110,54 @@ async fn idempotency_key_deduplicates_a_retry_through_another_node() {
     api.call(UPSERT, json!({"points": build_points(0..10)}))
         .await;
     assert_eq!(api.call(COUNT, "").await["count"], 10);
+}
+
+#[tokio::test]
+async fn retry_of_an_applied_edit_succeeds_after_its_item_is_deleted() {
+    let api = Api::start().await;
+    let updates = Value::from_iter((0..10).map(|id| json!({"id": id, "vector": [0, 1]})));
+    let edits = [
+        (
+            "POST /collections/c/points/payload",
+            json!({"points": Vec::from_iter(0..10), "payload": {"edited": true}}),
+        ),
+        (
+            "PUT /collections/c/points/vectors",
+            json!({"points": updates}),
+        ),
+    ];
+    let read_points = || {
+        api.call(
+            "POST /collections/c/points/scroll",
+            json!({"with_vector": true}),
+        )
+    };
+    for shard_count in [1, 3] {
+        let mut configuration = build_configuration("Dot");
+        configuration["shard_number"] = shard_count.into();
+        api.call("PUT /collections/c", configuration).await;
+        for (route, body) in &edits {
+            let send_edit = |node_index, key: &str| {
+                send_request(
+                    api.build_request(node_index, route, body)
+                        .header("Idempotency-Key", key),
+                )
+            };
+            api.call(UPSERT, json!({"points": build_points(0..10)}))
+                .await;
+            let first_result = send_edit(0, "first").await.get_result();
+            api.call(UPSERT, json!({"points": build_points(0..10)}))
+                .await;
+            api.call("POST /collections/c/points/delete", json!({"points": [7]}))
+                .await;
+            let expected_points = read_points().await;
+
+            assert_eq!(send_edit(1, "first").await.get_result(), first_result);
+            send_edit(2, "second").await.assert_error(404, &["id 7"]);
+            assert_eq!(read_points().await, expected_points);
+        }
+        api.call("DELETE /collections/c", "").await;
+    }
 }
 
 #[tokio::test]

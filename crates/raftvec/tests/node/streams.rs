@@ -3,9 +3,10 @@ use futures::{TryStreamExt, stream};
 use prost::Message;
 use raftvec_api::data_stream_client::DataStreamClient;
 use raftvec_api::{
-    Call, CallBatch, DataRequest, DataResponse, ErrorCode, Reply, data_request, data_response,
+    Call, CallBatch, DataRequest, DataResponse, ErrorCode, Node, Reply, WriteRequest, data_request,
+    data_response,
 };
-use raftvec_client::build_channel;
+use raftvec_client::{GrpcConfig, GrpcConnector, NodeConnector, build_channel};
 use raftvec_harness::{ClusterOptions, LocalCluster};
 use tonic::{Code, Status};
 
@@ -66,5 +67,28 @@ async fn oversized_batch_ends_its_stream_and_each_bad_call_gets_an_error() -> Re
             "{error}"
         );
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_on_a_stream_that_breaks_has_an_unknown_outcome() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions::new(BINARY, 1)).await?;
+    let node = Node {
+        grpc_address: cluster.nodes[0].grpc_address.to_string(),
+        ..Node::default()
+    };
+    let connector = GrpcConnector::new(GrpcConfig::default())?;
+    let send_write = async || {
+        connector
+            .write(&node, WriteRequest::default())
+            .await
+            .unwrap_err()
+            .code()
+    };
+    assert_eq!(send_write().await, ErrorCode::InvalidArgument);
+
+    // The keepalive timeout ends the stream after the write has been sent.
+    cluster.nodes[0].pause()?;
+    assert_eq!(send_write().await, ErrorCode::OutcomeUnknown);
     Ok(())
 }

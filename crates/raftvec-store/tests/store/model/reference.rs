@@ -216,6 +216,12 @@ impl Model {
             )?;
             require_condition(vector.dimension() == DIMENSION, ErrorCode::InvalidArgument).map(drop)
         };
+        for id in operation.list_required_ids() {
+            require_condition(
+                self.tenants[tenant].items.contains_key(id),
+                ErrorCode::NotFound,
+            )?;
+        }
         if let Write::UpdateVectors(update) = operation {
             update
                 .items

@@ -34,6 +34,8 @@ pub fn draw_filter(random: &mut Random, model: &Model) -> Filter {
 pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
     let tenant = *TENANT_NAMES.choose(random).unwrap();
     let batch = 0..random.random_range(0..25);
+    // A longer batch almost always has a missing id.
+    let requires_existing_ids = batch.end < 4;
     let operation = match random.random_range(0..125) {
         0..45 => upsert_items(batch.map(|_| draw_item(random, model, tenant))),
         45..55 => Write::Delete(IdList {
@@ -51,6 +53,7 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
             mode: random.random_range(0..3),
         }),
         108..114 => Write::UpdateVectors(UpdateVectors {
+            requires_existing_ids,
             items: batch
                 .map(|_| draw_item(random, model, tenant))
                 .map(|Item { id, vectors, .. }| ItemVectors { id, vectors })
@@ -59,6 +62,7 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
             condition: random.random_bool(0.7).then(|| draw_filter(random, model)),
         }),
         114..122 => Write::EditPayload(PayloadEdit {
+            requires_existing_ids,
             selection: Some(if random.random() {
                 payload_edit::Selection::Ids(batch.map(|_| draw_id(random)).collect())
             } else {
