@@ -1,7 +1,7 @@
-//! Pipelined append requests for a follower that is far behind.
+//! Pipelined append requests.
 //!
-//! Reading the log, sending it and the follower's fsync then overlap. A follower that is current
-//! gets one request at a time, which batches the entries that arrive meanwhile.
+//! Reading the log, sending it and the follower's fsync overlap. A current follower also learns of
+//! a commit during its own fsync, so reads with that token need no further message from the leader.
 //!
 //! The entries that a returning follower has missed are bulk data, and a rack's worth would fill a
 //! shared link's queue. Those requests are split into parts that the transfer pacer admits.
@@ -16,7 +16,7 @@ use super::network::{AppendOutcome, PeerClient};
 use super::{MAX_BATCH_BYTES, TypeConfig, count_command_bytes, get_command_size};
 
 const MAX_IN_FLIGHT_COUNT: usize = 4;
-/// A request is sent early only behind one of at least this size.
+/// During a catch-up, a request is sent early only behind one of at least this size.
 const MIN_PIPELINED_BYTES: u64 = MAX_BATCH_BYTES / 2;
 /// A smaller backlog is sent at once.
 const MIN_PACED_BYTES: u64 = 32 << 10;
@@ -110,9 +110,14 @@ impl Pipeline<'_> {
     }
 
     fn may_send(&self) -> bool {
+        let min_preceding_bytes = if self.client.is_catching_up() {
+            MIN_PIPELINED_BYTES
+        } else {
+            1
+        };
         self.in_flight.is_empty()
             || (self.has_response
-                && self.last_request_bytes >= MIN_PIPELINED_BYTES
+                && self.last_request_bytes >= min_preceding_bytes
                 && self.in_flight.len() < MAX_IN_FLIGHT_COUNT)
     }
 }

@@ -139,3 +139,21 @@ async fn leader_and_one_follower_of_five_confirm_no_read_index() {
         Err(ReadError::NoMajority)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_learns_of_a_commit_during_its_own_fsync() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.nodes[&follower].log_disk.set_max_fsync_ms(100);
+    for _ in 0..5 {
+        sleep(Duration::from_secs(2)).await;
+        let index = cluster.write_commands(1).await;
+        sleep(Duration::from_millis(10)).await;
+        cluster.isolate_node(follower);
+        let commands = cluster
+            .read_commands(follower, create_session(index, 2))
+            .await;
+        assert_eq!(commands.unwrap(), cluster.acknowledged);
+        cluster.network.unblock_links();
+    }
+}
