@@ -1,6 +1,6 @@
 //! The side that answers calls.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -47,7 +47,7 @@ where
         batches: Some(Box::pin(batches.take_until(stop.cancelled_owned()))),
         handle_call,
         last_call_id: 0,
-        running_calls: FuturesUnordered::new(),
+        running_calls: FuturesUnordered::from_iter([pending().boxed()]),
         abort_handles: HashMap::new(),
         outbox: Outbox::default(),
         sender: PollSender::new(sender.clone()),
@@ -75,7 +75,8 @@ struct CallServer<S, H> {
     batches: Option<Pin<Box<S>>>,
     handle_call: H,
     last_call_id: u64,
-    /// Each returns its id and its response, unless it is cancelled.
+    /// Each returns its id and its response, unless it is cancelled. One further element never
+    /// wakes: after polling all its elements, the set would reschedule the task and wake a thread.
     running_calls: FuturesUnordered<BoxFuture<'static, Option<(u64, Bytes)>>>,
     abort_handles: HashMap<u64, AbortHandle>,
     outbox: Outbox,
@@ -106,7 +107,7 @@ where
         }
         if has_more_calls || has_more_responses || (was_full && !self.outbox.is_full()) {
             Poll::Ready(Ok(TurnOutcome::HasMoreWork))
-        } else if self.batches.is_none() && self.running_calls.is_empty() && self.outbox.is_empty()
+        } else if self.batches.is_none() && self.abort_handles.is_empty() && self.outbox.is_empty()
         {
             Poll::Ready(Ok(TurnOutcome::StreamEnded))
         } else {
