@@ -29,7 +29,7 @@ const MARGIN_NOISE_RATIO: f32 = 1.08;
 const MAX_MARGIN_RATIO: f32 = 1.3;
 /// A fixed width has the recall of a margin if it is this multiple of the margin's `hard_width`.
 const FIXED_WIDTH_FACTOR: f32 = 1.5;
-/// A query that is this many times as far from the rows as any measured one scans.
+/// A query whose nearest distance exceeds this multiple of every `covered_distance` scans.
 const MAX_NEAREST_DISTANCE_RATIO: f32 = 2.0;
 /// A beam's width grows about with this power of its margin.
 pub(crate) const WIDTH_EXPONENT: i32 = 3;
@@ -78,9 +78,8 @@ pub(crate) struct Calibration {
     pub efforts: [Option<SearchEffort>; CALIBRATED_KS.len()],
     /// The lowest mean recall among `efforts`.
     pub recall: f32,
-    /// The greatest [`BeamSearch::compute_nearest_distance`](crate::graph::BeamSearch::compute_nearest_distance)
-    /// among the queries whose nearest rows were found.
-    pub max_nearest_distance: f32,
+    /// See [`find_covered_distance`](crate::recall_curve::find_covered_distance).
+    pub covered_distance: f32,
     /// The table's node count when the measurement started.
     pub node_count: u64,
     /// The table's `change_count` when the measurement started.
@@ -162,7 +161,7 @@ impl Calibrations {
     pub fn covers_nearest_distance(&self, nearest_distance: f32) -> bool {
         let mut calibrations = self.stored_rows.iter().chain(&self.sampled_queries);
         calibrations.any(|calibration| {
-            nearest_distance <= MAX_NEAREST_DISTANCE_RATIO * calibration.max_nearest_distance
+            nearest_distance <= MAX_NEAREST_DISTANCE_RATIO * calibration.covered_distance
         })
     }
 

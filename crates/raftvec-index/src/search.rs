@@ -152,7 +152,8 @@ impl<R: RowSource> TableSearch<'_, R> {
         let mut is_complete = search.expand_margin(rank, effort, max_width);
         self.report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
         let is_shifted = self.table.workload.is_shifted(self.report.is_filtered);
-        let is_unusual = search.get_width() as f32 > UNUSUAL_WIDTH_RATIO * effort.hard_width;
+        let is_unusual = search.get_width() as f32 > UNUSUAL_WIDTH_RATIO * effort.hard_width
+            && search.can_sample_regions(self.counters.slot_count);
         if is_complete && (is_shifted || is_unusual) {
             search.explore_other_regions(self.counters.slot_count);
             let factor = if is_shifted {

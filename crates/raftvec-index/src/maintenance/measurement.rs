@@ -11,7 +11,7 @@ use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, get_sample_siz
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::query::EncodedQuery;
-use crate::recall_curve::{Observation, RecallCurve, choose_effort};
+use crate::recall_curve::{Observation, RecallCurve, choose_effort, find_covered_distance};
 use crate::search::rerank_rows;
 use crate::shared_scan::SharedScan;
 use crate::table::Table;
@@ -62,7 +62,6 @@ pub(super) struct Measurement {
     scan: SharedScan,
     unscanned_slots: Range<u32>,
     curves: [Vec<RecallCurve>; CALIBRATED_KS.len()],
-    max_nearest_distance: f32,
 }
 
 impl Measurement {
@@ -108,7 +107,6 @@ impl Measurement {
             probes,
             unscanned_slots,
             curves: Default::default(),
-            max_nearest_distance: 0.0,
         })
     }
 
@@ -164,7 +162,7 @@ impl Measurement {
         let graph = table.pin_graph();
         let mut search = BeamSearch::new(&graph, &probe.query, probe.excluded_slot);
         let mut curves = vec![RecallCurve::default(); probe.k_count];
-        let (mut width, mut nearest_distance) = (get_min_beam_width(1), 0f32);
+        let mut width = get_min_beam_width(1);
         while width <= self.max_width {
             search.expand_beam(width);
             if search.get_width() < width {
@@ -182,19 +180,14 @@ impl Measurement {
                     width: width as f32,
                     margin: search.compute_margin((k as f32 / live_share) as usize),
                     recall,
+                    nearest_distance: search.compute_nearest_distance(),
                 });
                 is_saturated &= recall >= SATURATED_RECALL && width >= get_min_beam_width(k);
-            }
-            if found_ranks.contains(&0) {
-                nearest_distance = search.compute_nearest_distance();
             }
             if is_saturated {
                 break;
             }
             width += width / 4;
-        }
-        if nearest_distance.is_finite() {
-            self.max_nearest_distance = self.max_nearest_distance.max(nearest_distance);
         }
         for (all_curves, curve) in self.curves.iter_mut().zip(curves) {
             all_curves.push(curve);
@@ -205,11 +198,20 @@ impl Measurement {
         let results: [_; CALIBRATED_KS.len()] = std::array::from_fn(|index| {
             choose_effort(&self.curves[index], CALIBRATED_KS[index], self.max_width)
         });
+        // The measurement at k = 10 has all queries, and less noise than that at k = 1.
+        let covered_distance = [1, 0, 2, 3].into_iter().find_map(|index| {
+            let (effort, _) = results[index]?;
+            Some(find_covered_distance(
+                &self.curves[index],
+                CALIBRATED_KS[index],
+                effort.margin,
+            ))
+        });
         let recalls = results.iter().flatten().map(|&(_, recall)| recall);
         Calibration {
             recall: recalls.fold(1.0, f32::min),
             efforts: results.map(|result| result.map(|(effort, _)| effort)),
-            max_nearest_distance: self.max_nearest_distance,
+            covered_distance: covered_distance.unwrap_or_default(),
             node_count: self.node_count as u64,
             change_count: self.change_count,
         }

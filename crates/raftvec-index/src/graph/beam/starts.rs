@@ -12,6 +12,7 @@ const MAX_SAMPLE_DESCENT_LENGTH: usize = 4;
 const SAMPLES_PER_REGION: usize = 8;
 /// Keeps the cost of the sample at about a third of that of the beam.
 const MAX_SAMPLES_PER_BEAM_NODE: usize = 8;
+const CLUSTER_NODES_PER_BEAM_NODE: usize = 4;
 
 impl BeamSearch<'_> {
     /// Adds the nearest of each of `START_NODE_COUNT` interleaved sets of entry points. Unlike the
@@ -45,6 +46,13 @@ impl BeamSearch<'_> {
             .min(START_NODE_COUNT);
         self.frontier
             .add_entries(&slots[..count], &estimates.distances);
+    }
+
+    /// Returns whether `explore_other_regions` is likely to sample a cluster of a few times as many
+    /// nodes as the beam.
+    pub fn can_sample_regions(&self, slot_count: u32) -> bool {
+        let sample_count = MAX_SAMPLES_PER_BEAM_NODE * self.get_width();
+        sample_count * CLUSTER_NODES_PER_BEAM_NODE * self.get_width() >= slot_count as usize
     }
 
     /// Descends from the nearest of a sample of the slots below `slot_count`. Another expansion
