@@ -91,9 +91,7 @@ impl PendingCalls {
             return None;
         };
         let fragments = &mut entry.get_mut().received_fragments;
-        if fragments.is_empty() && !reply.has_more {
-            return Some((entry.remove().sender, reply.fragment));
-        }
+        // A copy, so that a payload that the caller keeps does not retain the whole batch.
         fragments.extend_from_slice(&reply.fragment);
         let call = (!reply.has_more).then(|| entry.remove())?;
         Some((call.sender, call.received_fragments.into()))

@@ -182,9 +182,15 @@ impl ReadPool {
         let results = shard.read_batch(&Vec::from_iter(
             reads.iter().map(|queued| &*queued.read.request),
         ));
-        let mean_cost = start_time.elapsed() / reads.len() as u32;
-        for class in reads.iter().filter_map(|queued| queued.class) {
-            self.costs.record_cost(class, mean_cost);
+        let cost = start_time.elapsed();
+        // A refused query says nothing about the cost of its class.
+        let answered_reads = reads
+            .iter()
+            .zip(&results)
+            .filter(|(_, result)| result.is_ok());
+        let answered_count = answered_reads.clone().count() as u32;
+        for class in answered_reads.filter_map(|(queued, _)| queued.class) {
+            self.costs.record_cost(class, cost / answered_count);
         }
         results
     }
