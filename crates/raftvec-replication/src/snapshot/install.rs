@@ -114,6 +114,10 @@ impl Instance {
         let offer = offer.ok().flatten().ok_or("the leader made no offer")?;
         self.group
             .enter_recovery_phase(ReplicaPhase::FetchingSnapshot);
+        let repository = self.applier.repository.clone();
+        self.group
+            .run_blocking(move || repository.evict_derived_files())
+            .await;
         let later_leader = wait_for_value(&self.group.leader_vote, |vote| *vote > Some(offer.vote));
         tokio::select! {
             biased;

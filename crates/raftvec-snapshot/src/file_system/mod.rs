@@ -45,6 +45,9 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Later changes to the file or its disk do not affect the bytes.
     fn read_file(&self, path: &Path) -> io::Result<Bytes>;
 
+    /// Advises that a file will not be read, so that its cached pages can be reused.
+    fn evict_file(&self, _path: &Path) {}
+
     /// Atomically renames a file within its directory, replacing `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
 

@@ -95,6 +95,12 @@ impl FileSystem for OsFileSystem {
         Ok(Bytes::from_owner(buffer))
     }
 
+    fn evict_file(&self, path: &Path) {
+        if let Ok(file) = File::open(path) {
+            _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         fs::rename(from, to)
     }

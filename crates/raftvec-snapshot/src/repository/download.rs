@@ -38,6 +38,18 @@ impl Repository {
         self.lock_state().download.clone()
     }
 
+    /// Drops the derived files of the local snapshots from the page cache. The download that
+    /// supersedes them then reuses that memory, which is faster than touching new memory (journal 044).
+    pub fn evict_derived_files(&self) {
+        for snapshot in self.list_snapshots() {
+            let entries = snapshot.manifest().contents.files.iter();
+            for entry in entries.filter(|entry| entry.is_derived) {
+                self.file_system()
+                    .evict_file(&self.get_file_path(&entry.file));
+            }
+        }
+    }
+
     /// Removes the download and the files that only it pins.
     pub fn abandon_download(&self) -> Result<()> {
         let directory = self.lock_directory();
