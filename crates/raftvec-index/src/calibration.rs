@@ -165,6 +165,10 @@ impl Calibrations {
         })
     }
 
+    pub fn has_measured_queries(&self) -> bool {
+        self.sampled_queries.is_some()
+    }
+
     pub fn get_recall(&self) -> Option<f32> {
         let calibrations = self.stored_rows.iter().chain(&self.sampled_queries);
         calibrations

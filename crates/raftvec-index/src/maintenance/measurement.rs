@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use rand::prelude::*;
 
+use super::query_pacer::QueryPacer;
 use super::{Progress, STEP_BUDGET};
 use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, get_sample_size};
 use crate::collector::{Collector, Scan};
@@ -28,6 +29,9 @@ const SCAN_BLOCK_LENGTH: usize = 256;
 /// The greatest number of queries for each of `CALIBRATED_KS`. A large k is expensive to measure,
 /// and its recall varies less between queries.
 const MAX_QUERY_COUNTS: [usize; CALIBRATED_KS.len()] = [usize::MAX, usize::MAX, 400, 80];
+/// A measurement is no longer paced once the changes since its start reach the node count divided
+/// by this, because the nearest rows that it has found become outdated.
+const NODES_PER_PACED_CHANGE: u64 = 4;
 
 /// A sampled query, and its nearest rows among the slots scanned so far.
 struct Probe {
@@ -61,6 +65,7 @@ pub(super) struct Measurement {
     probes: Vec<Probe>,
     scan: SharedScan,
     unscanned_slots: Range<u32>,
+    pacer: QueryPacer,
     curves: [Vec<RecallCurve>; CALIBRATED_KS.len()],
 }
 
@@ -106,11 +111,33 @@ impl Measurement {
             scan: SharedScan::new(probes.iter().map(|probe| &probe.query)),
             probes,
             unscanned_slots,
+            pacer: QueryPacer::default(),
             curves: Default::default(),
         })
     }
 
+    /// A large table's measurement would take a core for many seconds, which a node at peak load
+    /// cannot spare. It is therefore paced unless it is urgent.
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
+        let start_cost = table.workload.get_serving_cost();
+        if self.pacer.is_paused(start_cost) && !self.is_urgent(table) {
+            return Progress::Blocked;
+        }
+        let progress = self.measure_next_part(table, rows);
+        self.pacer
+            .record_step(start_cost, table.workload.get_serving_cost());
+        progress
+    }
+
+    fn is_urgent(&self, table: &Table) -> bool {
+        let state = table.state.lock();
+        let change_count = state.change_count - self.change_count;
+        !state.calibrations.has_measured_queries()
+            || table.workload.is_persistently_shifted()
+            || change_count * NODES_PER_PACED_CHANGE >= self.node_count as u64
+    }
+
+    fn measure_next_part(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
         if !self.unscanned_slots.is_empty() {
             self.scan_next_slots(table, rows);
             return Progress::Advanced;

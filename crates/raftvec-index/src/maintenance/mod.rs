@@ -7,6 +7,7 @@
 mod linking;
 mod measurement;
 mod migration;
+mod query_pacer;
 mod reachability;
 mod sweep;
 mod sweep_task;
@@ -33,7 +34,7 @@ const MAX_SWEEP_STEP_COUNT: usize = 4;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Progress {
     Idle,
-    /// The job waits for a pin to be dropped or for a newer `RowSource`.
+    /// The job waits for a pin to be dropped, for a newer `RowSource` or for the end of a pause.
     Blocked,
     Advanced,
     Finished,
