@@ -11,6 +11,8 @@ const STANDARD_ERROR_COUNT: f32 = 2.0;
 const MIN_MEDIAN_WIDTH: f32 = 20.0;
 /// The share of the calibrated queries that are not hard.
 const HARD_WIDTH_QUANTILE: f32 = 0.85;
+/// A beam of this many times the median width is hard, however many sampled queries had one.
+const MAX_HARD_WIDTH_RATIO: f32 = 3.0;
 /// The range of margins that are considered. Data of low intrinsic dimension has the greatest.
 const MARGIN_RANGE: (f32, f32) = (1e-3, 1e3);
 const BISECTION_COUNT: usize = 12;
@@ -130,11 +132,13 @@ fn evaluate_margin(
         .unzip();
     widths.sort_unstable_by(f32::total_cmp);
     let count = widths.len() as f32;
+    let get_quantile = |share: f32| widths.get((count * share) as usize).copied();
     let effort = SearchEffort {
         margin,
         min_width: 0.0,
         mean_width: widths.iter().sum::<f32>() / count,
-        hard_width: *widths.get((count * HARD_WIDTH_QUANTILE) as usize)?,
+        hard_width: get_quantile(HARD_WIDTH_QUANTILE)?
+            .min(MAX_HARD_WIDTH_RATIO * get_quantile(0.5)?),
     };
     let mean_recall = recalls.iter().sum::<f32>() / count;
     let squares = recalls.iter().map(|recall| (recall - mean_recall).powi(2));
