@@ -65,3 +65,16 @@ failed one, but the purge thread can already be syncing another file. It now req
 file is never synced again; the check that nothing unsynced is acknowledged is unchanged.
 
 raft-engine syncs directories outside its file system trait, so a failure of that call is not injected.
+
+## A purge raced with a reset
+
+The log tests once exited with status 74. Looping `random_operations_match_the_model_across_restarts`
+on oversubscribed cores repeated it in 8 of 524 runs: raft-engine 0.4.2 asserts in `MemTable::rewrite`
+that the entry before a copied range was copied too, which is false if the group was reset or
+truncated and rewritten while the purge ran. The node would have exited and rejoined, losing nothing.
+
+A first regression test ran the random workload with slow purges and passed, because its entries
+rarely live long enough to be copied. The test now waits for the copy of an idle group's entry.
+
+Purging on the writer thread would stall every append during a copy. Instead, only a batch that
+clears a group or overwrites entries waits for a running purge.

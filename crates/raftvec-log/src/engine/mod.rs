@@ -13,6 +13,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem};
 
 use self::failure::FailureHandler;
@@ -102,14 +103,22 @@ impl LogStore {
             config.tail_bytes_per_group,
         ));
 
+        let purge_lock = Arc::new(Mutex::new(()));
         let reader_thread = spawn_thread(config, "log-reader", {
+            let purge_lock = purge_lock.clone();
             let (engine, failure, config) = (engine.clone(), failure.clone(), config.clone());
-            move || failure.catch_panic(|| reader::run_reader(&engine, &reader_commands, &config))
+            move || {
+                failure.catch_panic(|| {
+                    reader::run_reader(&engine, &reader_commands, &config, &purge_lock)
+                })
+            }
         })?;
         let writer_thread = spawn_thread(config, "log-writer", {
             let shared = shared.clone();
             move || {
-                failure.catch_panic(|| writer::run_writer(&engine, &shared, &wakeups, &failure));
+                failure.catch_panic(|| {
+                    writer::run_writer(&engine, &shared, &wakeups, &failure, &purge_lock)
+                });
                 shared.abort_writes();
                 _ = reader_sender.send(ReaderCommand::Stop);
                 _ = reader_thread.join();

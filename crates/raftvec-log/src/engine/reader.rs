@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use raft_engine::env::FileSystem;
 
 use super::entry::{Envelope, unwrap_entry};
@@ -25,6 +26,7 @@ pub(super) fn run_reader<F: FileSystem>(
     engine: &Engine<F>,
     commands: &Receiver<ReaderCommand>,
     config: &LogConfig,
+    purge_lock: &Mutex<()>,
 ) {
     let mut last_purge_time = Instant::now();
     loop {
@@ -43,6 +45,7 @@ pub(super) fn run_reader<F: FileSystem>(
             Ok(ReaderCommand::Stop) | Err(RecvTimeoutError::Disconnected) => return,
         }
         if last_purge_time.elapsed() >= config.purge_interval {
+            let _purge_guard = purge_lock.lock();
             purge_files(engine, config.file_bytes);
             last_purge_time = Instant::now();
         }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 use std::thread;
 
+use parking_lot::Mutex;
 use raft_engine::env::FileSystem;
 use raft_engine::{Command, LogBatch};
 
@@ -19,12 +20,18 @@ pub(super) fn run_writer<F: FileSystem>(
     shared: &SharedLog,
     wakeups: &Receiver<()>,
     failure: &FailureHandler,
+    purge_lock: &Mutex<()>,
 ) {
     while !shared.is_drained() && !failure.has_failed() {
         _ = wakeups.recv_timeout(FLUSH_INTERVAL);
         let Some(batch) = shared.take_batch() else {
             continue;
         };
+        let conflicts_with_purge = batch
+            .writes
+            .iter()
+            .any(|write| discards_suffix(engine, write));
+        let _purge_guard = conflicts_with_purge.then(|| purge_lock.lock());
         match write_with_retries(engine, shared, &batch.writes) {
             Ok(()) if failure.has_failed() => return,
             Ok(()) => shared.complete_batch(batch),
@@ -32,6 +39,13 @@ pub(super) fn run_writer<F: FileSystem>(
             Err(error) => failure.stop_process(&format!("cannot write a log batch: {error}")),
         }
     }
+}
+
+/// raft-engine panics if the indexes that a purge is copying get new entries meanwhile.
+fn discards_suffix<F: FileSystem>(engine: &Engine<F>, write: &GroupWrite) -> bool {
+    write.should_clear
+        || (!write.entries.is_empty()
+            && engine.last_index(write.group_id) >= Some(write.first_index))
 }
 
 /// Retries for as long as the disk is full and the store is open. This is safe because raft-engine

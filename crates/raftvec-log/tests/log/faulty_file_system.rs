@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
@@ -61,6 +62,8 @@ pub struct FaultState {
     /// The fsync call that fails, counted from 1. Later calls succeed, as on Linux.
     pub failing_sync_number: Option<usize>,
     pub is_full: bool,
+    /// Delays each fsync of a purge, without blocking other file operations.
+    pub rewrite_sync_delay: Duration,
     pub files: FileStates,
 }
 
@@ -154,6 +157,10 @@ impl<H: Handle> Handle for FaultyFile<Arc<H>> {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if self.path.extension() == Some("rewrite".as_ref()) {
+            let delay = self.file_system.lock_state().rewrite_sync_delay;
+            std::thread::sleep(delay);
+        }
         self.file_system.run_operation(&self.path, |state| {
             state.sync_paths.push(self.path.clone());
             if state.failing_sync_number == Some(state.sync_paths.len()) {

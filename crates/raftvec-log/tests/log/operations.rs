@@ -1,6 +1,7 @@
 //! Behavior without faults.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use raftvec_log::{LogError, LogStore, SimulatedLogDisk};
 
@@ -28,6 +29,37 @@ async fn random_operations_match_the_model_across_restarts() {
             workload.run_operations(&store, 300).await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn reset_while_a_purge_copies_the_entries_keeps_the_new_ones() {
+    let machine = TestMachine::new();
+    let file_system = FaultyFileSystem::default();
+    let store =
+        LogStore::open_with_file_system(&machine.config, file_system.clone(), || ()).unwrap();
+    let [idle_log, busy_log] = [1, 2].map(|id| store.open_group(create_identity(id)).unwrap());
+    append_entries(&idle_log, 10..11).await;
+    file_system.lock_state().rewrite_sync_delay = Duration::from_millis(100);
+    let rewrite_path = machine
+        .get_engine_directory()
+        .join("0000000000000001.rewrite");
+    let payload = create_payload(10);
+    let is_copied = || {
+        let contents = std::fs::read(&rewrite_path).unwrap();
+        contents
+            .windows(payload.len())
+            .any(|window| window == payload)
+    };
+    for index in (0..).take_while(|_| !is_copied()) {
+        append_entries(&busy_log, index..index + 1).await;
+        busy_log.purge(index).unwrap();
+    }
+
+    idle_log.reset().unwrap();
+    append_entries(&idle_log, 5..15).await;
+    assert_entries(&idle_log, 5..15).await;
+    store.close();
+    assert_entries(&machine.open_group(), 5..15).await;
 }
 
 #[tokio::test(start_paused = true)]
