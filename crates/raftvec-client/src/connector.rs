@@ -30,7 +30,11 @@ pub trait NodeConnector: Send + Sync + 'static {
     /// Checks that the node responds, with no side effect.
     async fn ping(&self, node: &Node) -> Result<()> {
         let mut admin = self.get_admin_client(node)?;
-        convert_response(node, admin.ping(PingRequest {}).await).map(drop)
+        match admin.ping(PingRequest {}).await {
+            // A node that lacks the call has responded too.
+            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(()),
+            response => convert_response(node, response).map(drop),
+        }
     }
 
     /// Returns whether the client runs inside `node`. A seed has only its addresses set.
