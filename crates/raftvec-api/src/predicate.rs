@@ -1,6 +1,6 @@
 //! Validates a [`Filter`] and evaluates it on items.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
 use crate::exact_number::ExactNumber;
@@ -79,6 +79,18 @@ pub enum Condition {
 }
 
 impl Condition {
+    /// Returns the key and the values if this is an `In` test, negated exactly if `is_negated`.
+    fn as_value_list(
+        &mut self,
+        is_negated: bool,
+    ) -> Option<(&PayloadPath, &mut Vec<PayloadValue<String>>)> {
+        match self {
+            Self::Not(inner) if is_negated => inner.as_value_list(false),
+            Self::AnyValue(path, ValueTest::In(values)) if !is_negated => Some((path, values)),
+            _ => None,
+        }
+    }
+
     fn find_required_ids(&self) -> Option<&BTreeSet<ItemId>> {
         match self {
             Self::And(operands) => operands
@@ -166,8 +178,14 @@ impl Compiler {
         let test_key =
             |key: &str, test| PayloadPath::parse(key).map(|path| Condition::AnyValue(path, test));
         Ok(match require_field("filter condition", &filter.kind)? {
-            Kind::And(list) => Condition::And(self.compile_list(&list.filters, depth + 1)?),
-            Kind::Or(list) => Condition::Or(self.compile_list(&list.filters, depth + 1)?),
+            Kind::And(list) => Condition::And(merge_value_lists(
+                self.compile_list(&list.filters, depth + 1)?,
+                true,
+            )),
+            Kind::Or(list) => Condition::Or(merge_value_lists(
+                self.compile_list(&list.filters, depth + 1)?,
+                false,
+            )),
             Kind::Not(inner) => Condition::Not(Box::new(self.compile_filter(inner, depth + 1)?)),
             Kind::MatchAny(any) => test_key(&any.key, ValueTest::In(compile_values(&any.values)?))?,
             Kind::MatchExcept(except) => test_key(
@@ -213,6 +231,30 @@ impl Compiler {
         }
         Ok(())
     }
+}
+
+/// Merges the `In` tests of each key into the first: those of a disjunction, or with `is_negated`
+/// the negated ones of a conjunction. Without an index, each operand parses the payload again.
+fn merge_value_lists(mut operands: Vec<Condition>, is_negated: bool) -> Vec<Condition> {
+    let mut values_by_path = HashMap::<_, BTreeSet<_>>::new();
+    operands.retain_mut(|operand| {
+        let Some((path, values)) = operand.as_value_list(is_negated) else {
+            return true;
+        };
+        let is_first = !values_by_path.contains_key(path);
+        values_by_path
+            .entry(path.clone())
+            .or_default()
+            .extend(values.drain(..));
+        is_first
+    });
+    for (path, values) in operands
+        .iter_mut()
+        .filter_map(|operand| operand.as_value_list(is_negated))
+    {
+        values.extend(values_by_path.remove(path).unwrap_or_default());
+    }
+    operands
 }
 
 fn compile_range(range: &RangeCondition) -> Result<RangeInclusive<ExactNumber>> {

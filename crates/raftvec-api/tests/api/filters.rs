@@ -2,8 +2,8 @@ use proptest::prelude::*;
 use prost::Message;
 use raftvec_api::limits::MAX_FILTER_DEPTH;
 use raftvec_api::{
-    Filter, FilterSubject, ItemId, Predicate, ShardCommand, WriteRequest, filter, match_value,
-    shard_command, write_request,
+    Condition, Filter, FilterSubject, ItemId, Predicate, ShardCommand, WriteRequest, filter,
+    match_value, shard_command, write_request,
 };
 use serde_json::{Value, json};
 
@@ -27,6 +27,42 @@ fn evaluate_filter(filter: &Filter, payload: &str) -> bool {
     Predicate::compile(filter)
         .unwrap()
         .matches(&Subject(payload))
+}
+
+#[test]
+fn alternative_values_of_one_key_become_one_condition() {
+    let list_conditions =
+        || (0..1_000).map(|value| Filter::match_any(["even", "odd"][value as usize % 2], [value]));
+    for (filter, is_negated) in [
+        (Filter::or(list_conditions()), false),
+        (
+            Filter::and(list_conditions().map(|condition| !condition)),
+            true,
+        ),
+    ] {
+        let predicate = Predicate::compile(&filter).unwrap();
+        assert!(
+            matches!(predicate.get_root(), Condition::And(operands) | Condition::Or(operands) if operands.len() == 2)
+        );
+        for (payload, is_listed) in [
+            (r#"{"even":998}"#, true),
+            (r#"{"odd":[0,1]}"#, true),
+            (r#"{"odd":998}"#, false),
+            ("", false),
+        ] {
+            assert_eq!(
+                evaluate_filter(&filter, payload),
+                is_listed != is_negated,
+                "{payload}"
+            );
+        }
+    }
+    let payload = r#"{"even":0,"odd":1}"#;
+    assert!(!evaluate_filter(&Filter::and(list_conditions()), payload));
+    assert!(evaluate_filter(
+        &Filter::or(list_conditions().map(|condition| !condition)),
+        payload
+    ));
 }
 
 #[test]
