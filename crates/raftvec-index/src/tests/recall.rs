@@ -190,7 +190,7 @@ fn recall_holds_for_a_minority_of_queries_from_other_topics() {
 
 #[test]
 fn recall_holds_for_queries_between_two_separated_clusters() {
-    for (separation, cluster_count) in [(1.0, 60), (4.0, 60), (8.0, 1000)] {
+    for (separation, cluster_count) in [(0.5, 60), (1.0, 60), (4.0, 60), (8.0, 1000)] {
         let mut generator = Generator::new(DIMENSION, 14);
         let mut vectors = Vec::new();
         for (index, center) in generator
