@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::placement::{count_preferred_leaders, select_leader_index};
+use super::placement::LeaderCounts;
 use super::{Instruction, Planner, Task};
 use crate::catalog::{CATALOG_GROUP_ID, Command, Group};
 
@@ -16,16 +16,15 @@ const MIN_LEADER_UPTIME: Duration = Duration::from_secs(30);
 impl Planner<'_> {
     /// Changes preferred leaders where moves have left them unevenly spread.
     pub(super) fn plan_preferred_leaders(self) -> Vec<Command> {
-        let mut leader_counts = count_preferred_leaders(self.state);
+        let mut leader_counts = LeaderCounts::from_state(self.state);
         self.state
             .list_active_shard_groups()
             .filter(|group| self.is_stable(group))
             .filter_map(|group| {
-                let index = select_leader_index(&group.voters, &leader_counts);
+                let index = leader_counts.select_leader_index(&group.voters);
                 let (current, selected) = (group.voters[0], group.voters[index]);
                 leader_counts.is_imbalanced(current, selected).then(|| {
-                    leader_counts.decrement(current);
-                    leader_counts.increment(selected);
+                    leader_counts.move_leader(current, selected);
                     let mut updated = group.clone();
                     updated.voters.swap(0, index);
                     Command::UpdateGroup {

@@ -151,18 +151,55 @@ pub(crate) fn plan_cluster(nodes: impl IntoIterator<Item = NodeRecord>) -> Optio
     Some(CatalogState::new(nodes, voters))
 }
 
-pub(super) fn count_preferred_leaders(state: &CatalogState) -> NodeCounts {
-    state
-        .list_shard_groups()
-        .map(|group| group.voters[0])
-        .collect()
+/// How many shards prefer each node as their leader, and the sum for each rack.
+pub(super) struct LeaderCounts<'a> {
+    nodes: &'a BTreeMap<NodeId, NodeRecord>,
+    by_node: NodeCounts,
+    by_rack: BTreeMap<&'a str, usize>,
 }
 
-/// Returns the index of the voter that is the preferred leader of the fewest shards.
-pub(super) fn select_leader_index(voters: &[NodeId], leader_counts: &NodeCounts) -> usize {
-    (0..voters.len())
-        .min_by_key(|&index| leader_counts.get(voters[index]))
-        .unwrap_or(0)
+impl<'a> LeaderCounts<'a> {
+    pub fn from_state(state: &'a CatalogState) -> Self {
+        let nodes = &state.nodes;
+        let mut counts = Self {
+            nodes,
+            by_node: NodeCounts::default(),
+            by_rack: nodes.values().map(|node| (&*node.rack, 0)).collect(),
+        };
+        for group in state.list_shard_groups() {
+            counts.add_leader(group.voters[0]);
+        }
+        counts
+    }
+
+    /// Returns the index of the voter that leads the fewest shards. The rack's count breaks ties,
+    /// so that the loss of a rack causes no more than its share of elections.
+    pub fn select_leader_index(&self, voters: &[NodeId]) -> usize {
+        let get_counts = |voter| (self.by_node.get(voter), self.by_rack[self.get_rack(voter)]);
+        (0..voters.len())
+            .min_by_key(|&index| get_counts(voters[index]))
+            .unwrap_or(0)
+    }
+
+    /// Returns whether moving one leadership from `source` to `target` reduces their difference.
+    pub fn is_imbalanced(&self, source: NodeId, target: NodeId) -> bool {
+        self.by_node.is_imbalanced(source, target)
+    }
+
+    pub fn move_leader(&mut self, source: NodeId, target: NodeId) {
+        self.by_node.decrement(source);
+        *self.by_rack.entry(self.get_rack(source)).or_default() -= 1;
+        self.add_leader(target);
+    }
+
+    fn add_leader(&mut self, node_id: NodeId) {
+        self.by_node.increment(node_id);
+        *self.by_rack.entry(self.get_rack(node_id)).or_default() += 1;
+    }
+
+    fn get_rack(&self, node_id: NodeId) -> &'a str {
+        &self.nodes[&node_id].rack
+    }
 }
 
 /// Chooses the voters of each shard of a new collection, or returns `None` if fewer than
@@ -174,13 +211,13 @@ pub(crate) fn place_shards(
     replication_factor: u32,
 ) -> Option<Vec<Vec<NodeId>>> {
     let mut selector = NodeSelector::from_state(state, is_live);
-    let mut leader_counts = count_preferred_leaders(state);
+    let mut leader_counts = LeaderCounts::from_state(state);
     (0..shard_count)
         .map(|_| {
             let mut voters = selector.place_group(replication_factor as usize)?;
-            let leader_index = select_leader_index(&voters, &leader_counts);
+            let leader_index = leader_counts.select_leader_index(&voters);
             voters.swap(0, leader_index);
-            leader_counts.increment(voters[0]);
+            leader_counts.add_leader(voters[0]);
             Some(voters)
         })
         .collect()

@@ -63,6 +63,22 @@ fn new_collections_are_balanced_and_in_distinct_racks() {
 }
 
 #[test]
+fn leaders_of_a_new_collection_are_spread_over_the_racks() {
+    for shard_count in [9, 48, 96, 150] {
+        let state = create_large_cluster(shard_count, 0).state;
+        let mut leader_counts = [0; 9];
+        for group in state.list_shard_groups() {
+            leader_counts[(group.voters[0] as usize - 1) / 16] += 1;
+        }
+        let max_count = shard_count.div_ceil(9);
+        assert!(
+            leader_counts.iter().all(|&count| count <= max_count),
+            "{leader_counts:?}"
+        );
+    }
+}
+
+#[test]
 fn rack_reboot_within_the_delay_moves_nothing() {
     let mut cluster = create_large_cluster(96, 0);
     let version = cluster.state.version;
