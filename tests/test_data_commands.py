@@ -236,3 +236,16 @@ def test_migration_through_files(create_collection):
     target.run_command("generation deactivate", "v1")
     target.run_command("generation drop", "v1")
     assert [row["vector"] for row in target.export_rows()] == [{"v2": [7]}] * 4
+
+
+def test_only_complete_generation_is_dropped_only_after_confirmation(create_collection):
+    target = create_collection()
+    row = {"id": 1, "tenant": "acme", "vector": {"v1": [1, 2, 3]}}
+    target.import_rows([row])
+    target.run_command("generation add", "v2 --dimension 1 --metric Euclid")
+    assert "has 0 items" in target.run_command("generation activate", "v2 --tenant misspelled")
+    target.run_command("generation deactivate", "v1")
+    assert "the only one that covers all items" in target.get_error("generation drop", "v1")
+    assert target.export_rows() == [row]
+    target.run_command("generation drop", "v1 --accept-data-loss")
+    assert target.get_coverage("v1") == {}

@@ -1,6 +1,6 @@
 //! `raftvec generation`: the steps of a migration to a new embedding model.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use raftvec_api::generation_change::Kind;
 use raftvec_api::{Describe, Description, GenerationSpec, GenerationStatus, Metric};
 use raftvec_client::Session;
@@ -19,7 +19,7 @@ pub enum GenerationCommand {
         #[arg(long)]
         dimension: u32,
         /// How vectors are compared
-        #[arg(long)]
+        #[arg(long, ignore_case = true)]
         metric: MetricName,
     },
     /// Show how many items each generation covers, in total and for each tenant
@@ -49,7 +49,13 @@ pub enum GenerationCommand {
     /// Give the unnamed generation a name, which it needs before another is added
     Rename(NamedGeneration),
     /// Delete the vectors of an inactive generation; its name cannot be used again
-    Drop(NamedGeneration),
+    Drop {
+        #[command(flatten)]
+        target: NamedGeneration,
+        /// Drop it even if no other generation covers all items
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -79,6 +85,7 @@ pub struct TenantScope {
 pub enum MetricName {
     Cosine,
     Dot,
+    #[value(alias = "euclid")]
     Euclidean,
 }
 
@@ -132,7 +139,13 @@ pub async fn run_generation_command(command: GenerationCommand) -> Result<()> {
                 .apply_change(all_tenants, Kind::Rename, "Named")
                 .await
         }
-        GenerationCommand::Drop(target) => {
+        GenerationCommand::Drop {
+            target,
+            accept_data_loss,
+        } => {
+            if !accept_data_loss {
+                target.check_replacement().await?;
+            }
             target
                 .apply_change(all_tenants, Kind::Drop, "Dropped")
                 .await
@@ -146,9 +159,39 @@ impl CollectionTarget {
         let tenant = scope.tenant.clone().unwrap_or_default();
         Ok(client.open_session(&self.collection).with_tenant(tenant))
     }
+
+    async fn fetch_coverage(&self, scope: &TenantScope) -> Result<Vec<Coverage>> {
+        let session = self.open_session(scope).await?;
+        let list_tenants = scope.tenant.is_none();
+        let description = session.describe(Describe { list_tenants }).await?;
+        Ok(list_coverage(scope, description))
+    }
 }
 
 impl NamedGeneration {
+    /// Fails if this is the only complete generation of the collection or of a tenant, as after a
+    /// skipped backfill. An active generation passes, because the shards refuse to drop it.
+    async fn check_replacement(&self) -> Result<()> {
+        let rows = self
+            .collection
+            .fetch_coverage(&TenantScope::default())
+            .await?;
+        for rows in rows.chunk_by(|left, right| left.tenant == right.tenant) {
+            let mut complete_rows = rows.iter().filter(|row| row.missing_count == 0);
+            if let (Some(row), None) = (complete_rows.next(), complete_rows.next()) {
+                let tenant = row.tenant.as_ref().map(|name| format!("tenant {name:?}"));
+                ensure!(
+                    row.generation != self.name || row.active,
+                    "generation {:?} is the only one that covers all items of {}; finish the \
+                     backfill of another, or pass --accept-data-loss",
+                    self.name,
+                    tenant.as_deref().unwrap_or("the collection")
+                );
+            }
+        }
+        Ok(())
+    }
+
     async fn apply_change(
         self,
         scope: TenantScope,
@@ -159,11 +202,14 @@ impl NamedGeneration {
         session
             .change_generation(build_change(self.name.clone()))
             .await?;
-        let suffix = scope.tenant.map(|tenant| format!(" for tenant {tenant:?}"));
+        let message = format!("{verb} generation {:?}", self.name);
+        let Some(tenant) = scope.tenant else {
+            return print_line(format!("{message}."));
+        };
+        // Any name is a valid tenant, so only the count reveals a misspelled one.
+        let item_count = session.count(None).await?;
         print_line(format!(
-            "{verb} generation {:?}{}.",
-            self.name,
-            suffix.unwrap_or_default()
+            "{message} for tenant {tenant:?}, which has {item_count} items."
         ))
     }
 }
@@ -181,9 +227,7 @@ struct Coverage {
 }
 
 async fn print_status(target: &CollectionTarget, scope: &TenantScope, json: bool) -> Result<()> {
-    let session = target.open_session(scope).await?;
-    let list_tenants = scope.tenant.is_none();
-    let rows = list_coverage(scope, session.describe(Describe { list_tenants }).await?);
+    let rows = target.fetch_coverage(scope).await?;
     if json {
         return print_line(serde_json::to_string_pretty(&rows)?);
     }
