@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
+use serde::Serializer;
 use uuid::Uuid;
 
 use crate::{Item, ItemId, Metric, Vector, item_id};
@@ -89,6 +90,24 @@ impl Vector {
     /// Copies the values.
     pub fn to_floats(&self) -> Vec<f32> {
         self.iter_floats().collect()
+    }
+
+    /// Serializes an item's vectors: as an array for the unnamed generation, and otherwise as a
+    /// map with an array for each generation.
+    pub fn serialize_by_generation<S: Serializer>(
+        vectors: &[Self],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        match vectors {
+            [vector] if vector.generation.is_empty() => {
+                serializer.collect_seq(vector.iter_floats())
+            }
+            _ => serializer.collect_map(
+                vectors
+                    .iter()
+                    .map(|vector| (&vector.generation, vector.to_floats())),
+            ),
+        }
     }
 }
 

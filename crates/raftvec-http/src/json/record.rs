@@ -214,16 +214,7 @@ struct ItemVectors(Vec<Vector>);
 
 impl Serialize for ItemVectors {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.0[..] {
-            [vector] if vector.generation.is_empty() => {
-                serializer.collect_seq(vector.iter_floats())
-            }
-            vectors => serializer.collect_map(
-                vectors
-                    .iter()
-                    .map(|vector| (&vector.generation, vector.to_floats())),
-            ),
-        }
+        Vector::serialize_by_generation(&self.0, serializer)
     }
 }
 
