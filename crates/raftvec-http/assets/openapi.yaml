@@ -483,6 +483,11 @@ paths:
       operationId: check_liveness
       security: []
       responses: {"200": {description: The process answers}}
+  /healthz:
+    get:
+      operationId: check_health
+      security: []
+      responses: {"200": {description: The process answers}}
   /readyz:
     get:
       operationId: check_readiness

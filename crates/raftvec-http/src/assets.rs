@@ -2,6 +2,7 @@
 
 use axum::Router;
 use axum::http::header;
+use axum::response::Redirect;
 use axum::routing::get;
 
 /// The path, content type and text of each file.
@@ -46,9 +47,12 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-a
 /// Builds the routes of the dashboard and the OpenAPI document. They hold no data of the cluster,
 /// so they need no API key.
 pub fn build_asset_routes() -> Router {
+    // The page's relative URLs resolve only without the trailing slash.
+    let redirect = get(Redirect::permanent("../dashboard"));
+    let router = Router::new().route("/dashboard/", redirect);
     ASSETS
         .into_iter()
-        .fold(Router::new(), |router, (path, content_type, text)| {
+        .fold(router, |router, (path, content_type, text)| {
             let headers = [
                 (header::CONTENT_TYPE, content_type),
                 (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

@@ -33,7 +33,7 @@ pub struct NodeConfig {
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6335")]
     pub peer_addr: String,
     /// Peer addresses of a few nodes of the cluster; use the same list on every node
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     pub join: Vec<String>,
     /// Directory with ca.pem, node.pem and node.key, as `raftvec certs` writes it
     #[arg(long, value_name = "DIR")]
@@ -42,13 +42,13 @@ pub struct NodeConfig {
     #[arg(long, value_name = "FILE")]
     pub api_key_file: Option<PathBuf>,
     /// HTTP address that others use to reach this node [default: --http-addr]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise_http_addr: Option<String>,
     /// gRPC address that others use to reach this node [default: --grpc-addr]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise_grpc_addr: Option<String>,
     /// Peer address that others use to reach this node [default: --peer-addr]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise_peer_addr: Option<String>,
     /// Directory on tmpfs for the markers that prove that the disk is current; it must survive a
     /// restart of the process [default: under /dev/shm]
@@ -116,6 +116,15 @@ impl NodeConfig {
             runtime_directory,
         ))
     }
+}
+
+/// Checks only the syntax, because the host of another node need not resolve yet.
+fn parse_address(text: &str) -> anyhow::Result<String> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok()
+    });
+    ensure!(is_valid, "expected HOST:PORT, without a scheme or spaces");
+    Ok(text.to_owned())
 }
 
 fn select_advertised_address(

@@ -23,8 +23,11 @@ pub fn build_probe_routes(cluster: ClusterNode, shutdown_request: CancellationTo
             (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
         }
     };
+    let report_liveness = async || "live\n";
     Router::new()
-        .route("/livez", get(async || "live\n"))
+        .route("/livez", get(report_liveness))
+        // Probes that were written for Qdrant use this path.
+        .route("/healthz", get(report_liveness))
         .route("/readyz", get(report_readiness))
 }
 

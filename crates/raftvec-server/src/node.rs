@@ -72,6 +72,14 @@ pub async fn run_node(
         local_ip: peer_config.local_ip,
         bulk_runtime: bulk_runtime.handle.clone(),
     };
+    if let Some(tls) = &tcp_config.tls {
+        // With another host's certificate, a node could join and send heartbeats, and would be
+        // given replicas although no peer can connect to it.
+        let address = &cluster_config.peer_address;
+        tls.check_address(address).with_context(|| {
+            format!("the certificate in --tls-dir does not cover the peer address {address}")
+        })?;
+    }
     let log_config = config.build_log_config()?;
     let mut shutdown_signal = std::pin::pin!(shutdown_signal);
     let log_store = tokio::select! {

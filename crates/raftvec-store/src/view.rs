@@ -116,9 +116,12 @@ impl View {
             .position(|candidate| candidate == name)
             .ok_or_else(|| {
                 let names: Vec<_> = names.collect();
-                Error::not_found(format!(
-                    "generation {name:?} does not exist; the collection has {names:?}"
-                ))
+                Error::not_found(match name {
+                    "" => format!("there is no unnamed generation; name one of {names:?}"),
+                    _ => {
+                        format!("generation {name:?} does not exist; the collection has {names:?}")
+                    }
+                })
             })
     }
 

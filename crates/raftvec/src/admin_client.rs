@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use raftvec_api::{API_KEY_HEADER, Collection, Node};
 use raftvec_backup::ClusterConnection;
 use raftvec_client::{Client, GrpcConfig};
@@ -21,7 +21,8 @@ const HELP_HEADING: &str = "Connection";
 #[derive(clap::Args)]
 pub struct AdminClient {
     /// HTTP address of any node
-    #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_URL", default_value = "http://127.0.0.1:6333")]
+    #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_URL", value_parser = parse_url,
+        default_value = "http://127.0.0.1:6333")]
     url: Url,
     /// Directory with the cluster's ca.pem, for an https URL
     #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_TLS_DIR", value_name = "DIR")]
@@ -41,7 +42,7 @@ impl AdminClient {
     ) -> anyhow::Result<Value> {
         let mut url = self.url.clone();
         url.path_segments_mut()
-            .map_err(|()| anyhow!("--url {} must start with http:// or https://", self.url))?
+            .expect("an HTTP URL has a path")
             .pop_if_empty()
             .push("raftvec")
             .extend(segments);
@@ -55,7 +56,14 @@ impl AdminClient {
         let response = request
             .send()
             .await
-            .with_context(|| format!("cannot reach --url {}", self.url))?;
+            .map_err(reqwest::Error::without_url)
+            .with_context(|| {
+                format!(
+                    "cannot reach --url {}, which must be the HTTP port of a running node, and use \
+                 https:// exactly if the node has --tls-dir",
+                    self.url
+                )
+            })?;
         let status = response.status();
         let mut body: Value = response
             .json()
@@ -79,11 +87,6 @@ impl AdminClient {
         let certificate = self
             .read_ca_certificate()?
             .map(transport::Certificate::from_pem);
-        ensure!(
-            certificate.is_some() || self.url.scheme() != "https",
-            "--url {} needs --tls-dir",
-            self.url
-        );
         let config = GrpcConfig {
             tls: certificate.map(|certificate| ClientTlsConfig::new().ca_certificate(certificate)),
             api_key: self.api_key_file.as_deref().map(read_api_key).transpose()?,
@@ -102,17 +105,27 @@ impl AdminClient {
     }
 
     fn read_ca_certificate(&self) -> anyhow::Result<Option<String>> {
+        let is_https = self.url.scheme() == "https";
         let Some(directory) = &self.tls_dir else {
+            ensure!(!is_https, "--url {} needs --tls-dir", self.url);
             return Ok(None);
         };
         // The API key would otherwise be sent unencrypted.
         ensure!(
-            self.url.scheme() == "https",
+            is_https,
             "--tls-dir is set, so --url {} must start with https://",
             self.url
         );
         read_credential_file(&directory.join(CA_CERTIFICATE_FILE)).map(Some)
     }
+}
+
+fn parse_url(text: &str) -> anyhow::Result<Url> {
+    ensure!(
+        text.starts_with("http://") || text.starts_with("https://"),
+        "expected http://HOST:PORT or https://HOST:PORT"
+    );
+    Ok(text.parse()?)
 }
 
 /// Returns the collection called `name`.

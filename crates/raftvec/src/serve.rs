@@ -45,12 +45,17 @@ enum LogFormat {
 pub async fn run_serve(options: ServeOptions) -> anyhow::Result<()> {
     start_logging(&options)?;
     if let Some(path) = &options.config {
-        tracing::info!(?path, "read the configuration file");
+        tracing::info!(path = %path.display(), "read the configuration file");
     }
     raise_resource_limits();
     reserve_file_descriptors();
     mimalloc::option_set(mi_option_arena_purge_min_size, MIN_PURGED_KIBIBYTES);
-    run_node(options.node, listen_for_shutdown()?).await
+    let result = run_node(options.node, listen_for_shutdown()?).await;
+    // The caller prints the error as text, which a collector of JSON logs may discard.
+    if let (Err(error), LogFormat::Json) = (&result, options.log_format) {
+        tracing::error!(error = format!("{error:#}"), "node failed");
+    }
+    result
 }
 
 fn start_logging(options: &ServeOptions) -> anyhow::Result<()> {

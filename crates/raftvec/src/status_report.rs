@@ -113,6 +113,9 @@ fn format_replica_table(nodes: &[(&Node, &NodeStatus)]) -> String {
 }
 
 fn format_recovery(progress: &RecoveryProgress) -> String {
+    if progress.total_bytes == 0 {
+        return String::new();
+    }
     let remaining_time = progress
         .estimated_remaining_ms
         .map(|milliseconds| format!(", {} s left", milliseconds.div_ceil(1_000)));

@@ -140,7 +140,7 @@ impl CatalogState {
         let replica_count = self.list_groups_on_node(node_id).count();
         match self.nodes.remove(&node_id) {
             Some(node) if replica_count > 0 => Err(Error::failed_precondition(format!(
-                "node {:?} still holds {replica_count} replicas; drain it first",
+                "node {:?} still holds {replica_count} replicas; drain it, and wait until it holds none",
                 node.name
             ))),
             _ => Ok(()),

@@ -90,7 +90,7 @@ async fn drained_node_is_removed_and_its_id_is_not_reused() {
         .remove_node(request.clone())
         .await
         .unwrap_err();
-    assert!(error.message.contains("drain it first"), "{error}");
+    assert!(error.message.contains("drain it"), "{error}");
 
     cluster.drain_node(1).await;
     cluster

@@ -123,7 +123,7 @@ fn set_socket_options(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)
 }
 
-fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
+pub(super) fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
     ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)
 }

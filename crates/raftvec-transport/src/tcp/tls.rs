@@ -1,12 +1,16 @@
 //! Mutual TLS between nodes.
 
+use std::io;
 use std::sync::Arc;
 
+use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use tokio_rustls::rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::handshake::parse_server_name;
 
 /// Why certificates or a key cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +33,8 @@ pub enum TlsError {
 pub struct PeerTls {
     pub(super) connector: TlsConnector,
     pub(super) acceptor: TlsAcceptor,
+    /// Is not empty, and starts with the node's certificate.
+    chain: Arc<[CertificateDer<'static>]>,
 }
 
 impl PeerTls {
@@ -55,11 +61,20 @@ impl PeerTls {
         let server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.build()?)
-            .with_single_cert(chain, key)?;
+            .with_single_cert(chain.clone(), key)?;
         Ok(Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
+            chain: chain.into(),
         })
+    }
+
+    /// Checks that the node's certificate names the host of `address`, as its peers will.
+    pub fn check_address(&self, address: &str) -> io::Result<()> {
+        let server_name = parse_server_name(address)?;
+        ParsedCertificate::try_from(&self.chain[0])
+            .and_then(|certificate| verify_server_name(&certificate, &server_name))
+            .map_err(io::Error::other)
     }
 }
 

@@ -51,6 +51,8 @@ async fn cluster_is_initialized_inspected_and_shrunk() -> Result<()> {
         "{metrics}"
     );
 
+    let address = cluster.nodes[1].http_address;
+    assert_command_fails(&format!("cluster status --url {address}"), "http://HOST").await;
     assert_command_fails(&format!("cluster drain n9 --url {url}"), "n9").await;
     assert_command_fails(&format!("cluster remove n1 --url {url}"), "drain").await;
     assert_command_fails(

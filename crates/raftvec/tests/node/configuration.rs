@@ -64,6 +64,11 @@ async fn mistake_in_the_file_is_named() -> Result<()> {
         ),
         ("log-format = 'xml'", "possible values: text, json"),
         ("rack = ['a', 'b']", "expected a string or an integer"),
+        ("join = ['127.0.0.1']", "expected HOST:PORT"),
+        (
+            "advertise-http-addr = 'https://127.0.0.1:1'",
+            "expected HOST:PORT",
+        ),
         ("\nname = n1", "line 2"),
         ("name = 'n1'", "--data-dir"),
     ] {
@@ -72,4 +77,10 @@ async fn mistake_in_the_file_is_named() -> Result<()> {
         assert_command_fails(&command, expected_text).await;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn json_log_has_the_reason_for_an_exit() {
+    let command = "serve --name n1 --data-dir absent --log-format json --tls-dir absent";
+    assert_command_fails(command, r#""message":"node failed","error":"cannot read"#).await;
 }

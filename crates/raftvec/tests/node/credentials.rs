@@ -52,6 +52,19 @@ async fn node_refuses_other_addresses_without_both_credentials() -> Result<()> {
 }
 
 #[tokio::test]
+async fn node_refuses_the_certificate_of_another_host() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().display();
+    run_command(&format!("certs --output-dir {path} 127.0.0.2")).await?;
+    let command = format!(
+        "serve --name n1 --data-dir {path}/data --tls-dir {path}/127.0.0.2 \
+         --http-addr 127.0.0.1:0 --grpc-addr 127.0.0.1:0 --peer-addr 127.0.0.1:0"
+    );
+    assert_command_fails(&command, "does not cover the peer address 127.0.0.1:0").await;
+    Ok(())
+}
+
+#[tokio::test]
 async fn certs_command_adds_hosts_and_keeps_secrets() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let command = format!("certs --output-dir {}", directory.path().display());
@@ -105,6 +118,9 @@ async fn every_port_requires_its_credentials() -> Result<()> {
     })
     .await?;
     assert_command_fails(&init_command, "api-key header is missing").await;
+    assert_command_fails(&format!("cluster status --url {url}"), "needs --tls-dir").await;
+    let plain_command = format!("cluster status --url http://{}", node.http_address);
+    assert_command_fails(&plain_command, "https:// exactly if the node has --tls-dir").await;
 
     let ca_certificate = fs::read(directory.join("ca.pem"))?;
     let http = reqwest::Client::builder()
@@ -132,6 +148,8 @@ async fn every_port_requires_its_credentials() -> Result<()> {
         ),
         (http.get(format!("{url}/metrics")), StatusCode::UNAUTHORIZED),
         (http.get(format!("{url}/livez")), StatusCode::OK),
+        (http.get(format!("{url}/healthz")), StatusCode::OK),
+        (http.get(format!("{url}/dashboard/")), StatusCode::OK),
     ] {
         assert_eq!(request.send().await?.status(), expected);
     }
