@@ -49,6 +49,7 @@ class Example:
 
 EXAMPLES = [
     Example(None, "GET", "/livez"),
+    Example(None, "GET", "/healthz"),
     Example(None, "GET", "/readyz"),
     Example(ANY_KEY, "GET", "/"),
     Example(ADMIN, "PUT", C, {"vectors": PARAMETERS, "sharding_method": "custom"}),

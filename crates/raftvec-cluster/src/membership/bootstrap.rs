@@ -149,8 +149,8 @@ impl Discovery {
             Err(_) if !is_seed => return Ok(()),
             Err(error) => {
                 return Err(Error::unavailable(format!(
-                    "every join address must answer, because any of them may hold an existing \
-                     cluster; {}",
+                    "every join address must answer as a node's peer port, because any of them may \
+                     hold an existing cluster; {}",
                     error.message
                 )));
             }
