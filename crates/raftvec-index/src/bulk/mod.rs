@@ -23,7 +23,8 @@ const MIN_BATCH_SIZE: usize = 512;
 const MAX_BATCH_SIZE: usize = 16_384;
 /// Limits the memory of the candidates.
 const MAX_PREPARED_COUNT: usize = 1 << 17;
-/// Partitioning a slot costs at most this fraction of what the partition saves per linked row.
+/// A partition costs time for every slot. It is therefore built only for a backlog of one row per
+/// this many slots, which the rows of a short downtime do not reach.
 const SLOTS_PER_BACKLOG_ROW: usize = 4;
 
 /// Locked before the table's state.
@@ -37,6 +38,7 @@ struct BulkState {
     searched_count: usize,
 }
 
+/// Lasts from the start of a large backlog until many rows have been linked without one.
 struct Session {
     partition: Arc<Partition>,
     /// Slots that have left the link queue and are not in `partition`.

@@ -11,6 +11,7 @@ const LINK_BEAM_WIDTH: usize = 64;
 const ANCHOR_BEAM_WIDTH: usize = 16;
 /// Finds the neighbors that are outside the clusters from which the hints come.
 const HINT_BEAM_WIDTH: usize = 40;
+/// More than the beam, because the search may order its nodes by imprecise distances.
 const HINT_CANDIDATE_COUNT: usize = 68;
 const MIN_HINT_COUNT: usize = 16;
 /// With fewer, a node may be the only way into its cluster, and a search must find its anchor.
