@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use raftvec_api::Filter;
 use raftvec_api::generation_change::Kind::{Activate, Add};
-use raftvec_harness::OpenLoop;
+use raftvec_harness::{OpenLoop, wait_until};
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -107,10 +107,17 @@ async fn overwrites_do_not_accumulate_in_snapshots() -> Result<()> {
         );
         snapshot_sizes.push(snapshot_bytes);
     }
-    assert!(
-        snapshot_sizes[1] < 2 * snapshot_sizes[0],
-        "{snapshot_sizes:?}"
-    );
+    // The sweep and the migration that shrink the index can finish after linking does.
+    wait_until(TIMEOUT, || async {
+        fixture.trim_logs().await?;
+        let snapshot_bytes = fixture.get_snapshot_bytes(0);
+        ensure!(
+            snapshot_bytes < 2 * snapshot_sizes[0],
+            "{snapshot_bytes} bytes after {snapshot_sizes:?}"
+        );
+        Ok(())
+    })
+    .await?;
     record.check_replicas(&fixture).await
 }
 
