@@ -147,11 +147,12 @@ impl Benchmark {
             "calibration on queries: {:.1} CPU-s",
             self.finish_maintenance()
         );
+        self.measure_foreign_minority();
+        self.measure_self_search();
+        // These come last, so that the next calibration samples ordinary queries.
         for _ in 0..3 {
             self.measure_search("no filter", 20_000, 10, None);
         }
-        self.measure_foreign_minority();
-        self.measure_self_search();
         println!("{:?}", self.index.get_statistics());
     }
 

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::Coverage;
 use crate::workload::Workload;
 
 /// The values of k that are measured. Others are interpolated.
@@ -29,8 +30,6 @@ const MARGIN_NOISE_RATIO: f32 = 1.08;
 const MAX_MARGIN_RATIO: f32 = 1.3;
 /// A fixed width has the recall of a margin if it is this multiple of the margin's `hard_width`.
 const FIXED_WIDTH_FACTOR: f32 = 1.5;
-/// A query whose nearest distance exceeds this multiple of every `covered_distance` scans.
-const MAX_NEAREST_DISTANCE_RATIO: f32 = 2.0;
 /// A beam's width grows about with this power of its margin.
 pub(crate) const WIDTH_EXPONENT: i32 = 3;
 
@@ -78,8 +77,7 @@ pub(crate) struct Calibration {
     pub efforts: [Option<SearchEffort>; CALIBRATED_KS.len()],
     /// The lowest mean recall among `efforts`.
     pub recall: f32,
-    /// See [`find_covered_distance`](crate::recall_curve::find_covered_distance).
-    pub covered_distance: f32,
+    pub coverage: Coverage,
     /// The table's node count when the measurement started.
     pub node_count: u64,
     /// The table's `change_count` when the measurement started.
@@ -157,12 +155,29 @@ impl Calibrations {
         get_sample_size(stored.map_or(0, |calibration| calibration.node_count as usize))
     }
 
-    /// Returns whether the measured recall says anything about a query with `nearest_distance`.
-    pub fn covers_nearest_distance(&self, nearest_distance: f32) -> bool {
-        let mut calibrations = self.stored_rows.iter().chain(&self.sampled_queries);
-        calibrations.any(|calibration| {
-            nearest_distance <= MAX_NEAREST_DISTANCE_RATIO * calibration.covered_distance
-        })
+    /// Returns the effort for a query whose nearest rows are at `distance`. It is at least that of
+    /// `get_effort`, and `None` if no calibration describes such a query.
+    pub fn get_effort_at(
+        &self,
+        distance: f32,
+        k: usize,
+        change_count: u64,
+    ) -> Option<SearchEffort> {
+        let effort = self.get_effort(k, change_count)?;
+        let mut sampled = self.sampled_queries.iter();
+        if sampled.any(|calibration| calibration.coverage.contains_distance(distance)) {
+            return Some(effort);
+        }
+        let calibration = self.stored_rows.as_ref()?;
+        let stored = calibration.get_effort(k, change_count)?;
+        calibration
+            .coverage
+            .is_nearby(distance)
+            .then(|| SearchEffort {
+                min_width: effort.min_width,
+                hard_width: stored.hard_width.max(effort.min_width),
+                ..stored.scale_margin((effort.margin / stored.margin).max(1.0))
+            })
     }
 
     pub fn has_measured_queries(&self) -> bool {

@@ -11,6 +11,7 @@ mod chunk_pool;
 mod collector;
 mod column;
 mod context;
+mod coverage;
 mod dense;
 mod file;
 mod filter;

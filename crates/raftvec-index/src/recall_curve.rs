@@ -1,6 +1,7 @@
 //! Chooses the least sufficient search effort from the measured recall of sampled queries.
 
 use crate::calibration::{SearchEffort, WIDTH_EXPONENT};
+use crate::coverage::Coverage;
 use crate::graph::get_min_beam_width;
 
 /// The lower confidence bound of the mean recall must reach this. The promise is 0.95.
@@ -16,10 +17,6 @@ const MAX_HARD_WIDTH_RATIO: f32 = 3.0;
 /// The range of margins that are considered. Data of low intrinsic dimension has the greatest.
 const MARGIN_RANGE: (f32, f32) = (1e-3, 1e3);
 const BISECTION_COUNT: usize = 12;
-/// The queries are divided into this many groups by their nearest distance.
-const DISTANCE_GROUP_COUNT: usize = 32;
-/// Below the target, because a group is small and the farthest ones are the hardest.
-const MIN_GROUP_RECALL: f32 = 0.9;
 
 /// One query's result for one k at one beam width.
 #[derive(Clone, Copy)]
@@ -91,20 +88,12 @@ pub(crate) fn choose_effort(
     sufficient.filter(|(effort, _)| effort.mean_width <= max_width as f32)
 }
 
-/// Returns the nearest distance up to which enough queries have good recall with `margin`. A few
-/// outliers do not raise it, nor do distant queries that fail.
-pub(crate) fn find_covered_distance(curves: &[RecallCurve], k: usize, margin: f32) -> f32 {
-    let mut results = Vec::from_iter(curves.iter().filter_map(|curve| {
+/// Returns the distances at which queries have good recall with `margin`.
+pub(crate) fn measure_coverage(curves: &[RecallCurve], k: usize, margin: f32) -> Coverage {
+    Coverage::new(Vec::from_iter(curves.iter().filter_map(|curve| {
         let (_, recall) = curve.replay_search(margin, get_min_beam_width(k) as f32)?;
         Some((curve.0.last()?.nearest_distance, recall))
-    }));
-    results.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-    let mut groups = results.chunks(results.len() / DISTANCE_GROUP_COUNT + 1);
-    let group = groups.find(|group| {
-        let recall_sum: f32 = group.iter().map(|(_, recall)| recall).sum();
-        recall_sum >= MIN_GROUP_RECALL * group.len() as f32
-    });
-    group.map_or(0.0, |group| group[group.len() - 1].0)
+    })))
 }
 
 /// Queries whose nearest rows are all copies of one vector have no margin, and do not count.

@@ -126,19 +126,27 @@ impl<R: RowSource> TableSearch<'_, R> {
         candidate_scan.map_or(self.counters.linked_count as usize, |scan| scan.cost)
     }
 
-    /// Returns the effort for the nearest `rank` nodes, unless a scan is cheaper.
-    fn find_effort(&self, rank: usize) -> Option<SearchEffort> {
+    /// Returns the effort for the nearest `rank` nodes, unless the query should scan. `distance`
+    /// is that of the nearest rows, if it is known.
+    fn find_effort(&self, rank: usize, distance: Option<f32>) -> Option<SearchEffort> {
         let context = &*self.table.context;
         let mut cost_model = context.cost_model;
         if !self.report.is_filtered || self.filter.candidate_scan.is_some() {
             cost_model = cost_model.without_filter();
         }
-        let effort = self
-            .calibrations
-            .get_effort(rank, self.counters.change_count)?;
-        let effort = effort.scale_margin(f32::from_bits(
-            context.effort_factor.load(Ordering::Relaxed),
-        ));
+        let change_count = self.counters.change_count;
+        let effort = match distance {
+            Some(distance) => self
+                .calibrations
+                .get_effort_at(distance, rank, change_count)?,
+            None => self.calibrations.get_effort(rank, change_count)?,
+        };
+        let factor = f32::from_bits(context.effort_factor.load(Ordering::Relaxed));
+        // A lower `hard_width` would be reached by beams at their minimum, and look like a shift.
+        let effort = SearchEffort {
+            margin: effort.margin * factor,
+            ..effort.scale_margin(factor.max(1.0))
+        };
         cost_model
             .is_graph_cheaper(effort.mean_width, self.get_scan_cost(), rank)
             .then_some(effort)
@@ -147,30 +155,41 @@ impl<R: RowSource> TableSearch<'_, R> {
     /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper or the query is
     /// much farther from the rows than the calibrated ones.
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
-        let (effort, cost_model) = (self.find_effort(rank)?, self.table.context.cost_model);
-        let max_width = 2 * cost_model.get_break_even_width(self.get_scan_cost());
-        let mut is_complete = search.expand_margin(rank, effort, max_width);
+        let initial_effort = self.find_effort(rank, None)?;
+        // A query that ends in a scan is hard.
+        self.report.is_hard = Some(true);
+        self.apply_effort(search, rank, initial_effort)?;
+        let effort = self.find_effort(rank, Some(search.compute_nearest_distance()))?;
+        if effort.margin > initial_effort.margin {
+            self.apply_effort(search, rank, effort)?;
+        }
         self.report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
         let is_shifted = self.table.workload.is_shifted(self.report.is_filtered);
         let is_unusual = search.get_width() as f32 > UNUSUAL_WIDTH_RATIO * effort.hard_width
             && search.can_sample_regions(self.counters.slot_count);
-        if is_complete && (is_shifted || is_unusual) {
+        if is_shifted || is_unusual {
             search.explore_other_regions(self.counters.slot_count);
             let factor = if is_shifted {
                 SHIFTED_MARGIN_FACTOR
             } else {
                 1.0
             };
-            is_complete = search.expand_margin(rank, effort.scale_margin(factor), max_width);
+            self.apply_effort(search, rank, effort.scale_margin(factor))?;
         }
+        Some(())
+    }
+
+    /// Returns `None` if the beam becomes much more expensive than a scan.
+    fn apply_effort(
+        &mut self,
+        search: &mut BeamSearch,
+        rank: usize,
+        effort: SearchEffort,
+    ) -> Option<()> {
+        let cost_model = self.table.context.cost_model;
+        let max_width = 2 * cost_model.get_break_even_width(self.get_scan_cost());
+        let is_complete = search.expand_margin(rank, effort, max_width);
         self.report.cost = search.get_width() * cost_model.expansion_cost;
-        if is_complete
-            && !self
-                .calibrations
-                .covers_nearest_distance(search.compute_nearest_distance())
-        {
-            (is_complete, self.report.is_hard) = (false, Some(true));
-        }
         is_complete.then_some(())
     }
 
@@ -196,7 +215,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             .map_or(0, |scan| scan.rows_per_candidate);
         if rows_per_match > 1 {
             // The matches may be near the query, so a first beam is tried if it costs little.
-            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
+            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO), None)?;
         }
         let mut search = BeamSearch::new(self.graph, self.query, None);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;
@@ -216,7 +235,7 @@ impl<R: RowSource> TableSearch<'_, R> {
                 Ok(actual_rank) => actual_rank,
                 Err(match_count) => {
                     let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
-                    self.find_effort(expected_rank)?;
+                    self.find_effort(expected_rank, None)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
                 }
             };

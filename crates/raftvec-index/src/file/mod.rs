@@ -32,7 +32,7 @@ use crate::calibration::Calibrations;
 use crate::workload::ShiftScores;
 
 /// The root and every file start with a magic and the format version (little-endian u32).
-const SIGNATURE: &[u8] = b"RVIX\x05\x00\x00\x00";
+const SIGNATURE: &[u8] = b"RVIX\x06\x00\x00\x00";
 
 const _: () = assert!(
     cfg!(target_endian = "little"),

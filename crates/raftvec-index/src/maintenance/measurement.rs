@@ -12,7 +12,7 @@ use crate::calibration::{CALIBRATED_KS, Calibration, QuerySource, get_sample_siz
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::query::EncodedQuery;
-use crate::recall_curve::{Observation, RecallCurve, choose_effort, find_covered_distance};
+use crate::recall_curve::{Observation, RecallCurve, choose_effort, measure_coverage};
 use crate::search::rerank_rows;
 use crate::shared_scan::SharedScan;
 use crate::table::Table;
@@ -226,9 +226,9 @@ impl Measurement {
             choose_effort(&self.curves[index], CALIBRATED_KS[index], self.max_width)
         });
         // The measurement at k = 10 has all queries, and less noise than that at k = 1.
-        let covered_distance = [1, 0, 2, 3].into_iter().find_map(|index| {
+        let coverage = [1, 0, 2, 3].into_iter().find_map(|index| {
             let (effort, _) = results[index]?;
-            Some(find_covered_distance(
+            Some(measure_coverage(
                 &self.curves[index],
                 CALIBRATED_KS[index],
                 effort.margin,
@@ -238,7 +238,7 @@ impl Measurement {
         Calibration {
             recall: recalls.fold(1.0, f32::min),
             efforts: results.map(|result| result.map(|(effort, _)| effort)),
-            covered_distance: covered_distance.unwrap_or_default(),
+            coverage: coverage.unwrap_or_default(),
             node_count: self.node_count as u64,
             change_count: self.change_count,
         }

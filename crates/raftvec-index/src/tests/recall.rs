@@ -216,6 +216,15 @@ fn recall_holds_for_queries_between_two_separated_clusters() {
             assert_minority_recall(&fixture, &midpoints, &ordinary, k);
             fixture.assert_recall(&midpoints, k, None);
         }
+        // Queries that are far from all clusters need a smaller margin than the midpoints.
+        let fixture = fixture.reload();
+        for query in map_components(generator.sample_gaussian(200), |_, value| {
+            2.0 * separation * value
+        }) {
+            fixture.search(&query, 10, None);
+        }
+        fixture.finish_maintenance();
+        fixture.assert_recall(&midpoints, 10, None);
     }
 }
 
