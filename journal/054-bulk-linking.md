@@ -61,6 +61,22 @@ not reproduced here. Its pruning, number of passes or entry points may have diff
 At 400,000 x 768-d, two simultaneous runs took 368 µs per row for 424 distances with the old search
 alone, and 171 µs for 406 with 16 clusters and a beam of 24.
 
+## On a cluster
+
+`raftvec-bench ingest`, one valid run each; the first row is the load of a `churn` run. Three nodes and the
+load generator share the 8 cores, and the CPU time is that of a whole node.
+
+| Shard | Until indexed | CPU-µs per row and replica | Single upserts/s |
+|---|---|---|---|
+| 3 M x 128-d | 146 s | 125 | |
+| 3 M x 128-d, 188 tenants | 104 s | 87 | 9,400 |
+| 1 M x 128-d | 43 s | 107 | 11,500 |
+| 400,000 x 768-d | 50 s | 304 | 6,500 |
+
+The first row's CPU time corresponds to 94 s on four cores per node, which misses the aim of 60 s.
+Linking and sweeping a single upsert takes about 140 µs, which limits four cores to 28,000 per second
+before any cost of the request.
+
 ## Wrong guesses
 
 - **35 µs per row.** That came from the kernel's peak of one pair per cycle and about 30,000 pairs.
