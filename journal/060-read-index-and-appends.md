@@ -57,3 +57,18 @@ The first version sent early behind any request. A simulated transfer test then 
 8,000 writes, probably because sequential writes commit sooner; we did not confirm that. The final
 version sends early only behind a request with entries, since only those wait for an fsync. We also
 expected the follower to answer during its fsync, but a test showed that the read still waits for it.
+
+## Write overload
+
+The write test of 019, repeated once at full size. The sustainable rate was 94 batches/s, and no
+acknowledged write was lost. Linking changed too, so the gain cannot be assigned to the request path.
+
+| Protocol, slow disk | Goodput /s | Share of the sustainable rate | In 019 |
+|---|---|---|---|
+| gRPC, follower (includes filling the backlog) | 97 | 103% | 100% |
+| HTTP, follower | 68 | 72% | 61% |
+| gRPC, leader | 92 | 97% | 66% |
+| HTTP, leader | 62 | 66% | 48% |
+
+HTTP probably loses the rest to parsing the JSON of requests that are then refused. That was not
+profiled.
