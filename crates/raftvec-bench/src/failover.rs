@@ -12,8 +12,6 @@ use crate::options::CommonOptions;
 use crate::search::send_query;
 use crate::testbed::{Scenario, Testbed};
 
-/// The query rate as a fraction of what two replicas can answer.
-const LOAD_FRACTION: f64 = 0.7;
 /// A slow node alternates between these two durations, so it runs a fifth of the time.
 const SLOW_PAUSE_DURATION: Duration = Duration::from_millis(80);
 const SLOW_RUN_DURATION: Duration = Duration::from_millis(20);
@@ -25,6 +23,9 @@ pub struct Failover {
     /// Queries in flight while the capacity of two replicas is measured
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
+    /// The query rate, as a percentage of that capacity
+    #[arg(long, default_value_t = 70, value_parser = clap::value_parser!(u8).range(1..=100))]
+    load_percent: u8,
     /// Upserts and deletes per second
     #[arg(long, default_value_t = 4_000)]
     write_rate: u32,
@@ -66,8 +67,9 @@ impl Scenario for Failover {
     }
 
     async fn measure_figures(&self, testbed: &mut Testbed<'_>) -> Result<FailoverFigures> {
+        let load_fraction = f64::from(self.load_percent) / 100.0;
         let rates = LoadRates {
-            queries_per_s: (self.measure_capacity(testbed).await? * LOAD_FRACTION) as u32,
+            queries_per_s: (self.measure_capacity(testbed).await? * load_fraction) as u32,
             operations_per_s: self.write_rate,
         };
         let killed = measure_fault(testbed, Fault::KilledLeader, rates).await?;
