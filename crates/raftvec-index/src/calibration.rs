@@ -30,6 +30,11 @@ const MARGIN_NOISE_RATIO: f32 = 1.08;
 const MAX_MARGIN_RATIO: f32 = 1.3;
 /// A fixed width has the recall of a margin if it is this multiple of the margin's `hard_width`.
 const FIXED_WIDTH_FACTOR: f32 = 1.5;
+/// The stored rows' calibration applies up to this [`Coverage::compute_distance_ratio`].
+const MAX_DISTANCE_RATIO: f32 = 2.0;
+/// The greatest increase of the margin for a query that is farther from the rows than they are from
+/// each other.
+const MAX_DISTANT_MARGIN_FACTOR: f32 = 1.5;
 /// A beam's width grows about with this power of its margin.
 pub(crate) const WIDTH_EXPONENT: i32 = 3;
 
@@ -165,19 +170,29 @@ impl Calibrations {
     ) -> Option<SearchEffort> {
         let effort = self.get_effort(k, change_count)?;
         let mut sampled = self.sampled_queries.iter();
-        if sampled.any(|calibration| calibration.coverage.contains_distance(distance)) {
-            return Some(effort);
-        }
+        let is_measured =
+            sampled.any(|calibration| calibration.coverage.contains_distance(distance));
         let calibration = self.stored_rows.as_ref()?;
+        let distance_ratio = calibration.coverage.compute_distance_ratio(distance);
+        // Easy and hard queries can have the same distance, so sampled queries never justify less
+        // than the stored rows' effort, and where that does not apply they get a reserve.
+        if distance_ratio > MAX_DISTANCE_RATIO {
+            return is_measured.then(|| effort.scale_margin(MAX_DISTANT_MARGIN_FACTOR));
+        }
         let stored = calibration.get_effort(k, change_count)?;
-        calibration
-            .coverage
-            .is_nearby(distance)
-            .then(|| SearchEffort {
-                min_width: effort.min_width,
-                hard_width: stored.hard_width.max(effort.min_width),
-                ..stored.scale_margin((effort.margin / stored.margin).max(1.0))
-            })
+        let min_factor = if is_measured {
+            MARGIN_NOISE_RATIO.recip()
+        } else {
+            // It is 1 for the farthest ordinary queries, whose beams are the widest already.
+            (MAX_DISTANT_MARGIN_FACTOR + distance_ratio - MAX_DISTANCE_RATIO).max(1.0)
+        };
+        let calibrated_factor = effort.margin / stored.margin;
+        let hard_width = stored.scale_margin(calibrated_factor.max(1.0)).hard_width;
+        Some(SearchEffort {
+            min_width: effort.min_width,
+            hard_width: hard_width.min(effort.hard_width).max(effort.min_width),
+            ..stored.scale_margin(calibrated_factor.max(min_factor))
+        })
     }
 
     pub fn has_measured_queries(&self) -> bool {

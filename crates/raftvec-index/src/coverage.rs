@@ -13,8 +13,6 @@ const GROUP_COUNT: usize = 20;
 const MIN_GROUP_RECALL: f32 = 0.92;
 /// Nothing is known about the distances between two consecutive ones that differ by this factor.
 const MIN_GAP_RATIO: f32 = 1.15;
-/// The greatest ratio of a nearby distance to `max_common_distance`.
-const MAX_NEARBY_RATIO: f32 = 2.0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Coverage {
@@ -47,9 +45,9 @@ impl Coverage {
         self.ranges.iter().any(|range| range.contains(&distance))
     }
 
-    /// Returns whether `distance` is not far beyond those of the queries with good recall.
-    pub fn is_nearby(&self, distance: f32) -> bool {
-        distance <= MAX_NEARBY_RATIO * self.max_common_distance
+    /// Returns how many times `distance` exceeds nearly all of those with good recall, at least 1.
+    pub fn compute_distance_ratio(&self, distance: f32) -> f32 {
+        (distance / self.max_common_distance).max(1.0)
     }
 }
 
@@ -75,6 +73,6 @@ mod tests {
         let actual =
             [1.5, 5.0, 10.2, 20.3, 100.0].map(|distance| coverage.contains_distance(distance));
         assert_eq!(actual, [true, false, false, true, false]);
-        assert!(coverage.is_nearby(30.0) && !coverage.is_nearby(100.0));
+        assert_eq!(coverage.compute_distance_ratio(100.0).round(), 5.0);
     }
 }
