@@ -17,7 +17,7 @@ pub(crate) enum RecoveryMethod {
 }
 
 /// The speeds that the leader has measured on its own replica.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct RecoveryRates {
     /// The throughput of storing received entries or files.
     pub bytes_per_second: f64,

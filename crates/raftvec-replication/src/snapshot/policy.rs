@@ -121,7 +121,7 @@ pub(super) fn stagger_budget(budget: Duration, rank: u32, voter_count: usize) ->
 }
 
 /// The inputs of the decision to keep the entries that one follower lacks.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct PinConditions {
     pub missing_bytes: u64,
     /// The time since the follower's last response.

@@ -236,8 +236,15 @@ impl Instance {
                 missing_file_bytes: history.estimate_missing_bytes(files, pin.next_index),
                 rates: history.get_recovery_rates(),
             };
-            pin.next_index >= self.log.get_first_index()
-                && conditions.should_keep_log(&self.group.host.config)
+            let should_keep_log = conditions.should_keep_log(&self.group.host.config);
+            if !should_keep_log {
+                tracing::info!(
+                    next_index = pin.next_index,
+                    ?conditions,
+                    "an absent follower will need a snapshot"
+                );
+            }
+            should_keep_log && pin.next_index >= self.log.get_first_index()
         });
         valid_pins
             .map(|pin| pin.next_index)
