@@ -82,3 +82,16 @@ needed the override.
 A voter change is now reported as complete only when a majority of the new voters have synced the
 commit position. `removed_voter_is_not_awaited_after_the_leader_loses_its_disk` is the regression
 test. One failure in the first 45,000 seeds shows that 10,000 clean seeds do not exhaust this simulator.
+
+## Seed 721809: nobody saves the snapshot that a damaged replica needs
+
+One of 30,000 seeds at `eb0c696` ended without a leader. Nothing was lost. Node 1 had an empty disk.
+Node 2 had the longest log, trimmed to index 2, and its only manifest was damaged. Node 3 had applied
+index 2 but had never saved a snapshot. So node 2 could neither load a state nor discard its log,
+and the others waited for that log. Node 3 held exactly what was missing, but without a leader it got
+no further entries and had no reason to save.
+
+A replica that must wait in this state now asks its peers to save a snapshot. Serving log entries from
+a follower was the alternative, but needs a second transfer path. The request only sets a flag, because
+a save of a large shard would outlast the call. One case remains for the operator override: the peer
+holds the entries but never learned that they are committed.

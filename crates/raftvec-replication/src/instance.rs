@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
@@ -37,6 +38,8 @@ pub(crate) struct Instance {
     pub leader_first_index: watch::Sender<Option<u64>>,
     /// The newest request of a leader to install a snapshot.
     pub snapshot_offer: watch::Sender<Option<SnapshotOffer>>,
+    /// The log index that a damaged peer needs a snapshot to reach.
+    pub requested_snapshot_index: AtomicU64,
     /// Locked while a snapshot is saved or the log is trimmed.
     pub save_history: tokio::sync::Mutex<SaveHistory>,
 }
@@ -77,6 +80,7 @@ impl Instance {
             read_rounds: ReadRounds::default(),
             leader_first_index: watch::Sender::new(None),
             snapshot_offer: watch::Sender::new(None),
+            requested_snapshot_index: AtomicU64::new(0),
             save_history: tokio::sync::Mutex::default(),
         })
     }

@@ -4,6 +4,7 @@
 //! stays as a fallback, unless the disk is full.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
@@ -45,7 +46,10 @@ impl Instance {
             if self.snapshot_offer.borrow().is_some() {
                 continue;
             }
-            if !conditions.should_save() {
+            let requested_index = self.requested_snapshot_index.load(Ordering::Relaxed);
+            let is_requested = self.applier.get_snapshot_index() < requested_index
+                && requested_index <= applied_index;
+            if !is_requested && !conditions.should_save() {
                 self.release_large_fallback(&conditions).await;
                 continue;
             }

@@ -104,6 +104,25 @@ async fn replica_rebuilds_when_no_peer_has_a_snapshot_to_repair_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_intact_replica_saves_the_snapshot_that_a_damaged_one_needs() {
+    let mut cluster = Cluster::start().await;
+    let [damaged, wiped, intact] = cluster.get_roles().await;
+    for _ in 0..2 {
+        cluster.write_commands(15).await;
+        cluster.get_replica(damaged).save_snapshot().await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.get_status(intact).snapshots_saved, 0);
+    cluster.kill_node(damaged).await;
+    cluster.wipe_node(wiped).await;
+    cluster.nodes.get_mut(&damaged).unwrap().file_system = SimulatedFileSystem::new(0);
+    cluster.start_node(damaged);
+    cluster.start_node(wiped);
+    assert_repaired(&cluster, damaged, "no snapshot manifest").await;
+    assert_eq!(cluster.get_status(intact).snapshots_saved, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_log_is_recovered_on_top_of_the_local_snapshot() {
     let mut cluster = start_with_snapshots(3).await;
     cluster.kill_node(1).await;
