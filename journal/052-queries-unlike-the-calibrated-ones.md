@@ -36,13 +36,25 @@ recall. Any other query uses the margin of the stored rows, or scans if it is fa
 The sampled starts cost 9% at 3 M rows and 13% on text embeddings, for no gain in recall there. They
 are now skipped where the sample is too small to hit another cluster.
 
+## The last failures
+
+Three of the audit's eleven data sets still had 13 of their 480 means between 0.90 and 0.95, all for
+midpoints. Easy and hard queries can have the same distance. So sampled queries no longer lower the
+margin within twice the distance of the stored rows, and beyond that their margin is multiplied by 1.5.
+All eleven sets now pass, and the lowest mean is 0.976.
+
+A first version also raised the margin with the square of the distance. That slowed ordinary queries at
+3 M rows by half, because the farthest of them already have the widest beams. The margin now grows only
+from 1.5 times the distance. Three simultaneous pairs of runs gave 15,700, 16,400 and 17,000 queries per
+second with the change, and 17,800, 17,400 and 15,300 without. Journal 050 compares the code before it.
+
 ## Limits
 
-- Three of the audit's eleven data sets still fail for midpoints: 13 of their 480 means are between 0.90
-  and 0.95. The likely cause is that a group of distances counts as covered from a recall of 0.92,
-  measured without filters. A higher limit would send ordinary hard queries to wider searches or scans.
-- One query in ten from topics that no row has gets 0.894 at 3 M rows and 0.853 at 700,000. Journal
+- A workload whose queries are all far from the rows now costs more than its calibration requires. I
+  did not measure how much.
+- Before the last change, one query in ten from topics that no row has got 0.894 at 3 M rows and 0.853 at 700,000. Journal
   013 had 0.915 at 300,000, so this is probably worse than before. The tenant's mean holds.
   By the counts in journal 049, 0.95 for them would cost all queries about 30% more.
 - A search for a row's own vector missed 34 of 300,000 rows in a fresh graph, against 248 in journal
-  028. That includes the changes to linking.
+  028. That includes the changes to linking. After 700,000 replacements of 700,000 rows, it missed
+  0.10%.
