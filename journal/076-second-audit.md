@@ -40,6 +40,10 @@ The 48 recoveries on the last three builds passed. Mean recall was 0.977 to 0.98
 queries was 0.957. The API key run, and the override, deleted collection and bad input cases of journal
 021, passed on all four builds.
 
+The four recall sets of journal 021 passed on eb0c696. On 3661f71 **the Gaussian set failed**, with 0.945
+for one mean of 20 queries. That sample is too small for the narrower margin: 4,000 queries on new data
+of the same kind gave 0.965, and 28 of their 200 groups of 20 were under 0.95.
+
 Three reads on 326522a got 404, and their bodies were not kept. They probably named a generation that
 had just been added or dropped. That did not recur once the bodies were logged, so it is unconfirmed.
 
