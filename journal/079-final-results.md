@@ -9,7 +9,7 @@ Search with one tenant was repeated on it, and its cost did not change beyond th
 | Target | Outcome | Attempts and causes |
 |---|---|---|
 | Warm `restart`, 10x | Met in five of six pairs. The other fetched a snapshot. | 033, 041 |
-| `empty-disk`, 15x or 1.3x of the disk's limit | 15x only on a fresh collection. The disk's rate varied too much to show the 1.3x; the download alone matches plain synced writes. | 044, 045 |
+| `empty-disk`, 15x or 1.3x of the disk's limit | 15x in three of six pairs. The disk's rate varied too much to show the 1.3x; the download alone matches plain synced writes. | 044, 045 |
 | `backlog`, 50x, and 40 M within 1.5x of `empty-disk` | Met under load. | 044, 053 |
 | Replay at 1 M operations/s | Missed: 580,000 to 780,000. | 040 |
 | Full speed within 5 s or 3x | Met under load, except in some cold restarts. Several idle runs miss it. | 041, 053 |
