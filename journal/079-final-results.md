@@ -325,3 +325,17 @@ Qdrant does not report transferred bytes.
 | raftvec | backlog | 2.62, 4.0, 2.1, 12 | 0.976 |  |
 | raftvec | restart | 0.75, 2.2, 0.0, 12; 1.27, 3.4, 0.0, 6 | 0.965 |  |
 | raftvec | empty-disk | 4.03, 5.5, 3.3, 14 | 0.973 |  |
+
+### B, one tenant against `baseline`
+
+The series reached its time limit before the third raftvec run. Every run is valid. The host delayed
+the first raftvec run's cores by 107 s in all, and the others by under 8 s. We do not know why search and
+the bulk load are slower here than on machine A; the bulk load shows no clear gain over `baseline`.
+
+| System | Warm, cold, empty, backlog, s | Search: default, no tokens, with writes, µs | Load, s | Single upserts/s |
+|---|---|---|---|---|
+| `baseline` | 1.15, 2.07, 5.04, 12.23 | 578, 593, 769 | 192 | 13,396 |
+| raftvec | 0.31, 1.06, 1.58, 1.01 | 112, 123, 198 | 205 | 21,094 |
+| `baseline` | 1.01, 2.10, 3.09, 3.35 | 593, 632, 769 | 178 | 13,125 |
+| raftvec | 0.33, 1.12, 1.75, 1.16 | 125, 131, 181 | 147 | 18,576 |
+| `baseline` | 1.07, 2.63, 3.34, 3.98 | 581, 648, 783 | 185 | 11,697 |
