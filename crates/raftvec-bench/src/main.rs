@@ -44,6 +44,8 @@ enum Command {
     Rack(rack::Rack),
     /// Run a whole deployment with many shards and tenants through node and rack outages
     Scale(scale::Scale),
+    /// Print the report of a `scale` run from the traces of its load generators
+    ScaleReport(scale::MergeTraces),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -54,6 +56,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Operations(scenario) => scenario.run(),
         Command::Rack(scenario) => scenario.run(),
         Command::Scale(scenario) => scenario.run(),
+        Command::ScaleReport(merge) => merge.run(),
     }
 }
 

@@ -175,6 +175,35 @@ fn scale_migrates_tenants_and_observes_each_outage() {
     assert!(return_count >= 2 + 6, "{report}");
 }
 
+#[tokio::test]
+async fn scale_report_covers_all_load_generators() {
+    let options = ClusterOptions::new(find_raftvec_binary().unwrap(), 3);
+    let cluster = LocalCluster::start(options).await.unwrap();
+    let addresses = cluster.list_grpc_addresses().join(",");
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [0, 1].map(|index| format!("{}/{index}.json", directory.path().display()));
+    std::thread::scope(|scope| {
+        for (index, path) in paths.iter().enumerate() {
+            let arguments = format!(
+                "scale --addresses {addresses} --rows 3000 --shards 2 --tenants 30 --phase-s 0.5 \
+                 --generator-count 2 --generator-index {index} --trace-file {path} {LIGHT_LOAD}"
+            );
+            scope.spawn(move || {
+                let output = run_bench(&arguments);
+                assert!(output.status.success(), "{output:?}");
+            });
+        }
+    });
+
+    let output = run_bench(&format!("scale-report --json {}", paths.join(" ")));
+    assert_correct(&serde_json::from_slice(&output.stdout).unwrap());
+    let output = run_bench(&format!("scale-report {}", paths[0]));
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("generator_count"),
+        "{output:?}"
+    );
+}
+
 #[test]
 fn invalid_options_are_named() {
     for (arguments, expected) in [

@@ -39,7 +39,7 @@ pub use payload::{
 };
 pub use query_mix::{QueryMix, QueryParameters};
 pub use raftvec_database::{RaftvecDatabase, is_recovered};
-pub use record::LatencySummary;
+pub use record::{LatencySummary, RequestSample};
 pub use recovery::{MAX_QUERY_P99_MS, Recovery, RecoveryPlan, measure_recovery};
 pub use sharded_database::ShardedDatabase;
 pub use vector_file::VectorFile;

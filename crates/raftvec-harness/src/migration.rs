@@ -6,7 +6,7 @@ use anyhow::Result;
 use raftvec_api::generation_change::Kind;
 use raftvec_api::{BackfillVector, Describe, Item, Vector};
 use raftvec_synthetic::Passage;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use crate::raftvec_database::{build_collection_spec, decode_id};
@@ -19,7 +19,7 @@ const PAGE_SIZE: u32 = 500;
 const RETRY_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// What a [`Migration`] has done so far.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MigrationProgress {
     /// Vectors that were attached to existing items.
     pub backfilled_row_count: u64,

@@ -28,6 +28,63 @@ pub struct QueryRecord {
     pub result: Result<Answer, String>,
 }
 
+/// The timing of one finished request.
+pub struct RequestSample<'a> {
+    /// The index of its tenant.
+    pub tenant: u32,
+    /// When it was due to be sent.
+    pub scheduled_at: Duration,
+    /// From `scheduled_at`. A failed request counts as 10 s or more.
+    pub latency: Duration,
+    /// Why it failed.
+    pub error: Option<&'a str>,
+}
+
+impl<'a> RequestSample<'a> {
+    fn new(
+        tenant: u32,
+        scheduled_at: Duration,
+        ended_at: Duration,
+        error: Option<&'a String>,
+    ) -> Self {
+        Self {
+            tenant,
+            scheduled_at,
+            latency: apply_failure_latency(ended_at - scheduled_at, error),
+            error: error.map(String::as_str),
+        }
+    }
+}
+
+fn apply_failure_latency(latency: Duration, error: Option<&String>) -> Duration {
+    error.map_or(latency, |_| latency.max(FAILURE_LATENCY))
+}
+
+impl WriteRecord {
+    pub fn to_sample(&self) -> RequestSample<'_> {
+        let error = self.result.as_ref().err().map(|error| &error.message);
+        RequestSample::new(
+            self.batch.tenant,
+            self.scheduled_at,
+            self.interval.end,
+            error,
+        )
+    }
+}
+
+impl QueryRecord {
+    /// Returns `None` for a probe.
+    pub fn to_sample(&self) -> Option<RequestSample<'_>> {
+        let (scheduled_at, error) = (self.plan.scheduled_at?, self.result.as_ref().err());
+        Some(RequestSample::new(
+            self.tenant,
+            scheduled_at,
+            self.interval.end,
+            error,
+        ))
+    }
+}
+
 #[derive(Default)]
 pub struct Record {
     pub writes: Vec<WriteRecord>,
@@ -128,7 +185,7 @@ impl LatencySummary {
     pub fn new<'a>(requests: impl Iterator<Item = (Duration, Option<&'a String>)>) -> Self {
         let (mut latencies, mut errors) = (Vec::new(), Vec::new());
         for (latency, error) in requests {
-            latencies.push(error.map_or(latency, |_| latency.max(FAILURE_LATENCY)));
+            latencies.push(apply_failure_latency(latency, error));
             errors.extend(error);
         }
         latencies.sort_unstable();

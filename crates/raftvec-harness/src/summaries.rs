@@ -1,37 +1,31 @@
 //! Latency and volume figures from a workload's record.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::slice;
 use std::time::Duration;
 
-use crate::record::summarize_queries;
-use crate::{LatencySummary, Workload};
+use crate::record::{QueryRecord, WriteRecord, summarize_queries};
+use crate::write_stream::INITIAL_REVISION;
+use crate::{LatencySummary, RequestSample, Workload};
 
 impl Workload {
-    /// Summarizes the finished queries that were scheduled in `window`, for each group that
-    /// `list_groups` returns for a query's tenant and scheduled time.
-    pub fn summarize_query_groups<Group: Ord, Groups: IntoIterator<Item = Group>>(
-        &self,
-        window: &Range<Duration>,
-        list_groups: impl Fn(u32, Duration) -> Groups,
-    ) -> BTreeMap<Group, LatencySummary> {
+    /// Calls `visit` for each finished query but the probes.
+    pub fn visit_queries(&self, visit: impl FnMut(RequestSample)) {
         let record = self.record.lock();
-        let mut groups = BTreeMap::<Group, Vec<_>>::new();
-        for query in record.iter_queries() {
-            if let Some(time) = query.plan.scheduled_at.filter(|time| window.contains(time)) {
-                for group in list_groups(query.tenant, time) {
-                    groups.entry(group).or_default().push(query);
-                }
-            }
-        }
-        let summaries = groups.into_iter().map(|(group, queries)| {
-            (
-                group,
-                summarize_queries(queries.into_iter(), slice::from_ref(window)),
-            )
-        });
-        summaries.collect()
+        record
+            .iter_queries()
+            .filter_map(QueryRecord::to_sample)
+            .for_each(visit);
+    }
+
+    /// Calls `visit` for each finished write after the bulk load.
+    pub fn visit_writes(&self, visit: impl FnMut(RequestSample)) {
+        let record = self.record.lock();
+        let writes = record
+            .writes
+            .iter()
+            .filter(|write| write.batch.revision != Some(INITIAL_REVISION));
+        writes.map(WriteRecord::to_sample).for_each(visit);
     }
 
     /// Summarizes the finished queries that were scheduled in `window`.

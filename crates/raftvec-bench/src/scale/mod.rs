@@ -3,25 +3,32 @@
 //! On a local cluster it causes the outages itself. On a running cluster it observes whichever
 //! occur, and several load generators may divide the tenants among them.
 
+mod histogram;
+mod merge;
 mod monitor;
 mod outage;
+mod outage_figures;
 mod report;
 mod run;
+mod trace;
+mod trace_set;
 mod usage;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use raftvec_harness::{ClusterOptions, Dataset, LocalCluster, find_raftvec_binary};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
+pub use self::merge::MergeTraces;
+use self::merge::print_traces;
 use self::outage::Outage;
 use self::run::ScaleRun;
 use crate::options::{RemoteCluster, parse_phase_seconds};
-use crate::report::print_report;
 
-#[derive(Clone, clap::Args, Serialize)]
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Scale {
     /// Rows in the collection
     #[arg(long, default_value_t = 150_000_000)]
@@ -53,18 +60,23 @@ pub struct Scale {
     /// Rows per second that get the second generation [default: 1 for each 7,500 rows]
     #[arg(long)]
     backfill_rate: Option<u32>,
-    /// Least time at each query rate [default: --phase-s]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_phase_seconds)]
-    duration_s: Option<f64>,
+    /// Time at each query rate; the last value applies to the remaining rates, and SIGUSR1 ends
+    /// the current one early [default: --phase-s]
+    #[arg(long, value_name = "SECONDS", value_delimiter = ',', value_parser = parse_phase_seconds)]
+    duration_s: Vec<f64>,
     /// Length of each downtime, and of the observation after a node serves again
     #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = parse_phase_seconds)]
     phase_s: f64,
     /// Load generators that run this command at once; each takes a share of the tenants and rates
-    #[arg(long, default_value_t = 1, requires = "addresses")]
+    #[arg(long, default_value_t = 1, requires_all = ["addresses", "trace_file"])]
     generator_count: usize,
     /// Which of those load generators this is, from 0
     #[arg(long, default_value_t = 0)]
     generator_index: usize,
+    /// Save what this load generator observed, for `scale-report`
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    trace_file: Option<PathBuf>,
     /// Seed of the data, the queries and the writes. The collection is named `scale-SEED`
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -109,11 +121,19 @@ impl Scale {
             .map(|cluster| &mut cluster.nodes[..])
             .unwrap_or_default();
         let run = ScaleRun::connect(self, &addresses, dataset).await?;
-        let mut report = run.build_report(nodes).await?;
-        if !self.json {
-            report.timeline.clear();
+        let trace = run.record_trace(nodes).await?;
+        if let Some(path) = &self.trace_file {
+            trace.write_file(path)?;
         }
-        print_report(&report, self.json)
+        if self.generator_count == 1 {
+            print_traces(vec![trace], self.json)?;
+        }
+        Ok(())
+    }
+
+    fn get_stage_duration(&self, stage_index: usize) -> Duration {
+        let seconds = self.duration_s.get(stage_index).or(self.duration_s.last());
+        Duration::from_secs_f64(*seconds.unwrap_or(&self.phase_s))
     }
 
     fn get_phase_duration(&self) -> Duration {

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use parking_lot::RwLock;
 use raftvec_api::NodeStatus;
 use raftvec_client::Client;
 use raftvec_harness::{ShardedDatabase, Workload, is_recovered, wait_until};
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -17,16 +18,24 @@ const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(20);
 
-/// A node that failed and serves again. Times are on the workload's clock.
-#[derive(Clone)]
+/// A node that failed and serves again. Times count from the Unix epoch.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NodeReturn {
     pub node_index: usize,
+    /// The shard index and the replica index of each of its replicas.
+    pub replicas: Vec<(u32, usize)>,
     /// The last time at which the node was known to serve.
     pub failed_at: Duration,
     /// `None` if the process did not restart.
     pub started_at: Option<Duration>,
     pub served_at: Duration,
     pub transferred_bytes: u64,
+}
+
+impl NodeReturn {
+    pub fn get_time_to_serve(&self) -> Option<Duration> {
+        Some(self.served_at - self.started_at?)
+    }
 }
 
 #[derive(Default)]
@@ -43,7 +52,9 @@ pub struct Monitor {
     pub workload: Arc<Workload>,
     pub database: ShardedDatabase,
     /// For this long after it serves, a replica gets its share of the queries with local routing.
-    pub observation_time: Duration,
+    observation_time: Duration,
+    /// The Unix time at which the workload's clock was 0.
+    pub origin: Duration,
     pub observations: RwLock<Observations>,
     client: Client,
 }
@@ -55,13 +66,20 @@ impl Monitor {
         database: &ShardedDatabase,
         observation_time: Duration,
     ) -> Arc<Self> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Arc::new(Self {
+            origin: unix_time.saturating_sub(workload.get_time()),
             workload: workload.clone(),
             database: database.clone(),
             observation_time,
             observations: RwLock::default(),
             client,
         })
+    }
+
+    /// Returns the Unix time, unaffected by later changes of the system clock.
+    pub fn get_time(&self) -> Duration {
+        self.origin + self.workload.get_time()
     }
 
     /// Polling ends when the result is dropped.
@@ -79,7 +97,7 @@ impl Monitor {
         };
         let (replica_index, served_at) = *self.observations.read().returned_replicas.get(shard)?;
         let is_selected = tick.is_multiple_of(self.workload.database.get_replica_count())
-            && self.workload.get_time() < served_at + self.observation_time;
+            && self.get_time() < served_at + self.observation_time;
         is_selected.then_some(replica_index)
     }
 
@@ -95,12 +113,12 @@ impl Monitor {
 
     async fn watch_node(self: Arc<Self>, node_index: usize) {
         let address = &self.database.list_nodes()[node_index].grpc_address;
-        let replica_count = self.database.list_node_replicas(node_index).len();
-        let (mut healthy_at, mut has_failed) = (self.workload.get_time(), false);
+        let replicas = self.database.list_node_replicas(node_index);
+        let (mut healthy_at, mut has_failed) = (self.get_time(), false);
         let (mut transfer_counter, mut outage_bytes) = (TransferCounter::default(), 0);
         loop {
             let response = timeout(STATUS_TIMEOUT, self.client.get_node_status(address)).await;
-            let (status, now) = (response.ok().and_then(Result::ok), self.workload.get_time());
+            let (status, now) = (response.ok().and_then(Result::ok), self.get_time());
             let new_bytes = status
                 .as_ref()
                 .map_or(0, |status| transfer_counter.count_new_bytes(status));
@@ -113,7 +131,7 @@ impl Monitor {
                 .or_default() += new_bytes;
 
             let is_serving = |status: &NodeStatus| {
-                status.replicas.len() >= replica_count && status.replicas.iter().all(is_recovered)
+                status.replicas.len() >= replicas.len() && status.replicas.iter().all(is_recovered)
             };
             let Some(status) = status.filter(is_serving) else {
                 has_failed = true;
@@ -126,6 +144,7 @@ impl Monitor {
             if has_failed || started_at.is_some() {
                 self.record_return(NodeReturn {
                     node_index,
+                    replicas: replicas.clone(),
                     failed_at: healthy_at,
                     started_at,
                     served_at: now,
@@ -139,12 +158,12 @@ impl Monitor {
 
     fn record_return(&self, event: NodeReturn) {
         let name = &self.database.list_nodes()[event.node_index].name;
-        let time_to_serve = event.started_at.map(|time| event.served_at - time);
+        let time_to_serve = event.get_time_to_serve();
         self.workload.log_step(&format!(
             "{name} serves again: time_to_serve={time_to_serve:.2?}"
         ));
         let mut observations = self.observations.write();
-        for (shard, replica_index) in self.database.list_node_replicas(event.node_index) {
+        for &(shard, replica_index) in &event.replicas {
             observations
                 .returned_replicas
                 .insert(shard, (replica_index, event.served_at));

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use raftvec_harness::LocalNode;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outage {
     /// One node is killed and rebooted

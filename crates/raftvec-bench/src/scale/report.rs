@@ -1,208 +1,150 @@
-//! The figures of a `scale` run. Counts cover this load generator's tenants.
+//! The figures of a `scale` run, over all of its load generators.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use raftvec_harness::{LatencySummary, MAX_QUERY_P99_MS, MigrationProgress, Verdict};
 use serde::Serialize;
 
 use super::Scale;
-use super::monitor::{Monitor, NodeReturn};
+use super::outage_figures::{OutageFigures, summarize_outages};
+use super::trace::Stage;
+use super::trace_set::{ShardLatency, TraceSet};
 use super::usage::Usage;
 
 #[derive(Serialize)]
-pub struct ScaleReport {
-    pub scenario: &'static str,
-    pub valid: bool,
-    pub failed_conditions: Vec<String>,
+pub struct ScaleReport<'a> {
+    scenario: &'static str,
+    valid: bool,
+    failed_conditions: Vec<String>,
     /// Of the slowest node in any outage.
-    pub time_to_serve_s: Option<f64>,
-    pub rows_per_s: f64,
-    pub options: Scale,
-    pub check: Verdict,
-    pub migration: MigrationProgress,
-    pub idle: Option<Usage>,
-    pub stages: Vec<Stage>,
-    pub outages: Vec<OutageFigures>,
+    time_to_serve_s: Option<f64>,
+    rows_per_s: f64,
+    options: &'a Scale,
+    check: Verdict,
+    migration: MigrationProgress,
+    idle: &'a Option<Usage>,
+    stages: Vec<StageFigures<'a>>,
+    outages: Vec<OutageFigures>,
     pub timeline: Vec<TimelineSample>,
 }
 
-impl ScaleReport {
-    /// Sets `valid` and `failed_conditions`. Query rates after the first may overload the cluster.
-    pub fn check_conditions(&mut self) {
-        self.failed_conditions = self.check.list_failed_conditions();
-        let outages = self
+impl<'a> ScaleReport<'a> {
+    pub fn new(traces: &'a TraceSet) -> Self {
+        let (first, outages) = (traces.get_first(), summarize_outages(traces));
+        let mut report = Self {
+            scenario: "scale",
+            valid: false,
+            failed_conditions: Vec::new(),
+            time_to_serve_s: outages
+                .iter()
+                .filter_map(|outage| outage.time_to_serve_s)
+                .reduce(f64::max),
+            rows_per_s: first.options.rows as f64 / first.load_duration.as_secs_f64(),
+            options: &first.options,
+            check: first.check.clone(),
+            migration: first.migration,
+            idle: &first.idle,
+            stages: first
+                .stages
+                .iter()
+                .map(|stage| StageFigures::new(traces, stage))
+                .collect(),
+            outages,
+            timeline: build_timeline(traces),
+        };
+        for trace in &traces.list_traces()[1..] {
+            report.check.merge(&trace.check);
+            report.migration.backfilled_row_count += trace.migration.backfilled_row_count;
+            report.migration.migrated_tenant_count += trace.migration.migrated_tenant_count;
+        }
+        report.failed_conditions = report.list_failed_conditions();
+        report.valid = report.failed_conditions.is_empty();
+        report
+    }
+
+    /// Query rates after the first may overload the cluster.
+    fn list_failed_conditions(&self) -> Vec<String> {
+        let end_s = self
+            .stages
+            .get(1)
+            .map_or(f64::MAX, |stage| stage.started_at_s);
+        let mut latencies = Vec::new();
+        for outage in self
             .outages
             .iter()
-            .filter(|outage| outage.has_kept_majorities);
-        let latencies = outages.map(|outage| (outage.failed_at_s, &outage.slowest_shard));
-        let stage = self.stages.first().filter(|_| self.outages.is_empty());
-        for (time_s, shard) in
-            latencies.chain(stage.map(|stage| (stage.started_at_s, &stage.slowest_shard)))
+            .filter(|outage| outage.failed_at_s < end_s)
         {
-            if let Some(ShardLatency {
-                shard_index,
-                queries,
-            }) = shard
-                && queries.p99_ms >= MAX_QUERY_P99_MS
-            {
-                self.failed_conditions.push(format!(
-                    "query_p99: shard {shard_index} has {} ms after {time_s:.0} s, the limit is {MAX_QUERY_P99_MS} ms",
-                    queries.p99_ms
+            let shards = [&outage.slowest_shard_while_down, &outage.slowest_shard];
+            latencies.extend(shards.map(|shard| {
+                (
+                    outage.failed_at_s,
+                    shard.as_ref().filter(|_| outage.has_kept_majorities),
+                )
+            }));
+        }
+        if let Some(stage) = self.stages.first().filter(|_| latencies.is_empty()) {
+            latencies.push((stage.started_at_s, stage.slowest_shard.as_ref()));
+        }
+        let mut conditions = self.check.list_failed_conditions();
+        for (time_s, shard) in latencies {
+            if let Some(shard) = shard.filter(|shard| shard.queries.p99_ms >= MAX_QUERY_P99_MS) {
+                conditions.push(format!(
+                    "query_p99: shard {} has {} ms after {time_s:.0} s, the limit is {MAX_QUERY_P99_MS} ms",
+                    shard.shard_index, shard.queries.p99_ms
                 ));
             }
         }
-        self.valid = self.failed_conditions.is_empty();
+        conditions
     }
 }
 
-/// The queries that read one shard.
 #[derive(Serialize)]
-struct ShardLatency {
-    shard_index: u32,
-    queries: LatencySummary,
-}
-
-fn find_slowest_shard(
-    monitor: &Monitor,
-    window: &Range<Duration>,
-    is_included: impl Fn(u32) -> bool,
-) -> Option<ShardLatency> {
-    let list_shards = |tenant, _| monitor.database.get_tenant_shards(tenant).iter().copied();
-    let shards = monitor
-        .workload
-        .summarize_query_groups(window, list_shards)
-        .into_iter();
-    shards
-        .filter(|&(shard_index, _)| is_included(shard_index))
-        .map(|(shard_index, queries)| ShardLatency {
-            shard_index,
-            queries,
-        })
-        .max_by(|left, right| left.queries.p99_ms.total_cmp(&right.queries.p99_ms))
-}
-
-/// The time at one query rate.
-#[derive(Serialize)]
-pub struct Stage {
+struct StageFigures<'a> {
     query_rate: u32,
     started_at_s: f64,
     queries: LatencySummary,
     writes: LatencySummary,
     slowest_shard: Option<ShardLatency>,
-    usage: Option<Usage>,
+    usage: &'a Option<Usage>,
 }
 
-impl Stage {
-    pub fn new(
-        monitor: &Monitor,
-        query_rate: u32,
-        window: &Range<Duration>,
-        usage: Option<Usage>,
-    ) -> Self {
+impl<'a> StageFigures<'a> {
+    fn new(traces: &TraceSet, stage: &'a Stage) -> Self {
+        // The last second may also have requests of the next stage.
+        let window = stage.window.start..Duration::from_secs(stage.window.end.as_secs());
         Self {
-            query_rate,
-            started_at_s: window.start.as_secs_f64(),
-            queries: monitor.workload.summarize_queries(window),
-            writes: monitor.workload.summarize_writes(window),
-            slowest_shard: find_slowest_shard(monitor, window, |_| true),
-            usage,
+            query_rate: stage.query_rate,
+            started_at_s: traces.get_offset_s(window.start),
+            queries: traces.summarize_queries(&window),
+            writes: traces.summarize_writes(&window),
+            slowest_shard: traces.find_slowest_shard(&window, |_| true),
+            usage: &stage.usage,
         }
-    }
-}
-
-/// Nodes that failed at overlapping times.
-#[derive(Serialize)]
-pub struct OutageFigures {
-    failed_at_s: f64,
-    node_count: usize,
-    /// No shard lost more than one replica. Otherwise the latency limit does not apply.
-    has_kept_majorities: bool,
-    /// Of the slowest node. Absent if no process restarted.
-    pub time_to_serve_s: Option<f64>,
-    transferred_bytes: u64,
-    /// Among the affected shards, from the first return until the end of the observation.
-    slowest_shard: Option<ShardLatency>,
-    /// Among the affected shards, from the failure until the first return.
-    slowest_shard_while_down: Option<ShardLatency>,
-    /// From the failure until the end of the observation.
-    queries: LatencySummary,
-    writes: LatencySummary,
-}
-
-pub fn summarize_outages(monitor: &Monitor) -> Vec<OutageFigures> {
-    let mut returns = monitor.observations.read().returns.clone();
-    returns.sort_by_key(|event| event.failed_at);
-    let mut served_at = Duration::ZERO;
-    let outages = returns.chunk_by(move |earlier, later| {
-        served_at = served_at.max(earlier.served_at);
-        later.failed_at < served_at
-    });
-    outages
-        .map(|returns| summarize_outage(monitor, returns))
-        .collect()
-}
-
-/// `returns` is not empty, and is sorted by the time of failure.
-fn summarize_outage(monitor: &Monitor, returns: &[NodeReturn]) -> OutageFigures {
-    let (failed_at, mut returned_at, mut served_at) =
-        (returns[0].failed_at, Duration::MAX, Duration::ZERO);
-    let (mut failed_replicas, mut has_kept_majorities) = (BTreeMap::new(), true);
-    for event in returns {
-        returned_at = returned_at.min(event.started_at.unwrap_or(event.served_at));
-        served_at = served_at.max(event.served_at);
-        for (shard, replica_index) in monitor.database.list_node_replicas(event.node_index) {
-            has_kept_majorities &=
-                *failed_replicas.entry(shard).or_insert(replica_index) == replica_index;
-        }
-    }
-    let is_affected = |shard| failed_replicas.contains_key(&shard);
-    let ended_at = served_at + monitor.observation_time;
-    let times_to_serve = returns
-        .iter()
-        .filter_map(|event| Some(event.served_at - event.started_at?));
-    OutageFigures {
-        failed_at_s: failed_at.as_secs_f64(),
-        node_count: returns.len(),
-        has_kept_majorities,
-        time_to_serve_s: times_to_serve.max().map(|time| time.as_secs_f64()),
-        transferred_bytes: returns.iter().map(|event| event.transferred_bytes).sum(),
-        slowest_shard: find_slowest_shard(monitor, &(returned_at..ended_at), is_affected),
-        slowest_shard_while_down: find_slowest_shard(
-            monitor,
-            &(failed_at..returned_at),
-            is_affected,
-        ),
-        queries: monitor.workload.summarize_queries(&(failed_at..ended_at)),
-        writes: monitor.workload.summarize_writes(&(failed_at..ended_at)),
     }
 }
 
 /// One second of the run.
 #[derive(Serialize)]
 pub struct TimelineSample {
-    time_s: u64,
-    /// Aligns the timelines of several load generators.
-    unix_time_s: f64,
+    time_s: f64,
+    unix_time_s: u64,
     queries: LatencySummary,
     transferred_bytes: u64,
 }
 
-pub fn build_timeline(monitor: &Monitor, window: Range<Duration>) -> Vec<TimelineSample> {
-    let origin = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .saturating_sub(monitor.workload.get_time());
-    let seconds = monitor
-        .workload
-        .summarize_query_groups(&window, |_, time| [time.as_secs()]);
-    let transfers = &monitor.observations.read().transferred_bytes;
-    let samples = seconds.into_iter().map(|(time_s, queries)| TimelineSample {
-        time_s,
-        unix_time_s: origin.as_secs_f64() + time_s as f64,
-        queries,
-        transferred_bytes: transfers.get(&time_s).copied().unwrap_or(0),
-    });
+fn build_timeline(traces: &TraceSet) -> Vec<TimelineSample> {
+    let samples = traces
+        .get_first()
+        .seconds
+        .iter()
+        .map(|(&unix_time_s, second)| {
+            let time = Duration::from_secs(unix_time_s);
+            TimelineSample {
+                time_s: traces.get_offset_s(time),
+                unix_time_s,
+                queries: traces.summarize_queries(&(time..time + Duration::from_secs(1))),
+                transferred_bytes: second.transferred_bytes,
+            }
+        });
     samples.collect()
 }

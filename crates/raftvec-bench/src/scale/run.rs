@@ -9,11 +9,13 @@ use raftvec_harness::{
     Dataset, LoadRates, LocalNode, Migration, MigrationProgress, OpenLoop, ShardedDatabase,
     Workload, check_run, wait_until,
 };
-use tokio::time::sleep;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use super::Scale;
 use super::monitor::Monitor;
-use super::report::{ScaleReport, Stage, build_timeline, summarize_outages};
+use super::trace::{Stage, TRACE_VERSION, Trace, collect_seconds};
 use super::usage::UsageMeter;
 
 const LOAD_TIMEOUT: Duration = Duration::from_hours(2);
@@ -59,7 +61,7 @@ impl<'a> ScaleRun<'a> {
     }
 
     /// `nodes` is empty unless the cluster is local.
-    pub async fn build_report(&self, nodes: &mut [LocalNode]) -> Result<ScaleReport> {
+    pub async fn record_trace(&self, nodes: &mut [LocalNode]) -> Result<Trace> {
         let mut migration = Migration {
             workload: &self.workload,
             database: &self.database,
@@ -67,7 +69,7 @@ impl<'a> ScaleRun<'a> {
             progress: MigrationProgress::default(),
         };
         self.load_rows(&migration).await?;
-        let load_s = self.workload.get_time().as_secs_f64();
+        let load_duration = self.workload.get_time();
         migration.add_generation().await?;
 
         self.workload.log_step("measuring the idle cluster");
@@ -76,37 +78,30 @@ impl<'a> ScaleRun<'a> {
         sleep(self.options.get_phase_duration()).await;
         let idle = meter.finish(nodes)?;
 
-        let _watchers = self.monitor.start_watchers();
-        let started_at = self.workload.get_time();
+        let watchers = self.monitor.start_watchers();
+        let mut migration_times = Vec::new();
         let stages = tokio::select! {
             stages = self.run_stages(nodes) => stages?,
-            Err(error) = self.migrate_tenants(&mut migration) => return Err(error),
+            Err(error) = self.migrate_tenants(&mut migration, &mut migration_times) => return Err(error),
         };
-        let timeline = build_timeline(&self.monitor, started_at..self.workload.get_time());
-        let outages = summarize_outages(&self.monitor);
         self.monitor.wait_until_healthy().await?;
+        drop(watchers);
+        let seconds = collect_seconds(&self.monitor, &migration_times);
+        let returns = self.monitor.observations.read().returns.clone();
 
         self.workload
             .log_step("checking answers, stored rows and recall");
-        let mut report = ScaleReport {
-            scenario: "scale",
-            valid: false,
-            failed_conditions: Vec::new(),
-            time_to_serve_s: outages
-                .iter()
-                .filter_map(|outage| outage.time_to_serve_s)
-                .reduce(f64::max),
-            rows_per_s: self.options.rows as f64 / load_s,
+        Ok(Trace {
+            version: TRACE_VERSION,
             options: self.options.clone(),
+            load_duration,
             check: check_run(&self.workload, &[]).await?,
             migration: migration.progress,
             idle,
             stages,
-            outages,
-            timeline,
-        };
-        report.check_conditions();
-        Ok(report)
+            returns,
+            seconds,
+        })
     }
 
     /// Returns once the rows of all load generators are indexed.
@@ -145,14 +140,19 @@ impl<'a> ScaleRun<'a> {
         .await
     }
 
-    /// Starts with the smallest tenants.
-    async fn migrate_tenants(&self, migration: &mut Migration<'_>) -> Result<()> {
+    /// Starts with the smallest tenants, and appends the time of each switch to `times`.
+    async fn migrate_tenants(
+        &self,
+        migration: &mut Migration<'_>,
+        times: &mut Vec<Duration>,
+    ) -> Result<()> {
         let corpus = &self.workload.dataset.corpus;
         let mut remaining_count = (corpus.get_total_row_count() as f64 * MIGRATED_FRACTION) as u64;
         for tenant in (0..corpus.get_tenant_count()).rev() {
             let row_count = corpus.get_row_count(tenant);
             if migration.rows_per_s > 0.0 && (1..=remaining_count).contains(&row_count) {
                 migration.migrate_tenant(tenant).await?;
+                times.push(self.workload.get_time());
                 remaining_count -= row_count;
             }
         }
@@ -160,39 +160,48 @@ impl<'a> ScaleRun<'a> {
     }
 
     async fn run_stages(&self, nodes: &mut [LocalNode]) -> Result<Vec<Stage>> {
-        let mut stages = Vec::new();
-        for query_rate in self.options.list_query_rates() {
-            stages.push(self.run_stage(nodes, query_rate).await?);
+        let (mut stages, mut stopping_loads) = (Vec::new(), JoinSet::new());
+        let mut skip_signal = signal(SignalKind::user_defined1())?;
+        for (index, query_rate) in self.options.list_query_rates().into_iter().enumerate() {
+            let (started_at, meter) = (self.monitor.get_time(), UsageMeter::start(nodes)?);
+            let load = self.start_load(query_rate);
+            _ = timeout(self.options.get_stage_duration(index), skip_signal.recv()).await;
+            stages.push(Stage {
+                query_rate,
+                window: started_at..self.monitor.get_time(),
+                usage: meter.finish(nodes)?,
+            });
+            if !nodes.is_empty() {
+                self.apply_outages(nodes).await?;
+            }
+            // Waiting for the last answers here would shift the load generators against each other.
+            stopping_loads.spawn(load.stop());
         }
+        stopping_loads.join_all().await;
         Ok(stages)
     }
 
-    /// The stage's figures cover the time before the outages that it causes.
-    async fn run_stage(&self, nodes: &mut [LocalNode], query_rate: u32) -> Result<Stage> {
-        let (options, workload) = (self.options, &self.workload);
-        workload.log_step(&format!("sending query_rate={query_rate}"));
+    fn start_load(&self, query_rate: u32) -> OpenLoop {
+        self.workload
+            .log_step(&format!("sending query_rate={query_rate}"));
         let take_share = |rate: u32| (f64::from(rate) * self.share).ceil() as u32;
         let rates = LoadRates {
             queries_per_s: take_share(query_rate),
-            operations_per_s: take_share(options.get_write_rate()),
+            operations_per_s: take_share(self.options.get_write_rate()),
         };
-        let (started_at, meter) = (workload.get_time(), UsageMeter::start(nodes)?);
-        let (load, monitor) = (OpenLoop::start(workload, rates), self.monitor.clone());
+        let (load, monitor) = (OpenLoop::start(&self.workload, rates), self.monitor.clone());
         load.set_routing(move |tenant, tick| monitor.select_replica(tenant, tick));
-        sleep(Duration::from_secs_f64(
-            options.duration_s.unwrap_or(options.phase_s),
-        ))
-        .await;
-        let (window, usage) = (started_at..workload.get_time(), meter.finish(nodes)?);
-        if !nodes.is_empty() {
-            for outage in &options.outages {
-                workload.log_step(&format!("outage={outage:?}"));
-                outage.apply(nodes, options.get_phase_duration()).await?;
-                self.monitor.wait_until_healthy().await?;
-                sleep(options.get_phase_duration().mul_f64(1.1)).await;
-            }
+        load
+    }
+
+    async fn apply_outages(&self, nodes: &mut [LocalNode]) -> Result<()> {
+        let phase_duration = self.options.get_phase_duration();
+        for outage in &self.options.outages {
+            self.workload.log_step(&format!("outage={outage:?}"));
+            outage.apply(nodes, phase_duration).await?;
+            self.monitor.wait_until_healthy().await?;
+            sleep(phase_duration.mul_f64(1.1)).await;
         }
-        load.stop().await;
-        Ok(Stage::new(&self.monitor, query_rate, &window, usage))
+        Ok(())
     }
 }

@@ -4,16 +4,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use raftvec_harness::LocalNode;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Usage {
     busy_cores: PerNode,
     sockets: PerNode,
     resident_bytes: PerNode,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct PerNode {
     mean: f64,
     max: f64,

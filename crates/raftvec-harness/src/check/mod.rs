@@ -8,7 +8,7 @@ mod versions;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::contents::ContentCheck;
 pub use self::recall::Recall;
@@ -22,7 +22,7 @@ const FLOAT_TOLERANCE: f32 = 2e-5;
 const REPORTED_VIOLATION_COUNT: usize = 10;
 
 /// The result of [`check_run`].
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
     /// Incorrect answers, counts and stored rows.
     pub violation_count: usize,
@@ -41,6 +41,24 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// Adds the verdict on other tenants of the same run.
+    pub fn merge(&mut self, other: &Self) {
+        self.violation_count += other.violation_count;
+        self.first_violations
+            .extend_from_slice(&other.first_violations);
+        self.first_violations.truncate(REPORTED_VIOLATION_COUNT);
+        self.acknowledged_operation_count += other.acknowledged_operation_count;
+        self.failed_write_count += other.failed_write_count;
+        self.checked_answer_count += other.checked_answer_count;
+        self.checked_row_count += other.checked_row_count;
+        for (group, added) in &other.recall {
+            let recall = self.recall.entry(group.clone()).or_default();
+            recall.query_count += added.query_count;
+            recall.mean +=
+                (added.mean - recall.mean) * added.query_count as f64 / recall.query_count as f64;
+        }
+    }
+
     /// Describes each condition on correctness or recall that does not hold.
     pub fn list_failed_conditions(&self) -> Vec<String> {
         let mut conditions = Vec::new();

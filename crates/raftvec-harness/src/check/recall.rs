@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_synthetic::{Candidates, Neighbor, Passage, find_neighbors_in_batch};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Evidence;
 use super::versions::Version;
@@ -18,7 +18,7 @@ const FIRST_ANSWER_COUNT: usize = 200;
 const TIE_TOLERANCE: f32 = 1e-6;
 
 /// The recall of one group of queries.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Recall {
     /// The mean over the sampled queries.
     pub mean: f64,

@@ -1,0 +1,86 @@
+//! Groups the nodes that failed into outages, and summarizes each.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raftvec_harness::LatencySummary;
+use serde::Serialize;
+
+use super::monitor::NodeReturn;
+use super::trace_set::{ShardLatency, TraceSet};
+
+/// Nodes that failed at overlapping times.
+#[derive(Serialize)]
+pub struct OutageFigures {
+    pub failed_at_s: f64,
+    /// When the first node started or, without a restart, served again.
+    returned_at_s: f64,
+    node_count: usize,
+    /// No shard lost more than one replica. Otherwise the latency limit does not apply.
+    pub has_kept_majorities: bool,
+    /// Of the slowest node. Absent if no process restarted.
+    pub time_to_serve_s: Option<f64>,
+    median_time_to_serve_s: Option<f64>,
+    transferred_bytes: u64,
+    /// Tenants that switched generations between the first return and the last.
+    migrated_tenant_count: u32,
+    /// Among the affected shards, from the first return until the end of the observation.
+    pub slowest_shard: Option<ShardLatency>,
+    /// Among the affected shards, from the failure until the first return.
+    pub slowest_shard_while_down: Option<ShardLatency>,
+    /// From the failure until the end of the observation.
+    queries: LatencySummary,
+    writes: LatencySummary,
+}
+
+pub fn summarize_outages(traces: &TraceSet) -> Vec<OutageFigures> {
+    let mut returns = traces.get_first().returns.clone();
+    returns.sort_by_key(|event| event.failed_at);
+    let mut served_at = Duration::ZERO;
+    let outages = returns.chunk_by(move |earlier, later| {
+        served_at = served_at.max(earlier.served_at);
+        later.failed_at < served_at
+    });
+    outages
+        .map(|returns| summarize_outage(traces, returns))
+        .collect()
+}
+
+/// `returns` is not empty, and is sorted by the time of failure.
+fn summarize_outage(traces: &TraceSet, returns: &[NodeReturn]) -> OutageFigures {
+    let (failed_at, mut returned_at, mut served_at) =
+        (returns[0].failed_at, Duration::MAX, Duration::ZERO);
+    let (mut failed_replicas, mut has_kept_majorities) = (BTreeMap::new(), true);
+    let mut times_to_serve = Vec::new();
+    for event in returns {
+        returned_at = returned_at.min(event.started_at.unwrap_or(event.served_at));
+        served_at = served_at.max(event.served_at);
+        times_to_serve.extend(event.get_time_to_serve());
+        for &(shard, replica_index) in &event.replicas {
+            has_kept_majorities &=
+                *failed_replicas.entry(shard).or_insert(replica_index) == replica_index;
+        }
+    }
+    times_to_serve.sort();
+    let is_affected = |shard| failed_replicas.contains_key(&shard);
+    let ended_at = served_at + traces.get_first().options.get_phase_duration();
+    OutageFigures {
+        failed_at_s: traces.get_offset_s(failed_at),
+        returned_at_s: traces.get_offset_s(returned_at),
+        node_count: returns.len(),
+        has_kept_majorities,
+        time_to_serve_s: times_to_serve.last().map(Duration::as_secs_f64),
+        median_time_to_serve_s: times_to_serve
+            .get(times_to_serve.len() / 2)
+            .map(Duration::as_secs_f64),
+        transferred_bytes: returns.iter().map(|event| event.transferred_bytes).sum(),
+        migrated_tenant_count: traces
+            .iter_seconds(&(returned_at..served_at))
+            .map(|second| second.migrated_tenant_count)
+            .sum(),
+        slowest_shard: traces.find_slowest_shard(&(returned_at..ended_at), is_affected),
+        slowest_shard_while_down: traces.find_slowest_shard(&(failed_at..returned_at), is_affected),
+        queries: traces.summarize_queries(&(failed_at..ended_at)),
+        writes: traces.summarize_writes(&(failed_at..ended_at)),
+    }
+}
