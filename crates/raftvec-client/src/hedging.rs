@@ -8,7 +8,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::replica::RequestClass;
 
-const LATENCY_MULTIPLE: u64 = 4;
+const LATENCY_MULTIPLE: u32 = 4;
+/// The factor by which the calls that are in progress at one time can raise the delay.
+const MAX_GROWTH_FACTOR: u32 = 2;
 const SMOOTHING_DIVISOR: u64 = 16;
 const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(15);
 const MIN_SCAN_OR_WRITE_DELAY: Duration = Duration::from_millis(250);
@@ -39,12 +41,25 @@ impl HedgePolicy {
     /// Returns how long an attempt runs alone. The delay follows the mean latency, so that a
     /// saturated shard does not receive every request twice.
     pub fn get_delay(&self) -> Duration {
-        Duration::from_micros(self.mean_latency_us.load(Relaxed) * LATENCY_MULTIPLE)
-            .clamp(self.min_delay, MAX_DELAY)
+        (self.get_mean_latency() * LATENCY_MULTIPLE).clamp(self.min_delay, MAX_DELAY)
     }
 
+    /// Returns how long an attempt runs alone on a replica that has not answered since it failed.
+    pub fn get_probe_delay(&self) -> Duration {
+        self.get_mean_latency().clamp(self.min_delay, MAX_DELAY)
+    }
+
+    pub fn get_mean_latency(&self) -> Duration {
+        Duration::from_micros(self.mean_latency_us.load(Relaxed))
+    }
+
+    /// `initial_delay` is the result of [`Self::get_delay`] when the call began. It bounds the
+    /// sample, because the reads that waited for an election would otherwise disable hedging while
+    /// the failed leader is still silent.
+    ///
     /// Concurrent calls may lose a sample, which an estimate tolerates.
-    pub fn record_latency(&self, latency: Duration) {
+    pub fn record_latency(&self, latency: Duration, initial_delay: Duration) {
+        let latency = latency.min(initial_delay * MAX_GROWTH_FACTOR / LATENCY_MULTIPLE);
         let weighted_sum = self.mean_latency_us.load(Relaxed) * (SMOOTHING_DIVISOR - 1)
             + latency.as_micros() as u64;
         self.mean_latency_us

@@ -140,6 +140,11 @@ impl Replica {
             .is_some_and(|end_time| Instant::now() < end_time)
     }
 
+    /// Returns whether the last attempt failed, even if the avoidance has ended.
+    pub fn has_failed(&self) -> bool {
+        self.avoidance_end_time.get().is_some()
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.last_overload_time.is_within(OVERLOAD_INTERVAL)
     }

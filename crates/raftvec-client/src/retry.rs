@@ -223,7 +223,12 @@ impl<'a> ShardCall<'a> {
             return Ok(None);
         };
         self.pending_replicas.push(replica.clone());
-        self.next_attempt_time = Instant::now() + self.hedge_delay;
+        let delay = if replica.has_failed() {
+            self.hedge_policy.get_probe_delay()
+        } else {
+            self.hedge_delay
+        };
+        self.next_attempt_time = Instant::now() + delay;
         Ok(Some(replica))
     }
 
@@ -313,7 +318,7 @@ impl<'a> ShardCall<'a> {
                 .take_while(|earlier| !Arc::ptr_eq(earlier, replica))
                 .for_each(|slower| slower.record_failure());
         }
-        self.hedge_policy.record_latency(latency);
+        self.hedge_policy.record_latency(latency, self.hedge_delay);
     }
 
     /// Schedules the next attempt, or returns `error` if it is final.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::*;
 use raftvec_client::{Client, GrpcChannel, NodeConnector, Session};
+use tokio::time::{Instant, sleep_until};
 
 pub const UUID: &str = "first";
 pub const LOG_INDEX: u64 = 40;
@@ -29,6 +30,10 @@ pub struct MockCluster {
     pub silent_node_ids: Mutex<Vec<u64>>,
     /// The time that a read without a token waits, as during an election.
     pub read_index_delay: Duration,
+    /// Reads without a token also wait until this time.
+    pub election_end_time: Mutex<Instant>,
+    /// The latency of every response.
+    pub response_delay: Duration,
     pub writes: Mutex<Vec<Call<WriteRequest>>>,
     pub reads: Mutex<Vec<Call<ReadRequest>>>,
     pub has_catalog: bool,
@@ -68,6 +73,8 @@ impl MockCluster {
             topology: topology.into(),
             silent_node_ids: Mutex::default(),
             read_index_delay: Duration::ZERO,
+            election_end_time: Instant::now().into(),
+            response_delay: Duration::from_millis(1),
             writes: Mutex::default(),
             reads: Mutex::default(),
             has_catalog: true,
@@ -108,6 +115,11 @@ impl MockCluster {
         (cluster, session)
     }
 
+    pub fn count_reads(&self, node_id: u64) -> usize {
+        let reads = self.reads.lock();
+        reads.iter().filter(|call| call.node_id == node_id).count()
+    }
+
     pub fn list_write_ids(&self) -> Vec<WriteId> {
         self.writes
             .lock()
@@ -140,7 +152,7 @@ impl MockCluster {
         if self.silent_node_ids.lock().contains(&node.id) {
             std::future::pending::<()>().await;
         }
-        tokio::time::sleep(Duration::from_millis(1)).await;
+        tokio::time::sleep(self.response_delay).await;
     }
 }
 
@@ -172,7 +184,8 @@ impl NodeConnector for MockCluster {
             .receive_call(&self.reads, node, request.target.clone(), request)
             .await;
         if call.request.tokens.is_empty() {
-            tokio::time::sleep(self.read_index_delay).await;
+            let election_end_time = *self.election_end_time.lock();
+            sleep_until(election_end_time.max(Instant::now() + self.read_index_delay)).await;
         }
         Ok(ReadResponse {
             token,

@@ -9,15 +9,6 @@ use raftvec_api::*;
 
 use crate::mock::*;
 
-fn count_reads(cluster: &MockCluster, node_id: u64) -> usize {
-    cluster
-        .reads
-        .lock()
-        .iter()
-        .filter(|call| call.node_id == node_id)
-        .count()
-}
-
 #[tokio::test(start_paused = true)]
 async fn concurrent_reads_spread_evenly() {
     let (cluster, session) = MockCluster::new(1).open_session();
@@ -25,7 +16,7 @@ async fn concurrent_reads_spread_evenly() {
         .await
         .unwrap();
     assert_eq!(
-        [1, 2, 3].map(|node_id| count_reads(&cluster, node_id)),
+        [1, 2, 3].map(|node_id| cluster.count_reads(node_id)),
         [10; 3]
     );
 }
@@ -46,14 +37,14 @@ async fn silent_and_recovering_replicas_are_hidden_and_avoided() {
             .await
             .unwrap();
     }
-    assert!(count_reads(&cluster, 1) + count_reads(&cluster, 2) < 30);
+    assert!(cluster.count_reads(1) + cluster.count_reads(2) < 30);
 
     cluster.silent_node_ids.lock().clear();
     tokio::time::sleep(Duration::from_secs(1)).await;
     try_join_all((0..100).map(|_| session.get(build_ids([1]), Projection::default())))
         .await
         .unwrap();
-    assert!(count_reads(&cluster, 1) > 30);
+    assert!(cluster.count_reads(1) > 30);
 }
 
 #[tokio::test(start_paused = true)]
@@ -130,10 +121,7 @@ async fn read_restricted_to_a_node_makes_at_most_one_attempt() {
             .unwrap_err();
         assert_eq!(error.code(), ErrorCode::Unavailable);
     }
-    assert_eq!(
-        (count_reads(&cluster, 2), cluster.reads.lock().len()),
-        (1, 1)
-    );
+    assert_eq!((cluster.count_reads(2), cluster.reads.lock().len()), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]

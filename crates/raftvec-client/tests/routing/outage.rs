@@ -1,0 +1,74 @@
+//! The latency of scheduled reads, in simulated time, while a node is silent.
+
+use std::time::Duration;
+
+use raftvec_api::read_request::Operation;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::*;
+use raftvec_client::{Client, RequestOptions};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::mock::*;
+
+const LATENCY_LIMIT: Duration = Duration::from_millis(50);
+const ELECTION_DURATION: Duration = Duration::from_millis(600);
+const PHASE_DURATION: Duration = Duration::from_secs(10);
+
+/// Sends a read every `interval`, every fifth without a token. Returns each one's start time and
+/// latency.
+async fn send_reads(client: &Client, interval: Duration) -> Vec<(Instant, Duration)> {
+    let mut reads = JoinSet::new();
+    for index in 0..PHASE_DURATION.as_millis() / interval.as_millis() {
+        let request = ReadRequest {
+            target: Some(Target {
+                collection: "items".into(),
+                ..Target::default()
+            }),
+            tokens: Vec::from_iter((index % 5 != 0).then(|| SessionToken::new(UUID, 0, 1))),
+            max_staleness_ms: None,
+            operation: Some(Operation::Get(Get {
+                ids: build_ids([1]),
+                projection: None,
+            })),
+        };
+        let (client, start_time) = (client.clone(), Instant::now());
+        reads.spawn(async move {
+            let result = client.read(request, RequestOptions::default()).await;
+            result.map(|_| (start_time, start_time.elapsed())).unwrap()
+        });
+        sleep(interval).await;
+    }
+    reads.join_all().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_leader_delays_no_read_after_the_election_and_is_used_after_its_return() {
+    let mut slow_counts = Vec::new();
+    for (interval_ms, latency_ms) in [(16, 3), (4, 3), (16, 12), (4, 12)] {
+        let interval = Duration::from_millis(interval_ms);
+        let mut cluster =
+            MockCluster::new(1).script_reads(|_| Ok(ReadResult::Page(ItemPage::default())));
+        cluster.response_delay = Duration::from_millis(latency_ms);
+        let (cluster, _) = cluster.open_session();
+        let clients = [(); 10].map(|()| Client::with_connector(["seed"], cluster.clone()));
+        let run_phase = async || {
+            let phases = clients.iter().map(|client| send_reads(client, interval));
+            futures::future::join_all(phases).await.concat()
+        };
+        run_phase().await;
+
+        let election_end_time = Instant::now() + ELECTION_DURATION;
+        *cluster.silent_node_ids.lock() = vec![1];
+        *cluster.election_end_time.lock() = election_end_time;
+        let mut reads = run_phase().await;
+        reads.retain(|&(time, latency)| time >= election_end_time && latency >= LATENCY_LIMIT);
+        slow_counts.push(reads.len());
+
+        cluster.silent_node_ids.lock().clear();
+        cluster.reads.lock().clear();
+        let read_count = run_phase().await.len();
+        assert!(cluster.count_reads(1) > read_count / 5);
+    }
+    assert_eq!(slow_counts, [0; 4]);
+}
