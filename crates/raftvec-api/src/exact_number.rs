@@ -13,6 +13,19 @@ pub struct ExactNumber {
 }
 
 impl ExactNumber {
+    /// Returns the representation, for storage.
+    pub fn to_parts(self) -> (i64, i16) {
+        (self.nearest_float, self.remainder)
+    }
+
+    /// The inverse of [`Self::to_parts`].
+    pub fn from_parts(nearest_float: i64, remainder: i16) -> Self {
+        Self {
+            nearest_float,
+            remainder,
+        }
+    }
+
     /// Returns a number that differs by `step`, which is 1 or -1, with no other number between.
     pub(crate) fn add_step(mut self, step: i16) -> Self {
         self.remainder += step;

@@ -54,6 +54,11 @@ impl PayloadPath {
         })
     }
 
+    /// Returns a key that parses to this path.
+    pub fn to_key(&self) -> String {
+        self.fields.join(".")
+    }
+
     /// Calls `visit` with each value at this path in `payload`, which is valid JSON or empty.
     pub fn visit_values(&self, payload: &[u8], mut visit: impl FnMut(PayloadValue<&str>)) {
         // Payloads are validated before they enter the log, so there is no error to report.

@@ -52,7 +52,7 @@ pub struct ShardStatistics {
     pub tenant_count: u64,
     /// Vectors that wait to be linked into a graph.
     pub unlinked_count: u64,
-    /// Estimated CPU time to repeat the linking that no snapshot holds.
+    /// Estimated CPU time to repeat the linking and payload indexing that no snapshot holds.
     pub unsaved_link_duration: Duration,
     /// The lowest recall that calibration measured, if any index is calibrated.
     pub measured_recall: Option<f32>,
@@ -263,6 +263,7 @@ impl Shard {
             tenant_count: view.tenants.len() as u64,
             row_bytes: view.items.total_bytes as u64,
             index_bytes: view.payload_indexes.get_memory_bytes(),
+            unsaved_link_duration: view.payload_indexes.estimate_unsaved_duration(),
             ..ShardStatistics::default()
         };
         for generation in &view.generations {

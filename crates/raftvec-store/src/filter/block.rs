@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use raftvec_api::PayloadPath;
 use raftvec_index::SlotBlock;
+use serde::{Deserialize, Serialize};
 
 use super::value_index::{ValueIndex, ValueIndexBuilder};
 use crate::generation::Generation;
@@ -21,7 +22,7 @@ const READ_GROUP_ROW_COUNT: usize = 32;
 const PREFETCHED_BYTES: usize = 512;
 
 /// A sequence of blocks.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Space {
     /// The item segments of all tenants. Counts, scrolls, exact queries and writes use them.
     Items,
@@ -93,35 +94,30 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Returns a value from which [`Self::list_replaced_offsets`] can later tell what has changed.
-    fn get_revision(&self) -> u64 {
+    /// Returns a value from which [`Self::list_replaced_offsets`] can later tell which of the first
+    /// `row_count` rows have changed.
+    fn get_revision(&self, row_count: usize) -> u64 {
         match &self.source {
             &RowSource::Segment(segment_index) => self.view.items.get_row_number(Location {
                 segment_index,
-                offset: self.row_count - 1,
+                offset: row_count - 1,
             }),
             RowSource::Slots(_, slots) => slots.get_reuse_count(),
         }
     }
 
-    /// Lists the offsets whose rows differ from those that `index` was built from. Returns `None`
-    /// if they are unknown.
-    fn list_replaced_offsets(&self, index: &BlockIndex) -> Option<Vec<u16>> {
+    /// Lists the offsets whose rows differ from those in `rows`. Returns `None` if they are unknown.
+    fn list_replaced_offsets(&self, rows: &IndexedRows) -> Option<Vec<u16>> {
         // An index omits the rows that were dead when it was built, and an earlier view may see them.
-        if index.applied_index > self.view.applied_index || index.row_count > self.row_count {
+        if rows.applied_index > self.view.applied_index || rows.row_count > self.row_count {
             return None;
         }
         match &self.source {
             // Compaction only removes rows, so it moves the last indexed row if it removes any.
-            &RowSource::Segment(segment_index) => {
-                let offset = index.row_count - 1;
-                let row_number = self.view.items.get_row_number(Location {
-                    segment_index,
-                    offset,
-                });
-                (row_number == index.revision).then(Vec::new)
+            RowSource::Segment(_) => {
+                (self.get_revision(rows.row_count) == rows.revision).then(Vec::new)
             }
-            RowSource::Slots(_, slots) => slots.list_reused_offsets(index.revision),
+            RowSource::Slots(_, slots) => slots.list_reused_offsets(rows.revision),
         }
     }
 
@@ -149,16 +145,43 @@ impl<'a> Block<'a> {
     }
 }
 
-/// A [`ValueIndex`] and the state of its block when it was built.
-pub(super) struct BlockIndex {
-    pub values: ValueIndex,
+/// The state of a block when an index was built.
+#[derive(Clone)]
+pub(super) struct IndexedRows {
     /// Positive. Rows from this offset on are unindexed.
     pub row_count: usize,
     pub applied_index: u64,
     revision: u64,
-    /// Rows whose values were too large, or whose state was [`RowState::Future`].
+    /// Rows whose values were too large, and pending rows.
     skipped_offsets: Vec<u16>,
-    future_row_count: usize,
+    /// Rows whose state was [`RowState::Future`], or that a loaded index was not current for.
+    pending_row_count: usize,
+}
+
+impl IndexedRows {
+    fn new(block: &Block<'_>, row_count: usize) -> Self {
+        Self {
+            row_count,
+            applied_index: block.view.applied_index,
+            revision: block.get_revision(row_count),
+            skipped_offsets: Vec::new(),
+            pending_row_count: 0,
+        }
+    }
+
+    /// Lists offsets in `block`, among them all below `row_count` that the index is not current for.
+    /// Returns `None` if it is current for none.
+    pub fn list_stale_offsets(&self, block: &Block<'_>) -> Option<Vec<u16>> {
+        let mut offsets = block.list_replaced_offsets(self)?;
+        offsets.extend(&self.skipped_offsets);
+        Some(offsets)
+    }
+}
+
+/// A [`ValueIndex`] and the rows that it was built from.
+pub(super) struct BlockIndex {
+    pub values: ValueIndex,
+    pub rows: IndexedRows,
     /// What unindexed rows have cost the reads that used this index, in indexed rows of an update.
     read_cost: AtomicUsize,
 }
@@ -167,8 +190,11 @@ impl BlockIndex {
     /// Indexes `path` in `block`. It parses only the rows that `previous` is not current for.
     pub fn build(block: &Block<'_>, path: &PayloadPath, previous: Option<&Self>) -> Self {
         let is_current = previous.map_or_else(Vec::new, |index| index.mark_current_rows(block));
+        let current_count = is_current.iter().filter(|&&flag| flag).count();
+        let parsed_row_count = &block.view.payload_indexes.parsed_row_count;
+        parsed_row_count.fetch_add((block.row_count - current_count) as u64, Relaxed);
         let mut builder = ValueIndexBuilder::new(previous.map(|index| &index.values));
-        let (mut skipped_offsets, mut future_row_count) = (Vec::new(), 0);
+        let mut rows = IndexedRows::new(block, block.row_count);
         let offsets = Vec::from_iter((0..=u16::MAX).take(block.row_count));
         let mut states = Vec::new();
         for group in offsets.chunks(READ_GROUP_ROW_COUNT) {
@@ -181,12 +207,12 @@ impl BlockIndex {
                     None => builder.copy_row(offset),
                     Some(RowState::Dead) => {}
                     Some(RowState::Future) => {
-                        future_row_count += 1;
-                        skipped_offsets.push(offset);
+                        rows.pending_row_count += 1;
+                        rows.skipped_offsets.push(offset);
                     }
                     Some(RowState::Live(payload)) => {
                         if !builder.parse_row(offset, path, payload) {
-                            skipped_offsets.push(offset);
+                            rows.skipped_offsets.push(offset);
                         }
                     }
                 }
@@ -194,21 +220,27 @@ impl BlockIndex {
         }
         Self {
             values: builder.build(block.row_count),
-            row_count: block.row_count,
-            applied_index: block.view.applied_index,
-            revision: block.get_revision(),
-            skipped_offsets,
-            future_row_count,
+            rows,
             read_cost: AtomicUsize::new(0),
         }
     }
 
-    /// Lists offsets in `block`, among them all below `row_count` that the index is not current for.
-    /// Returns `None` if it is current for none.
-    pub fn list_stale_offsets(&self, block: &Block<'_>) -> Option<Vec<u16>> {
-        let mut offsets = block.list_replaced_offsets(self)?;
-        offsets.extend(&self.skipped_offsets);
-        Some(offsets)
+    /// `values` must be current for its rows of `block`, except at `stale_offsets`. Returns `None`
+    /// if it has more rows than `block`.
+    pub fn from_loaded(
+        block: &Block<'_>,
+        values: ValueIndex,
+        stale_offsets: Vec<u16>,
+    ) -> Option<Self> {
+        (values.get_row_count() <= block.row_count).then(|| Self {
+            rows: IndexedRows {
+                pending_row_count: stale_offsets.len(),
+                skipped_offsets: stale_offsets,
+                ..IndexedRows::new(block, values.get_row_count())
+            },
+            values,
+            read_cost: AtomicUsize::new(0),
+        })
     }
 
     /// Records a read that met unindexed rows. Returns whether such reads have now cost as much as
@@ -220,32 +252,36 @@ impl BlockIndex {
     }
 
     pub fn is_update_due(&self, block: &Block<'_>) -> bool {
-        if self.applied_index > block.view.applied_index {
+        if self.rows.applied_index > block.view.applied_index {
             return false;
         }
-        block.list_replaced_offsets(self).is_none_or(|replaced| {
-            let mut changed_count = replaced.len() + block.row_count - self.row_count;
-            if self.applied_index < block.view.applied_index {
-                changed_count += self.future_row_count;
-            }
-            changed_count * ROWS_PER_CHANGED_ROW > block.row_count || self.has_costly_reads()
-        })
+        block
+            .list_replaced_offsets(&self.rows)
+            .is_none_or(|replaced| {
+                let mut changed_count = replaced.len() + block.row_count - self.rows.row_count;
+                if self.rows.applied_index < block.view.applied_index {
+                    changed_count += self.rows.pending_row_count;
+                }
+                changed_count * ROWS_PER_CHANGED_ROW > block.row_count || self.has_costly_reads()
+            })
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.values.get_memory_bytes() + size_of_val(&*self.skipped_offsets)
+        size_of::<Self>()
+            + self.values.get_memory_bytes()
+            + size_of_val(&*self.rows.skipped_offsets)
     }
 
     fn has_costly_reads(&self) -> bool {
-        self.read_cost.load(Relaxed) > self.row_count
+        self.read_cost.load(Relaxed) > self.rows.row_count
     }
 
     /// Returns by offset whether the index is current for the row. It may omit the last rows.
     fn mark_current_rows(&self, block: &Block<'_>) -> Vec<bool> {
-        let Some(stale_offsets) = self.list_stale_offsets(block) else {
+        let Some(stale_offsets) = self.rows.list_stale_offsets(block) else {
             return Vec::new();
         };
-        let mut is_current = vec![true; self.row_count];
+        let mut is_current = vec![true; self.rows.row_count];
         for offset in stale_offsets {
             if let Some(flag) = is_current.get_mut(usize::from(offset)) {
                 *flag = false;

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
-use raftvec_api::{PayloadValue, ValueTest};
+use bytemuck::{Pod, Zeroable};
+use raftvec_api::{ExactNumber, PayloadValue, ValueTest};
 use smallvec::SmallVec;
+
+use crate::rows::{Column, ParseResult, ensure};
 
 /// A longer text is stored as an object: a value that exists, and equals no value of a filter.
 const MAX_TEXT_BYTES: usize = 256;
@@ -63,16 +66,90 @@ pub(super) fn to_stored_value(value: PayloadValue<&str>) -> PayloadValue<&str> {
     }
 }
 
-/// A text is a range of [`Dictionary::texts`].
-type Entry = PayloadValue<Range<u32>>;
+/// A [`PayloadValue`] with a fixed layout. A text is a range of [`Dictionary::texts`].
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub(super) struct Entry {
+    /// A text's start, a number's first part, or a boolean.
+    first: i64,
+    /// A text's length, or a number's second part.
+    second: i16,
+    kind: u16,
+}
 
-#[derive(Clone, Default)]
+impl Entry {
+    const TEXT: u16 = 0;
+    const NUMBER: u16 = 1;
+    const BOOLEAN: u16 = 2;
+    const OBJECT: u16 = 3;
+
+    fn from_value(value: PayloadValue<Range<usize>>) -> Self {
+        let (kind, (first, second)) = match value {
+            PayloadValue::Text(range) => (Self::TEXT, (range.start as i64, range.len() as i16)),
+            PayloadValue::Number(number) => (Self::NUMBER, number.to_parts()),
+            PayloadValue::Boolean(boolean) => (Self::BOOLEAN, (boolean.into(), 0)),
+            PayloadValue::Object => (Self::OBJECT, (0, 0)),
+        };
+        Self {
+            first,
+            second,
+            kind,
+        }
+    }
+
+    #[inline]
+    fn to_value(self) -> PayloadValue<Range<usize>> {
+        match self.kind {
+            Self::TEXT => {
+                let start = self.first as u32 as usize;
+                PayloadValue::Text(start..start + usize::from(self.second as u16))
+            }
+            Self::NUMBER => PayloadValue::Number(ExactNumber::from_parts(self.first, self.second)),
+            Self::BOOLEAN => PayloadValue::Boolean(self.first != 0),
+            _ => PayloadValue::Object,
+        }
+    }
+}
+
+#[derive(Clone)]
 pub(super) struct Dictionary {
-    entries: Vec<Entry>,
+    entries: Column<Entry>,
     texts: String,
 }
 
+impl Default for Dictionary {
+    fn default() -> Self {
+        Self {
+            entries: Column::with_capacity(0),
+            texts: String::new(),
+        }
+    }
+}
+
 impl Dictionary {
+    /// The inverse of [`Self::as_columns`].
+    pub fn from_columns(entries: Column<Entry>, texts: &[u8]) -> ParseResult<Self> {
+        let texts = str::from_utf8(texts).map_err(|error| format!("texts: {error}"))?;
+        for entry in entries.iter() {
+            if let PayloadValue::Text(range) = entry.to_value() {
+                ensure!(
+                    texts.get(range.clone()).is_some(),
+                    "the text at {range:?} is not a substring of text_bytes={}",
+                    texts.len()
+                );
+            }
+        }
+        Ok(Self {
+            entries,
+            texts: texts.to_owned(),
+        })
+    }
+
+    /// Returns the entries and the texts.
+    pub fn as_columns(&self) -> [&[u8]; 2] {
+        [self.entries.as_bytes(), self.texts.as_bytes()]
+    }
+
     pub fn len(&self) -> u32 {
         self.entries.len() as u32
     }
@@ -83,11 +160,11 @@ impl Dictionary {
 
     /// Appends `value`, and returns its code.
     pub fn push_value(&mut self, value: PayloadValue<&str>) -> u32 {
-        self.entries.push(value.map_text(|text| {
-            let start = self.texts.len() as u32;
+        self.entries.push(Entry::from_value(value.map_text(|text| {
+            let start = self.texts.len();
             self.texts.push_str(text);
-            start..self.texts.len() as u32
-        }));
+            start..self.texts.len()
+        })));
         self.len() - 1
     }
 
@@ -107,7 +184,7 @@ impl Dictionary {
                 new_codes[code as usize] = new_code;
             }
         }
-        sorted.entries.shrink_to_fit();
+        sorted.entries = Column::from_slice(&sorted.entries);
         sorted.texts.shrink_to_fit();
         (sorted, new_codes)
     }
@@ -147,6 +224,8 @@ impl Dictionary {
     }
 
     fn resolve_entry(&self, entry: &Entry) -> PayloadValue<&str> {
-        entry.map_text(|range| &self.texts[range.start as usize..range.end as usize])
+        entry
+            .to_value()
+            .map_text(|range| &self.texts[range.clone()])
     }
 }

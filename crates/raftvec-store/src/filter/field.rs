@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use raftvec_api::PayloadPath;
 
 use super::block::{Block, BlockId, BlockIndex, Space};
+use super::file::SavedIndex;
 
 pub(super) type BlockIndexes = BTreeMap<BlockId, Arc<BlockIndex>>;
 
@@ -17,6 +18,8 @@ pub(super) struct Field {
     pub path: PayloadPath,
     /// Replaced as a whole, so a read never waits for a build.
     pub indexes: ArcSwap<BlockIndexes>,
+    /// What the last save wrote or reused, or what a load read.
+    pub saved_indexes: Mutex<BTreeMap<BlockId, SavedIndex>>,
     /// Reviews of the registry since a read used the field.
     pub idle_review_count: AtomicU32,
     /// The unindexed rows that the latest read met.
@@ -33,6 +36,7 @@ impl Field {
             space,
             path,
             indexes: ArcSwap::default(),
+            saved_indexes: Mutex::default(),
             idle_review_count: AtomicU32::new(0),
             unindexed_count: AtomicUsize::new(usize::MAX),
             is_scheduled: Default::default(),
@@ -67,7 +71,8 @@ impl Field {
         let block_ids = BTreeSet::from_iter(blocks.iter().map(|block| block.id));
         let _guard = self.claimed_blocks.lock();
         let mut indexes = BlockIndexes::clone(&self.indexes.load());
-        indexes.retain(|id, index| block_ids.contains(id) || index.applied_index > applied_index);
+        indexes
+            .retain(|id, index| block_ids.contains(id) || index.rows.applied_index > applied_index);
         self.indexes.store(Arc::new(indexes));
     }
 

@@ -64,6 +64,8 @@ impl<'a> ItemFilter<'a> {
         let list_matches = |(index, filter)| {
             let mut matches = Vec::from_iter(self.list_segment_matches(index, filter));
             matches.sort_unstable_by_key(|location| location.offset);
+            // A load does not check that a stored index lists each row once.
+            matches.dedup();
             matches
         };
         if self.estimate_candidate_count(&filters) < MIN_PARALLEL_ROW_COUNT {

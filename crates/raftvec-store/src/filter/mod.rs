@@ -1,19 +1,21 @@
 //! Evaluates filters with payload indexes. `docs/filters.md` describes the design.
 //!
 //! An index covers one payload key in one [`Block`](block::Block) of rows. It is derived data that
-//! maintenance builds. A row that no index covers is tested by parsing its payload, so results never
-//! depend on which indexes exist.
+//! maintenance builds and snapshots save. A row that no index covers is tested by parsing its
+//! payload, so results never depend on which indexes exist.
 
 mod block;
 mod block_filter;
 mod dictionary;
 mod field;
+mod file;
 mod item_filter;
 mod maintenance;
 mod registry;
 mod value_index;
 mod vector_filter;
 
+pub(crate) use file::{LoadedIndexes, PayloadIndexCapture};
 pub(crate) use item_filter::ItemFilter;
 pub(crate) use registry::{PayloadIndexes, Priority};
 pub(crate) use vector_filter::VectorFilter;

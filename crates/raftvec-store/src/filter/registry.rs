@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -17,6 +19,8 @@ use crate::view::View;
 
 /// Fields that reads may add to a space, besides the declared ones.
 const MAX_AUTOMATIC_FIELD_COUNT: usize = 16;
+/// Approximate CPU time to find a row's payload and index one key of it.
+const PARSE_DURATION: Duration = Duration::from_nanos(500);
 
 /// The order in which maintenance serves fields.
 #[derive(Clone, Copy)]
@@ -34,9 +38,20 @@ pub(crate) struct PayloadIndexes {
     /// By [`Priority`].
     queues: [Mutex<VecDeque<Arc<Field>>>; 2],
     pub(super) last_review: Mutex<Option<Review>>,
+    /// Rows that builds have parsed, once for each field.
+    pub(super) parsed_row_count: AtomicU64,
+    /// `parsed_row_count` at the capture of the last completed save.
+    pub(super) saved_row_count: AtomicU64,
 }
 
 impl PayloadIndexes {
+    /// Estimates the CPU time to repeat the builds that no snapshot holds.
+    pub fn estimate_unsaved_duration(&self) -> Duration {
+        let saved_count = self.saved_row_count.load(Relaxed);
+        let parsed_count = self.parsed_row_count.load(Relaxed);
+        PARSE_DURATION.mul_f64(parsed_count.saturating_sub(saved_count) as f64)
+    }
+
     pub fn get_memory_bytes(&self) -> u64 {
         let fields = self.fields.read();
         let sizes = fields
@@ -141,11 +156,11 @@ impl IndexedFilter {
             for ((field, indexes), total) in self.fields.iter().zip(&mut unindexed_counts) {
                 let index = indexes.get(&block.id);
                 let usable =
-                    index.and_then(|index| Some((index, index.list_stale_offsets(block)?)));
+                    index.and_then(|index| Some((index, index.rows.list_stale_offsets(block)?)));
                 let mut unindexed_count = block.row_count;
                 if let Some((index, offsets)) = &usable {
-                    unindexed_count = block.row_count - index.row_count + offsets.len();
-                    indexed_count = indexed_count.min(index.row_count);
+                    unindexed_count = block.row_count - index.rows.row_count + offsets.len();
+                    indexed_count = indexed_count.min(index.rows.row_count);
                     stale_offsets.extend(offsets);
                 }
                 let index = usable.map(|(index, _)| index);

@@ -2,20 +2,39 @@
 
 use std::hash::BuildHasher;
 
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use raftvec_api::{PayloadPath, PayloadValue};
 
 use super::dictionary::{CodeSet, Dictionary, to_stored_value};
+use crate::rows::{Column, ParseResult, check_signature, ensure, pad_columns, take_column};
 
 /// Limit on the codes and texts of one row, which keeps the positions in a block within a `u32`.
 const MAX_ROW_BYTES: usize = 16 << 10;
 
+const MAGIC: [u8; 8] = *b"RVECPIDX";
+const FORMAT_VERSION: u32 = 1;
+
+/// Precedes the columns of a stored index.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 8],
+    format_version: u32,
+    row_count: u32,
+    /// Equals `row_count` if no row has several values.
+    posting_count: u32,
+    value_count: u32,
+    text_bytes: u32,
+}
+
 /// The codes of each row. A row without a value has the one code that follows the dictionary's.
 enum RowCodes {
-    Single(Box<[u16]>),
+    Single(Column<u16>),
     Multiple {
-        starts: Box<[u32]>,
-        codes: Box<[u32]>,
+        starts: Column<u32>,
+        codes: Column<u32>,
     },
 }
 
@@ -24,12 +43,74 @@ pub(super) struct ValueIndex {
     pub dictionary: Dictionary,
     row_codes: RowCodes,
     /// Where each code's part of `postings` starts, and where the last one ends.
-    posting_starts: Box<[u32]>,
+    posting_starts: Column<u32>,
     /// Row offsets in order of code, and then of offset.
-    postings: Box<[u16]>,
+    postings: Column<u16>,
 }
 
 impl ValueIndex {
+    /// Uses in place what [`Self::append_to`] wrote at the start of `bytes`.
+    pub fn parse(mut bytes: Bytes) -> ParseResult<Self> {
+        let bytes = &mut bytes;
+        let header = take_column::<Header>(bytes, "header", 1)?[0];
+        let (row_count, posting_count) = (header.row_count, header.posting_count);
+        check_signature(
+            (header.magic, header.format_version),
+            (MAGIC, FORMAT_VERSION),
+        )?;
+        let entries = take_column(bytes, "values", header.value_count)?;
+        let texts = take_column(bytes, "texts", header.text_bytes)?;
+        let row_codes = if posting_count == row_count {
+            RowCodes::Single(take_column(bytes, "codes", row_count)?)
+        } else {
+            RowCodes::Multiple {
+                starts: take_starts(bytes, "code_starts", row_count, posting_count)?,
+                codes: take_column(bytes, "codes", posting_count)?,
+            }
+        };
+        let code_count = header.value_count.saturating_add(1);
+        let posting_starts = take_starts(bytes, "posting_starts", code_count, posting_count)?;
+        let postings = take_column(bytes, "postings", posting_count)?;
+        let last_offset = postings.iter().copied().fold(0, u16::max);
+        ensure!(
+            u32::from(last_offset) < row_count,
+            "postings has offset={last_offset}; expected less than row_count={row_count}"
+        );
+        Ok(Self {
+            dictionary: Dictionary::from_columns(entries, &texts)?,
+            row_codes,
+            posting_starts,
+            postings,
+        })
+    }
+
+    pub fn append_to(&self, output: &mut Vec<u8>) {
+        let [entries, texts] = self.dictionary.as_columns();
+        let header = Header {
+            magic: MAGIC,
+            format_version: FORMAT_VERSION,
+            row_count: self.get_row_count() as u32,
+            posting_count: self.postings.len() as u32,
+            value_count: self.dictionary.len(),
+            text_bytes: texts.len() as u32,
+        };
+        let [code_starts, codes] = match &self.row_codes {
+            RowCodes::Single(codes) => [&[], codes.as_bytes()],
+            RowCodes::Multiple { starts, codes } => [starts.as_bytes(), codes.as_bytes()],
+        };
+        for part in pad_columns(&[
+            bytemuck::bytes_of(&header),
+            entries,
+            texts,
+            code_starts,
+            codes,
+            self.posting_starts.as_bytes(),
+            self.postings.as_bytes(),
+        ]) {
+            output.extend_from_slice(part);
+        }
+    }
+
     pub fn get_row_count(&self) -> usize {
         match &self.row_codes {
             RowCodes::Single(codes) => codes.len(),
@@ -108,6 +189,21 @@ impl ValueIndex {
     }
 }
 
+/// Takes the column that divides `element_count` elements into `part_count` parts.
+fn take_starts(
+    bytes: &mut Bytes,
+    name: &str,
+    part_count: u32,
+    element_count: u32,
+) -> ParseResult<Column<u32>> {
+    let starts = take_column(bytes, name, part_count.saturating_add(1))?;
+    ensure!(
+        starts.is_sorted() && starts.last() == Some(&element_count),
+        "{name} does not ascend to posting_count={element_count}"
+    );
+    Ok(starts)
+}
+
 /// Collects the values of rows, in ascending order of their offsets.
 pub(super) struct ValueIndexBuilder<'a> {
     previous: Option<&'a ValueIndex>,
@@ -180,11 +276,12 @@ impl<'a> ValueIndexBuilder<'a> {
         let (posting_starts, postings) = invert_codes(&starts, &codes, dictionary.len() + 1);
         let row_codes = if codes.len() == row_count {
             // Every code in use has a row of its own, so it fits a `u16` as the offsets do.
-            RowCodes::Single(codes.into_iter().map(|code| code as u16).collect())
+            let codes = Vec::from_iter(codes.into_iter().map(|code| code as u16));
+            RowCodes::Single(Column::from_slice(&codes))
         } else {
             RowCodes::Multiple {
-                starts: starts.into(),
-                codes: codes.into(),
+                starts: Column::from_slice(&starts),
+                codes: Column::from_slice(&codes),
             }
         };
         ValueIndex {
@@ -208,7 +305,7 @@ impl<'a> ValueIndexBuilder<'a> {
 }
 
 /// Computes [`ValueIndex::posting_starts`] and [`ValueIndex::postings`] with a counting sort.
-fn invert_codes(row_starts: &[u32], codes: &[u32], code_count: u32) -> (Box<[u32]>, Box<[u16]>) {
+fn invert_codes(row_starts: &[u32], codes: &[u32], code_count: u32) -> (Column<u32>, Column<u16>) {
     let mut positions = vec![0; code_count as usize + 1];
     codes.iter().for_each(|&code| positions[code as usize] += 1);
     for code in 1..positions.len() {
@@ -222,5 +319,8 @@ fn invert_codes(row_starts: &[u32], codes: &[u32], code_count: u32) -> (Box<[u32
             postings[positions[code as usize] as usize] = offset as u16;
         }
     }
-    (positions.into(), postings.into())
+    (
+        Column::from_slice(&positions),
+        Column::from_slice(&postings),
+    )
 }

@@ -115,6 +115,12 @@ impl<T: Pod> Column<T> {
         column
     }
 
+    pub fn from_slice(elements: &[T]) -> Self {
+        let mut column = Self::with_capacity(elements.len());
+        column.extend_from_slice(elements);
+        column
+    }
+
     /// Uses `bytes` in place. Returns `None` if their alignment or length does not fit `T`.
     pub fn from_bytes(bytes: Bytes) -> Option<Self> {
         if bytes.is_empty() {

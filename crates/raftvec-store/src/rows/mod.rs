@@ -1,6 +1,7 @@
 //! Append-only tables of numbered rows. Items and each generation's vectors are such tables.
 
 mod column;
+mod column_file;
 mod compaction;
 mod deferred_column;
 mod liveness;
@@ -12,6 +13,8 @@ mod segment_file;
 mod spare_columns;
 mod table;
 
+pub(crate) use column::Column;
+pub(crate) use column_file::{check_signature, pad_columns, take_column};
 pub(crate) use compaction::Rewrite;
 pub(crate) use liveness::Liveness;
 pub(crate) use segment::{Record, Segment, hash_row_data};

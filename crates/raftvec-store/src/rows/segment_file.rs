@@ -4,15 +4,13 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 
-use super::column::Column;
+use super::column_file::{check_signature, pad_columns, take_column};
 use super::row_data::RowData;
 use super::row_numbers::RowNumbers;
 use super::{ParseResult, Record, Segment, ensure, hash_row_data};
 use crate::snapshot::create_damage_error;
 
 const FORMAT_VERSION: u32 = 2;
-/// Every column starts at a multiple of this many bytes.
-const COLUMN_ALIGNMENT: usize = 64;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -64,7 +62,7 @@ impl<R: Record> Segment<R> {
     }
 
     fn list_file_parts<'a>(&'a self, header: &'a Header) -> Vec<&'a [u8]> {
-        let sections = [
+        pad_columns(&[
             bytemuck::bytes_of(header),
             self.row_numbers.as_listed().as_bytes(),
             self.records.as_bytes(),
@@ -72,12 +70,7 @@ impl<R: Record> Segment<R> {
             self.data.ends.as_bytes(),
             self.key_order.as_bytes(),
             self.data.as_bytes(),
-        ];
-        let add_padding = |section: &'a [u8]| {
-            let padding_bytes = section.len().next_multiple_of(COLUMN_ALIGNMENT) - section.len();
-            [section, &[0; COLUMN_ALIGNMENT][..padding_bytes]]
-        };
-        sections.into_iter().flat_map(add_padding).collect()
+        ])
     }
 
     /// Writing a row that was corrupted in memory would give it a valid file checksum, and
@@ -96,13 +89,10 @@ impl<R: Record> Segment<R> {
     fn parse_file(bytes: Bytes, file: FileRef) -> ParseResult<Self> {
         let mut remaining = bytes;
         let header = take_column::<Header>(&mut remaining, "header", 1)?[0];
-        ensure!(
-            (header.magic, header.format_version) == (R::MAGIC, FORMAT_VERSION),
-            "magic={} and format_version={}; expected {} and {FORMAT_VERSION}",
-            header.magic.escape_ascii(),
-            header.format_version,
-            R::MAGIC.escape_ascii()
-        );
+        check_signature(
+            (header.magic, header.format_version),
+            (R::MAGIC, FORMAT_VERSION),
+        )?;
         let row_count = header.row_count as usize;
         let is_sealed = header.is_sealed != 0;
         let max_row_count = R::MAX_SEGMENT_ROW_COUNT - usize::from(!is_sealed);
@@ -141,20 +131,4 @@ impl<R: Record> Segment<R> {
             file: file.into(),
         })
     }
-}
-
-fn take_column<T: Pod>(
-    remaining: &mut Bytes,
-    name: &str,
-    element_count: u32,
-) -> ParseResult<Column<T>> {
-    let length = element_count as usize * size_of::<T>();
-    let padded_length = length.next_multiple_of(COLUMN_ALIGNMENT);
-    ensure!(
-        padded_length <= remaining.len(),
-        "{name} needs {padded_length} bytes, but {} remain",
-        remaining.len()
-    );
-    Column::from_bytes(remaining.split_to(padded_length).slice(..length))
-        .ok_or_else(|| format!("{name} is misaligned"))
 }

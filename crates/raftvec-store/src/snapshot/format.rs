@@ -22,6 +22,8 @@ pub(super) struct SnapshotRoot {
     /// The changes since `state_file`, oldest first.
     pub state_delta_files: Vec<FileRef>,
     pub indexes: Vec<StoredIndex>,
+    /// The root file of the payload indexes, if there are any.
+    pub payload_index_file: Option<FileRef>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,12 +62,12 @@ pub(super) struct StoredTable {
     pub segments: Vec<(StoredRows, Liveness)>,
 }
 
-pub(super) fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(&(FORMAT_VERSION, value))
         .expect("every stored collection has a known length")
 }
 
-pub(super) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> ParseResult<T> {
+pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> ParseResult<T> {
     let describe_error = |error| format!("the shard state is malformed: {error}");
     let (version, body) = postcard::take_from_bytes::<u32>(bytes).map_err(describe_error)?;
     ensure!(

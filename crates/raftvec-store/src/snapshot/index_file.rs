@@ -98,13 +98,15 @@ pub(super) fn save_index(
 }
 
 /// Loads the index of `generation`, or rebuilds it without a graph if its file is unusable.
+/// Also returns whether it was loaded, in which case each row has the slot that it was saved in.
 pub(super) fn restore_index(
     repository: &Repository,
     indexes: &[StoredIndex],
     view: &View,
     generation: &Generation,
-) -> GenerationIndex {
-    load_index(repository, indexes, view, generation).unwrap_or_else(|reason| {
+) -> (GenerationIndex, bool) {
+    let loaded = load_index(repository, indexes, view, generation).map(|index| (index, true));
+    loaded.unwrap_or_else(|reason| {
         tracing::warn!(
             collection = ?view.config.spec.name,
             shard_index = view.config.shard_index,
@@ -112,7 +114,7 @@ pub(super) fn restore_index(
             reason,
             "the index file is unusable; its rows will be linked again"
         );
-        rebuild_index(view, generation)
+        (rebuild_index(view, generation), false)
     })
 }
 

@@ -8,6 +8,7 @@ mod state_delta;
 mod state_files;
 mod stored_rows;
 
+pub(crate) use format::{decode_versioned, encode_versioned};
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;
 pub use save::CapturedSnapshot;

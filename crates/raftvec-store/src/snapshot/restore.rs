@@ -11,6 +11,7 @@ use super::{SavedState, create_damage_error};
 use crate::ShardConfig;
 use crate::apply::State;
 use crate::deduplication::DeduplicationTable;
+use crate::filter::LoadedIndexes;
 use crate::generation::{Generation, GenerationMetadata, check_generation_spec};
 use crate::id_map::IdMap;
 use crate::item::ItemTable;
@@ -46,16 +47,24 @@ pub(crate) fn restore_state(
     let mut view = loader.load_view(&saved.state)?;
 
     let mut id_map = IdMap::new();
+    let mut payload_indexes = LoadedIndexes::default();
     let indexes: Vec<_> = rayon::in_place_scope(|scope| {
         scope.spawn(|_| id_map = IdMap::from_items(&view.items));
+        if let Some(file) = &root.payload_index_file {
+            scope.spawn(|_| payload_indexes = LoadedIndexes::load(repository, file, &view));
+        }
         let generations = view.generations.iter();
         generations
             .map(|generation| restore_index(repository, &root.indexes, &view, generation))
             .collect()
     });
-    for (generation, index) in view.generations.iter_mut().zip(indexes) {
+    for (generation, (index, is_loaded)) in view.generations.iter_mut().zip(indexes) {
         generation.index = Arc::new(index);
+        if !is_loaded {
+            payload_indexes.remove_generation(generation.metadata.id);
+        }
     }
+    payload_indexes.add_to_view(&view);
     Ok(State {
         view,
         id_map,

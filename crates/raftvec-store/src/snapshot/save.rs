@@ -12,6 +12,7 @@ use super::index_file::save_index;
 use super::stored_rows::StoredRows;
 use crate::apply::State;
 use crate::deduplication::ClientRecords;
+use crate::filter::PayloadIndexCapture;
 use crate::rows::{Record, Segment, Table};
 use crate::view::View;
 
@@ -23,8 +24,15 @@ pub struct CapturedSnapshot {
     view: View,
     clients: ClientRecords,
     saved_state: Arc<Mutex<Option<SavedState>>>,
-    /// One for each generation of `view`, in the same order.
-    index_captures: Vec<IndexCapture>,
+    index_captures: IndexCaptures,
+}
+
+/// The derived data of a snapshot.
+#[derive(Default)]
+struct IndexCaptures {
+    /// One for each generation of the view, in the same order.
+    vectors: Vec<IndexCapture>,
+    payloads: Option<PayloadIndexCapture>,
 }
 
 impl CapturedSnapshot {
@@ -32,9 +40,12 @@ impl CapturedSnapshot {
         let view = state.view.clone();
         let generations = view.generations.iter();
         Self {
-            index_captures: generations
-                .map(|generation| generation.index.capture(view.applied_index))
-                .collect(),
+            index_captures: IndexCaptures {
+                vectors: generations
+                    .map(|generation| generation.index.capture(view.applied_index))
+                    .collect(),
+                payloads: Some(PayloadIndexCapture::new(&view.payload_indexes)),
+            },
             clients: state.deduplication.get_records().clone(),
             saved_state: state.saved_state.clone(),
             view,
@@ -80,7 +91,7 @@ impl CapturedSnapshot {
         for rewrite_count in FULL_DISK_REWRITE_COUNTS {
             if result.as_ref().is_err_and(|error| error.is_disk_full()) {
                 repository.collect_garbage()?;
-                result = write_files(Vec::new(), rewrite_count);
+                result = write_files(IndexCaptures::default(), rewrite_count);
             }
         }
         result
@@ -92,12 +103,12 @@ fn write_snapshot(
     view: View,
     clients: ClientRecords,
     saved_state: &mut Option<SavedState>,
-    index_captures: Vec<IndexCapture>,
+    index_captures: IndexCaptures,
 ) -> Result<(SnapshotContents, Vec<FileHandle>)> {
     let repository = writer.repository;
     // Indexes go first, because an index reuses no slot while its capture exists.
     let mut indexes = Vec::new();
-    for (generation, capture) in view.generations.iter().zip(index_captures) {
+    for (generation, capture) in view.generations.iter().zip(index_captures.vectors) {
         let generation_id = generation.metadata.id;
         let (root, handles) = save_index(repository, &view, generation_id, &capture)?;
         for handle in handles {
@@ -107,6 +118,12 @@ fn write_snapshot(
             generation_id,
             file: writer.add_file(root, true),
         });
+    }
+    let mut payload_index_file = None;
+    if let Some(capture) = index_captures.payloads {
+        for handle in capture.save(repository, &view)? {
+            payload_index_file = Some(writer.add_file(handle, true));
+        }
     }
     let earlier = saved_state
         .as_ref()
@@ -125,6 +142,7 @@ fn write_snapshot(
             state_file: saved.base_file,
             state_delta_files: saved.delta_files.clone(),
             indexes,
+            payload_index_file,
         })
         .into(),
         files: writer.files,

@@ -68,6 +68,7 @@ impl Scenario {
             self.reference.replica.log[restored_index as usize..].chunks(ENTRIES_PER_SNAPSHOT)
         {
             replica.shard.apply(entries);
+            replica.finish_maintenance();
             *durable_index = replica.try_save(&repository)?.manifest().last_applied_index;
         }
         Ok(replica)
@@ -92,6 +93,9 @@ fn crash_at_each_operation_and_again_during_recovery_loses_nothing() {
     let mut scenario = Scenario::new();
     let file_system = SimulatedFileSystem::new(0);
     scenario.run_process(&file_system, &mut 0).unwrap();
+    let repository = open_repository(&file_system.copy_disk()).unwrap();
+    let snapshot = repository.get_newest_snapshot().unwrap();
+    assert!(!list_payload_index_packs(&repository, &snapshot).is_empty());
     for operation_count in 0..file_system.get_operation_count() {
         for mode in CRASH_MODES {
             println!("operation_count={operation_count} mode={mode:?}");

@@ -52,6 +52,10 @@ fn create_reference(entry_count: usize) -> Replica {
 /// Reads may fail or return altered values, but must not panic.
 fn run_reads(replica: &mut Replica) {
     let description = replica.select_tenant("").get_description();
+    let filter = Some(Filter::or([
+        Filter::match_any("group", [1_i64]),
+        Filter::match_any("tags", ["é2"]),
+    ]));
     for tenant in &description.tenants {
         let mut operations = vec![
             Read::Scroll(Scroll {
@@ -64,7 +68,7 @@ fn run_reads(replica: &mut Replica) {
                 projection: FULL_PROJECTION,
             }),
             Read::Count(Count {
-                filter: Some(Filter::match_any("group", [1_i64])),
+                filter: filter.clone(),
             }),
         ];
         for spec in description
@@ -75,6 +79,10 @@ fn run_reads(replica: &mut Replica) {
             let query = create_query(create_vector(&spec.name, 0));
             operations.extend([
                 Read::Query(query.clone()),
+                Read::Query(Query {
+                    filter: filter.clone(),
+                    ..query.clone()
+                }),
                 Read::Query(Query {
                     exact: true,
                     ..query
@@ -202,6 +210,46 @@ fn fuzz_last_state_file(original: &Replica, repository: &Repository, snapshot: &
             run_reads(&mut replica);
             let _ = replica.shard.capture_snapshot().write(repository);
         }
+        repository.collect_garbage().unwrap();
+    }
+}
+
+#[test]
+fn altered_payload_index_files_are_ignored_or_usable() {
+    let (mut original, repository) = (Replica::new(&["a"]), create_repository());
+    let upsert_tagged_ids = |ids: std::ops::Range<u64>| {
+        upsert_items(ids.map(|id| Item {
+            payload: format!(r#"{{"group":{},"tags":["é{}",true]}}"#, id % 4, id % 9).into(),
+            ..create_item(id, id, &["a"])
+        }))
+    };
+    original.write(upsert_tagged_ids(0..60));
+    run_reads(&mut original);
+    original.finish_maintenance();
+    let snapshot = original.try_save(&repository).unwrap();
+    let pack = list_payload_index_packs(&repository, &snapshot)[0];
+    let root_file = list_files(&snapshot, true).pop().unwrap();
+    let [pack_bytes, root_bytes] =
+        [pack, root_file].map(|file| repository.load_file(&file).unwrap().bytes);
+    for seed in 0..get_case_count() {
+        println!("seed={seed}");
+        let mut random = Random::seed_from_u64(seed);
+        let altered_pack = repository
+            .write_file(&[&mutate_bytes(&pack_bytes, &mut random)])
+            .unwrap();
+        let altered_root_bytes = match seed % 4 {
+            0 => mutate_bytes(&root_bytes, &mut random),
+            _ => replace_file_reference(&root_bytes, pack, altered_pack.file_ref()),
+        };
+        let altered_root = repository.write_file(&[&altered_root_bytes]).unwrap();
+        let manifest = replace_in_manifest(snapshot.manifest(), root_file, altered_root.file_ref());
+        let mut replica = original.try_restore(&repository, &manifest).unwrap();
+        run_reads(&mut replica);
+        replica.write(Write::DeleteByFilter(Filter::range("group", ..2_i64)));
+        replica.write(upsert_tagged_ids(50..80));
+        replica.finish_maintenance();
+        run_reads(&mut replica);
+        replica.shard.capture_snapshot().write(&repository).unwrap();
         repository.collect_garbage().unwrap();
     }
 }

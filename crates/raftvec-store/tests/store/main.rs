@@ -9,6 +9,7 @@ mod fuzz;
 mod generations;
 mod items;
 mod model;
+mod payload_index_files;
 mod search;
 mod snapshots;
 mod state_deltas;

@@ -418,6 +418,18 @@ pub fn list_files(snapshot: &Snapshot, is_derived: bool) -> Vec<FileRef> {
         .collect()
 }
 
+pub fn list_payload_index_packs(repository: &Repository, snapshot: &Snapshot) -> Vec<FileRef> {
+    let mut files = list_files(snapshot, true);
+    files.retain(|file| {
+        repository
+            .load_file(file)
+            .unwrap()
+            .bytes
+            .starts_with(b"RVECPIDX")
+    });
+    files
+}
+
 /// Asserts that `test` fails with `mutation` enabled, unless the build excludes mutations.
 pub fn assert_mutation_is_caught(mutation: Mutation, test: fn()) {
     let _guard = raftvec_mutation::enable_on_thread(mutation);

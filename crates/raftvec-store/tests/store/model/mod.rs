@@ -190,7 +190,7 @@ fn run_seed(seed: u64) {
     println!("seed={seed}");
     let mut leader = CheckedReplica::new(seed, 256 << (seed % 8));
     let follower = Replica::from_config(leader.replica.config.clone());
-    let repository = create_repository();
+    let [repository, leader_repository] = [(); 2].map(|()| create_repository());
     follower.try_save(&repository).unwrap();
     for _ in 0..STEP_COUNT {
         leader.apply_random_write();
@@ -223,6 +223,13 @@ fn run_seed(seed: u64) {
             12..16 => {
                 leader.replica.shard.run_index_maintenance();
                 leader.check_reads(&leader.replica.shard.clone());
+            }
+            // A save meets them too, and builds on the files of earlier saves.
+            16 => {
+                let replica = &leader.replica;
+                let snapshot = replica.try_save(&leader_repository).unwrap();
+                let restored = replica.try_restore(&leader_repository, snapshot.manifest());
+                leader.check_reads(&restored.unwrap().shard);
             }
             _ => {}
         }
