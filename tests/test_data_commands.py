@@ -245,7 +245,7 @@ def test_only_complete_generation_is_dropped_only_after_confirmation(create_coll
     target.run_command("generation add", "v2 --dimension 1 --metric Euclid")
     assert "has 0 items" in target.run_command("generation activate", "v2 --tenant misspelled")
     target.run_command("generation deactivate", "v1")
-    assert "the only one that covers all items" in target.get_error("generation drop", "v1")
+    assert "no other generation covers all items" in target.get_error("generation drop", "v1")
     assert target.export_rows() == [row]
     target.run_command("generation drop", "v1 --accept-data-loss")
     assert target.get_coverage("v1") == {}

@@ -3,6 +3,7 @@
 //! The generated protobuf messages are the domain types of every crate. The other modules add
 //! behavior to them.
 
+mod coverage;
 mod error;
 mod exact_number;
 mod filter_builder;
@@ -20,6 +21,7 @@ pub mod sharding;
 mod token;
 mod validation;
 
+pub use coverage::check_generation_redundant;
 pub use error::Result;
 pub use exact_number::ExactNumber;
 pub use generated::*;

@@ -174,7 +174,9 @@ impl GenerationChange {
     fn validate(&self, tenant: &str) -> Result<()> {
         use generation_change::Kind;
         match require_field("generation change", &self.kind)? {
-            Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) if !tenant.is_empty() => {
+            Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) | Kind::ForceDrop(_)
+                if !tenant.is_empty() =>
+            {
                 Err(Error::invalid_argument(format!(
                     "tenant {tenant:?} is set, but add, rename and drop apply to all tenants"
                 )))
@@ -183,9 +185,10 @@ impl GenerationChange {
                 check_name("generation", &spec.name, 1).and_then(|()| spec.validate())
             }
             Kind::Rename(name) => check_name("generation", name, 1),
-            Kind::Activate(name) | Kind::Deactivate(name) | Kind::Drop(name) => {
-                check_name("generation", name, 0)
-            }
+            Kind::Activate(name)
+            | Kind::Deactivate(name)
+            | Kind::Drop(name)
+            | Kind::ForceDrop(name) => check_name("generation", name, 0),
         }
     }
 }

@@ -7,7 +7,7 @@ use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     ConditionalUpsert, Describe, Description, Error, ErrorCode, GenerationSpec, GenerationStatus,
-    ItemId, Result, UpdateVectors, Upsert, Vector,
+    ItemId, Result, UpdateVectors, Upsert, Vector, check_generation_redundant,
 };
 
 use crate::merge::merge_descriptions;
@@ -37,9 +37,17 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
         }
         Operation::ChangeGeneration(change) => match &change.kind {
             Some(Kind::Activate(name)) => check_complete(&describe(route).await?, name),
-            Some(Kind::Drop(name)) => {
+            Some(kind @ (Kind::Drop(name) | Kind::ForceDrop(name))) => {
                 let parts = describe_shards(route, Describe { list_tenants: true }).await?;
-                parts.iter().try_for_each(|part| check_inactive(part, name))
+                parts
+                    .iter()
+                    .try_for_each(|part| check_inactive(part, name))?;
+                if matches!(kind, Kind::ForceDrop(_)) {
+                    return Ok(());
+                }
+                parts
+                    .iter()
+                    .try_for_each(|part| check_redundant(part, name))
             }
             _ => Ok(()),
         },
@@ -153,6 +161,21 @@ fn check_inactive(description: &Description, name: &str) -> Result<()> {
     Err(Error::failed_precondition(format!(
         "generation {name:?} is active{scope}; deactivate it before dropping it"
     )))
+}
+
+fn check_redundant(description: &Description, name: &str) -> Result<()> {
+    let check_tenant = |tenant, item_count, generations| {
+        let missing_counts = iter_generations(generations)
+            .map(|(spec, status)| (spec.name.as_str(), status.missing_count));
+        check_generation_redundant(name, tenant, item_count, missing_counts)
+    };
+    // The implicit tenant of a collection without tenants is not listed.
+    if description.tenants.is_empty() {
+        return check_tenant("", description.item_count, &description.generations);
+    }
+    let mut tenants = description.tenants.iter();
+    tenants
+        .try_for_each(|tenant| check_tenant(&tenant.name, tenant.item_count, &tenant.generations))
 }
 
 fn iter_generations(

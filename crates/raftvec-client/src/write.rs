@@ -51,7 +51,7 @@ impl Writer<'_> {
         match operation {
             // One log orders conflicting changes to a name, so it has one meaning on all shards.
             Operation::ChangeGeneration(GenerationChange {
-                kind: Some(Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_)),
+                kind: Some(Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) | Kind::ForceDrop(_)),
             }) => self.write_through_first_shard(&parts).await,
             _ => merge_write_results(self.write_parts(&parts).await),
         }

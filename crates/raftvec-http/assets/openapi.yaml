@@ -133,6 +133,8 @@ paths:
     delete:
       operationId: drop_named_vector
       summary: Drop an inactive generation
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DropRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Update"}
         default: {$ref: "#/components/responses/Error"}
@@ -374,6 +376,8 @@ paths:
     delete:
       operationId: drop_generation
       summary: Drop an inactive generation
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DropRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Update"}
         default: {$ref: "#/components/responses/Error"}
@@ -933,6 +937,13 @@ components:
       required: [ids]
       properties:
         ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    DropRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        accept_data_loss:
+          type: boolean
+          description: Drop the generation even if no other covers all items.
     PageRequest:
       allOf: [{$ref: "#/components/schemas/TenantScope"}]
       type: object

@@ -184,7 +184,10 @@ fn frees_space(request: &WriteRequest) -> bool {
             true
         }
         Some(Operation::ChangeGeneration(change)) => {
-            matches!(change.kind, Some(Kind::Deactivate(_) | Kind::Drop(_)))
+            matches!(
+                change.kind,
+                Some(Kind::Deactivate(_) | Kind::Drop(_) | Kind::ForceDrop(_))
+            )
         }
         _ => false,
     }

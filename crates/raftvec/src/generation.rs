@@ -1,6 +1,6 @@
 //! `raftvec generation`: the steps of a migration to a new embedding model.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use raftvec_api::generation_change::Kind;
 use raftvec_api::{Describe, Description, GenerationSpec, GenerationStatus, Metric};
 use raftvec_client::Session;
@@ -143,11 +143,13 @@ pub async fn run_generation_command(command: GenerationCommand) -> Result<()> {
             target,
             accept_data_loss,
         } => {
-            if !accept_data_loss {
-                target.check_replacement().await?;
-            }
+            let build_change = if accept_data_loss {
+                Kind::ForceDrop
+            } else {
+                Kind::Drop
+            };
             target
-                .apply_change(all_tenants, Kind::Drop, "Dropped")
+                .apply_change(all_tenants, build_change, "Dropped")
                 .await
         }
     }
@@ -169,29 +171,6 @@ impl CollectionTarget {
 }
 
 impl NamedGeneration {
-    /// Fails if this is the only complete generation of the collection or of a tenant, as after a
-    /// skipped backfill. An active generation passes, because the shards refuse to drop it.
-    async fn check_replacement(&self) -> Result<()> {
-        let rows = self
-            .collection
-            .fetch_coverage(&TenantScope::default())
-            .await?;
-        for rows in rows.chunk_by(|left, right| left.tenant == right.tenant) {
-            let mut complete_rows = rows.iter().filter(|row| row.missing_count == 0);
-            if let (Some(row), None) = (complete_rows.next(), complete_rows.next()) {
-                let tenant = row.tenant.as_ref().map(|name| format!("tenant {name:?}"));
-                ensure!(
-                    row.generation != self.name || row.active,
-                    "generation {:?} is the only one that covers all items of {}; finish the \
-                     backfill of another, or pass --accept-data-loss",
-                    self.name,
-                    tenant.as_deref().unwrap_or("the collection")
-                );
-            }
-        }
-        Ok(())
-    }
-
     async fn apply_change(
         self,
         scope: TenantScope,

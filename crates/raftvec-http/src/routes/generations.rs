@@ -72,8 +72,22 @@ pub async fn deactivate_generation(context: Context) -> HttpResult {
     change_named_generation(context, Kind::Deactivate).await
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DropBody {
+    #[serde(default)]
+    accept_data_loss: bool,
+}
+
 pub async fn drop_generation(context: Context) -> HttpResult {
-    change_named_generation(context, Kind::Drop).await
+    let DropBody { accept_data_loss } = context.parse_body()?;
+    let name = context.path.name.clone();
+    let change = if accept_data_loss {
+        Kind::ForceDrop(name)
+    } else {
+        Kind::Drop(name)
+    };
+    change_generation(&context, None, change).await
 }
 
 pub async fn get_coverage(context: Context) -> HttpResult {

@@ -2,7 +2,7 @@
 
 use raftvec_api::generation_change::Kind;
 use raftvec_api::limits::MAX_GENERATION_COUNT;
-use raftvec_api::{Error, GenerationChange, GenerationSpec, Result};
+use raftvec_api::{Error, GenerationChange, GenerationSpec, Result, check_generation_redundant};
 
 use crate::generation::check_generation_spec;
 use crate::view::{View, check_complete, require_field};
@@ -23,7 +23,8 @@ impl View {
             }
             Kind::Activate(name) => self.set_active_for_tenant(tenant_name, name, true),
             Kind::Deactivate(name) => self.set_active_for_tenant(tenant_name, name, false),
-            Kind::Drop(name) => self.drop_generation(name),
+            Kind::Drop(name) => self.drop_generation(name, false),
+            Kind::ForceDrop(name) => self.drop_generation(name, true),
         }
     }
 
@@ -102,7 +103,7 @@ impl View {
         Ok(())
     }
 
-    fn drop_generation(&mut self, name: &str) -> Result<()> {
+    fn drop_generation(&mut self, name: &str, accepts_data_loss: bool) -> Result<()> {
         if self.dropped_generations.contains(name) {
             return Ok(());
         }
@@ -112,12 +113,28 @@ impl View {
                 "generation {name:?} cannot be dropped: {reason}"
             )));
         }
+        if !accepts_data_loss {
+            self.check_redundant(name)?;
+        }
         self.generations.remove(generation_index);
         self.dropped_generations.insert(name.to_owned());
         self.tenants.update_all(|tenant| {
             tenant.coverages.remove(generation_index);
         });
         Ok(())
+    }
+
+    fn check_redundant(&self, name: &str) -> Result<()> {
+        self.tenants.iter().try_for_each(|(tenant_name, tenant)| {
+            let missing_counts = self
+                .generations
+                .iter()
+                .enumerate()
+                .map(|(index, generation)| {
+                    (generation.get_name(), tenant.get_missing_count(index))
+                });
+            check_generation_redundant(name, tenant_name, tenant.item_count, missing_counts)
+        })
     }
 
     fn find_reason_to_keep(&self, generation_index: usize) -> Option<String> {

@@ -74,6 +74,32 @@ fn migration_with_edits_deletes_and_a_restart_keeps_no_stale_vector() {
 }
 
 #[test]
+fn drop_without_another_complete_generation_must_be_forced() {
+    let mut replica = Replica::new(&["a"]);
+    replica.write(upsert_ids(0..5, &["a"]));
+    replica.write(add_generation("b"));
+    replica.write(change_generation(Change::Deactivate("a".into())));
+    // Now neither generation is complete.
+    replica.write(upsert_ids([5], &["b"]));
+    replica
+        .select_tenant("")
+        .write(change_generation(Change::Deactivate("a".into())));
+    replica.write(add_generation("empty"));
+    replica.write(change_generation(Change::Drop("empty".into())));
+    for name in ["a", "b"] {
+        replica.assert_refused(
+            change_generation(Change::Drop(name.into())),
+            ErrorCode::FailedPrecondition,
+        );
+    }
+    replica.write(change_generation(Change::ForceDrop("a".into())));
+    replica.assert_refused(
+        change_generation(Change::ForceDrop("b".into())),
+        ErrorCode::FailedPrecondition,
+    );
+}
+
+#[test]
 fn unnamed_generation_is_renamed_before_another_is_added() {
     let mut replica = Replica::new(&[""]);
     replica.write(upsert_ids([1], &[""]));

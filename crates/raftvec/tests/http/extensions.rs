@@ -5,6 +5,35 @@ use serde_json::{Value, json};
 use crate::api::*;
 
 #[tokio::test]
+async fn only_complete_generation_is_dropped_only_with_accept_data_loss() {
+    let api = Api::start_with_collection(build_configuration("Euclid")).await;
+    api.call(
+        "PUT /collections/c/points",
+        json!({"points": build_points(0..10)}),
+    )
+    .await;
+    api.call(
+        "POST /raftvec/collections/c/rename-generation",
+        json!({"name": "v1"}),
+    )
+    .await;
+    api.call(
+        "PUT /raftvec/collections/c/generations/v2",
+        json!({"size": 1, "distance": "Dot"}),
+    )
+    .await;
+    api.call("POST /raftvec/collections/c/generations/v1/deactivate", "")
+        .await;
+    let route = "DELETE /collections/c/vectors/v1";
+    api.send(route, "")
+        .await
+        .assert_error(409, &["\"v1\"", "accept_data_loss"]);
+    api.call(route, json!({"accept_data_loss": true})).await;
+    let coverage = api.call("GET /raftvec/collections/c/generations", "").await;
+    assert_eq!(coverage["generations"].get("v1"), None);
+}
+
+#[tokio::test]
 async fn declared_tenant_is_migrated_to_a_new_generation() {
     let mut configuration = build_configuration("Euclid");
     configuration["sharding_method"] = "custom".into();

@@ -1,6 +1,6 @@
 //! The life cycle of embedding generations.
 
-use raftvec_api::generation_change::Kind::{Activate, Add, Deactivate, Drop, Rename};
+use raftvec_api::generation_change::Kind::{Activate, Add, Deactivate, Drop, ForceDrop, Rename};
 use raftvec_api::*;
 use raftvec_client::Session;
 
@@ -124,6 +124,35 @@ async fn migration_keeps_generations_apart_through_restarts() {
         [5, 99, 98]
     );
     assert_eq!(session.count(None).await, Ok(100));
+}
+
+#[tokio::test]
+async fn drop_that_would_leave_an_item_without_a_vector_applies_on_no_shard() {
+    let fixture = start_migration().await;
+    let session = &fixture.session;
+    session
+        .change_generation(Deactivate("v1".into()))
+        .await
+        .unwrap();
+    // The item without `v2` is on each of the shards in turn.
+    for id in 0..10 {
+        backfill_all_items(session).await;
+        session.upsert(build_items([id], 0, &["v1"])).await.unwrap();
+        assert_error(
+            session.change_generation(Drop("v1".into())).await,
+            ErrorCode::FailedPrecondition,
+        );
+        let ids = query_ids(session, build_query("v1", 100)).await.unwrap();
+        assert_eq!(ids, Vec::from_iter(0..100));
+    }
+    session
+        .change_generation(ForceDrop("v1".into()))
+        .await
+        .unwrap();
+    assert_error(
+        session.query(build_query("v1", 3)).await,
+        ErrorCode::NotFound,
+    );
 }
 
 #[tokio::test]

@@ -264,8 +264,12 @@ impl Model {
                 )?;
                 self.generations.push(spec.name.clone());
             }
-            Change::Drop(name) if self.dropped_generations.contains(name) => {}
-            Change::Activate(name) | Change::Deactivate(name) | Change::Drop(name)
+            Change::Drop(name) | Change::ForceDrop(name)
+                if self.dropped_generations.contains(name) => {}
+            Change::Activate(name)
+            | Change::Deactivate(name)
+            | Change::Drop(name)
+            | Change::ForceDrop(name)
                 if !self.generations.contains(name) =>
             {
                 return Err(ErrorCode::NotFound);
@@ -283,12 +287,22 @@ impl Model {
                     tenant.active_generations.remove(name);
                 }
             }
-            Change::Drop(name) => {
+            Change::Drop(name) | Change::ForceDrop(name) => {
                 let is_active = tenants
                     .iter()
                     .any(|tenant| tenant.active_generations.contains(name));
+                let is_redundant = tenants.iter().all(|tenant| {
+                    let is_replacement =
+                        |other: &String| other != name && tenant.count_missing(other) == 0;
+                    tenant
+                        .items
+                        .values()
+                        .all(|item| item.find_vector(name).is_none())
+                        || self.generations.iter().any(is_replacement)
+                });
+                let is_forced = matches!(change, Change::ForceDrop(_));
                 require_condition(
-                    !is_active && self.generations.len() > 1,
+                    !is_active && self.generations.len() > 1 && (is_redundant || is_forced),
                     ErrorCode::FailedPrecondition,
                 )?;
                 for item in tenants

@@ -129,6 +129,7 @@ fn draw_change(random: &mut Random, model: &Model, tenant: &'static str) -> (&'s
         0 => ("", Change::Add(create_spec(&name))),
         1..4 => (scope, Change::Activate(name)),
         4..6 => (scope, Change::Deactivate(name)),
+        _ if random.random_bool(0.5) => ("", Change::ForceDrop(name)),
         _ => ("", Change::Drop(name)),
     }
 }

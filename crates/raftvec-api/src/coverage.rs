@@ -1,0 +1,34 @@
+//! The rule that keeps a generation's drop from leaving items without a vector.
+
+use crate::{Error, Result};
+
+/// Fails if generation `name` has vectors for a tenant that no other generation covers completely.
+///
+/// `missing_counts` has each generation's name, and how many of the tenant's items it lacks.
+pub fn check_generation_redundant<'a>(
+    name: &str,
+    tenant: &str,
+    item_count: u64,
+    missing_counts: impl IntoIterator<Item = (&'a str, u64)>,
+) -> Result<()> {
+    let mut vector_count = 0;
+    for (generation, missing_count) in missing_counts {
+        if generation == name {
+            vector_count = item_count.saturating_sub(missing_count);
+        } else if missing_count == 0 {
+            return Ok(());
+        }
+    }
+    if vector_count == 0 {
+        return Ok(());
+    }
+    let scope = match tenant {
+        "" => "the collection".to_owned(),
+        _ => format!("tenant {tenant:?}"),
+    };
+    Err(Error::failed_precondition(format!(
+        "generation {name:?} cannot be dropped: no other generation covers all items of {scope}; \
+         finish the backfill of another, or set accept_data_loss (--accept-data-loss, or \
+         force_drop in gRPC)"
+    )))
+}
