@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import uuid
 from pathlib import Path
@@ -23,6 +24,18 @@ def binary(pytestconfig):
     output = subprocess.check_output(command, cwd=pytestconfig.rootpath)
     paths = (Path(json.loads(line).get("executable") or "") for line in output.splitlines())
     return next(path for path in paths if path.name == "raftvec")
+
+
+@pytest.fixture(scope="session")
+def package_directory(binary, pytestconfig, tmp_path_factory):
+    """The unpacked archive of `scripts/package`."""
+    target = tmp_path_factory.mktemp("package")
+    environment = os.environ | {"RAFTVEC_BINARY": str(binary), "CARGO_TARGET_DIR": str(target)}
+    script = pytestconfig.rootpath / "scripts/package"
+    archive = subprocess.check_output([script], env=environment, text=True)
+    shutil.unpack_archive(archive.strip(), target / "installed")
+    [directory] = (target / "installed").iterdir()
+    return directory
 
 
 @pytest.fixture(scope="session")

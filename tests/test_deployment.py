@@ -112,11 +112,8 @@ def test_systemd_unit_is_valid(binary, tmp_path):
     assert "raftvec" not in output
 
 
-def test_package_runs_every_command_over_tls(binary, tmp_path):
-    environment = os.environ | {"RAFTVEC_BINARY": str(binary), "CARGO_TARGET_DIR": str(tmp_path)}
-    archive = subprocess.check_output([ROOT / "scripts/package"], env=environment, text=True)
-    shutil.unpack_archive(archive.strip(), tmp_path / "installed")
-    [directory] = (tmp_path / "installed").iterdir()
+def test_package_runs_every_command_over_tls(package_directory, tmp_path):
+    directory = package_directory
     with contextlib.ExitStack() as stack:
         ip = stack.enter_context(reserve_loopback_ip()).getsockname()[0]
         subprocess.run([directory / "raftvec", "certs", "--output-dir", tmp_path, ip], check=True)

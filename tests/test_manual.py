@@ -19,12 +19,23 @@ def list_anchors(path):
     return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
 
 
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
-def test_links_resolve(page):
+def assert_links_resolve(page):
     for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / path if path else page
-        assert target.exists()
-        assert not anchor or anchor in list_anchors(target)
+        assert target.exists(), page
+        assert not anchor or anchor in list_anchors(target), page
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_links_resolve(page):
+    assert_links_resolve(page)
+
+
+def test_links_resolve_in_the_package(package_directory):
+    pages = list(package_directory.rglob("*.md"))
+    assert len(pages) > len(PAGES)
+    for page in pages:
+        assert_links_resolve(page)
 
 
 def test_guarantees_name_existing_tests():
