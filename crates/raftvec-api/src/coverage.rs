@@ -1,6 +1,20 @@
-//! The rule that keeps a generation's drop from leaving items without a vector.
+//! Checks of a generation's coverage, which both routers and shards apply.
 
-use crate::{Error, Result};
+use crate::{Error, ErrorCode, Result};
+
+/// Fails with `GENERATION_INCOMPLETE` unless `missing_count` is 0.
+pub fn check_complete(generation_name: &str, missing_count: u64, item_count: u64) -> Result<()> {
+    if missing_count == 0 {
+        return Ok(());
+    }
+    let message = format!(
+        "generation {generation_name:?} lacks vectors for {missing_count} of {item_count} items"
+    );
+    Err(Error {
+        missing_count,
+        ..Error::new(ErrorCode::GenerationIncomplete, message)
+    })
+}
 
 /// Fails if generation `name` has vectors for a tenant that no other generation covers completely.
 ///

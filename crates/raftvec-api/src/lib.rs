@@ -21,13 +21,14 @@ pub mod sharding;
 mod token;
 mod validation;
 
-pub use coverage::check_generation_redundant;
+pub use coverage::{check_complete, check_generation_redundant};
 pub use error::Result;
 pub use exact_number::ExactNumber;
 pub use generated::*;
 pub use payload::{PayloadPath, PayloadValue};
 pub use payload_editor::PayloadEditor;
 pub use predicate::{Condition, FilterSubject, Predicate, ValueTest};
+pub use validation::require_field;
 
 /// Value of [`ShardCommand::format_version`] that this release writes.
 pub const SHARD_COMMAND_FORMAT_VERSION: u32 = 1;

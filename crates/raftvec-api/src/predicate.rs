@@ -152,13 +152,15 @@ impl ValueTest {
 
 fn compile_values(values: &[MatchValue]) -> Result<Vec<PayloadValue<String>>> {
     let values = values.iter().map(|value| {
-        Ok(match require_field("filter match value", &value.kind)? {
-            match_value::Kind::Text(text) => PayloadValue::Text(text.clone()),
-            match_value::Kind::Integer(integer) => {
-                PayloadValue::Number(i128::from(*integer).into())
-            }
-            match_value::Kind::Boolean(boolean) => PayloadValue::Boolean(*boolean),
-        })
+        Ok(
+            match require_field("filter match value", value.kind.as_ref())? {
+                match_value::Kind::Text(text) => PayloadValue::Text(text.clone()),
+                match_value::Kind::Integer(integer) => {
+                    PayloadValue::Number(i128::from(*integer).into())
+                }
+                match_value::Kind::Boolean(boolean) => PayloadValue::Boolean(*boolean),
+            },
+        )
     });
     let mut values = values.collect::<Result<Vec<_>>>()?;
     values.sort_unstable();
@@ -177,37 +179,45 @@ impl Compiler {
         self.count_condition(depth)?;
         let test_key =
             |key: &str, test| PayloadPath::parse(key).map(|path| Condition::AnyValue(path, test));
-        Ok(match require_field("filter condition", &filter.kind)? {
-            Kind::And(list) => Condition::And(merge_value_lists(
-                self.compile_list(&list.filters, depth + 1)?,
-                true,
-            )),
-            Kind::Or(list) => Condition::Or(merge_value_lists(
-                self.compile_list(&list.filters, depth + 1)?,
-                false,
-            )),
-            Kind::Not(inner) => Condition::Not(Box::new(self.compile_filter(inner, depth + 1)?)),
-            Kind::MatchAny(any) => test_key(&any.key, ValueTest::In(compile_values(&any.values)?))?,
-            Kind::MatchExcept(except) => test_key(
-                &except.key,
-                ValueTest::NotIn(compile_values(&except.values)?),
-            )?,
-            Kind::Range(range) => test_key(&range.key, ValueTest::Range(compile_range(range)?))?,
-            Kind::IsEmpty(key) => {
-                Condition::Not(Box::new(test_key(key, ValueTest::NotIn(Vec::new()))?))
-            }
-            Kind::HasId(list) => {
-                for id in &list.ids {
-                    id.validate()
-                        .map_err(|error| error.add_context("filter has_id"))?;
+        Ok(
+            match require_field("filter condition", filter.kind.as_ref())? {
+                Kind::And(list) => Condition::And(merge_value_lists(
+                    self.compile_list(&list.filters, depth + 1)?,
+                    true,
+                )),
+                Kind::Or(list) => Condition::Or(merge_value_lists(
+                    self.compile_list(&list.filters, depth + 1)?,
+                    false,
+                )),
+                Kind::Not(inner) => {
+                    Condition::Not(Box::new(self.compile_filter(inner, depth + 1)?))
                 }
-                Condition::HasId(list.ids.iter().cloned().collect())
-            }
-            Kind::HasVector(generation) => {
-                self.generations.insert(generation.clone());
-                Condition::HasVector(generation.clone())
-            }
-        })
+                Kind::MatchAny(any) => {
+                    test_key(&any.key, ValueTest::In(compile_values(&any.values)?))?
+                }
+                Kind::MatchExcept(except) => test_key(
+                    &except.key,
+                    ValueTest::NotIn(compile_values(&except.values)?),
+                )?,
+                Kind::Range(range) => {
+                    test_key(&range.key, ValueTest::Range(compile_range(range)?))?
+                }
+                Kind::IsEmpty(key) => {
+                    Condition::Not(Box::new(test_key(key, ValueTest::NotIn(Vec::new()))?))
+                }
+                Kind::HasId(list) => {
+                    for id in &list.ids {
+                        id.validate()
+                            .map_err(|error| error.add_context("filter has_id"))?;
+                    }
+                    Condition::HasId(list.ids.iter().cloned().collect())
+                }
+                Kind::HasVector(generation) => {
+                    self.generations.insert(generation.clone());
+                    Condition::HasVector(generation.clone())
+                }
+            },
+        )
     }
 
     fn compile_list(&mut self, filters: &[Filter], depth: usize) -> Result<Vec<Condition>> {
@@ -262,7 +272,7 @@ fn compile_range(range: &RangeCondition) -> Result<RangeInclusive<ExactNumber>> 
         let Some(number) = number else {
             return Ok(ExactNumber::from(default));
         };
-        match *require_field(name, &number.kind)? {
+        match *require_field(name, number.kind.as_ref())? {
             number::Kind::Float(float) if !float.is_finite() => {
                 Err(Error::invalid_argument(format!(
                     "filter range on key {:?} has {name}={float}; bounds must be finite",

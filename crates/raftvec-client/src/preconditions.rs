@@ -6,8 +6,8 @@
 use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    ConditionalUpsert, Describe, Description, Error, ErrorCode, GenerationSpec, GenerationStatus,
-    ItemId, Result, UpdateVectors, Upsert, Vector, check_generation_redundant,
+    ConditionalUpsert, Describe, Description, Error, GenerationSpec, GenerationStatus, ItemId,
+    Result, UpdateVectors, Upsert, Vector, check_complete, check_generation_redundant,
 };
 
 use crate::merge::merge_descriptions;
@@ -36,7 +36,11 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
             check_batch(route, &items, false).await
         }
         Operation::ChangeGeneration(change) => match &change.kind {
-            Some(Kind::Activate(name)) => check_complete(&describe(route).await?, name),
+            Some(Kind::Activate(name)) => {
+                let description = describe(route).await?;
+                let (_, status) = find_generation(&description.generations, name)?;
+                check_complete(name, status.missing_count, description.item_count)
+            }
             Some(kind @ (Kind::Drop(name) | Kind::ForceDrop(name))) => {
                 let parts = describe_shards(route, Describe { list_tenants: true }).await?;
                 parts
@@ -126,22 +130,6 @@ fn check_vectors(
         ))),
         _ => Ok(()),
     }
-}
-
-fn check_complete(description: &Description, name: &str) -> Result<()> {
-    let (_, &GenerationStatus { missing_count, .. }) =
-        find_generation(&description.generations, name)?;
-    if missing_count == 0 {
-        return Ok(());
-    }
-    let message = format!(
-        "generation {name:?} lacks vectors for {missing_count} of {} items",
-        description.item_count
-    );
-    Err(Error {
-        missing_count,
-        ..Error::new(ErrorCode::GenerationIncomplete, message)
-    })
 }
 
 fn check_inactive(description: &Description, name: &str) -> Result<()> {

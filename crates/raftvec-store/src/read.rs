@@ -50,6 +50,7 @@ impl View {
         check_complete(
             &vector.generation,
             tenant.get_missing_count(generation_index),
+            tenant.item_count,
         )?;
         let generation = &self.generations[generation_index];
         let values = decode_vector(vector, generation.metadata.spec.metric());

@@ -10,6 +10,7 @@ use raftvec_api::{
     Error, ErrorCode, Filter, FilterSubject, GenerationSpec, ItemId, Predicate, Result,
     SessionToken, Target, Vector,
 };
+pub(crate) use raftvec_api::{check_complete, require_field};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardConfig;
@@ -227,20 +228,4 @@ impl FilterSubject for StoredItem<'_> {
                     .is_some()
         })
     }
-}
-
-pub(crate) fn require_field<T>(field: &str, value: Option<T>) -> Result<T> {
-    value.ok_or_else(|| Error::invalid_argument(format!("{field} is missing")))
-}
-
-/// Fails with `GENERATION_INCOMPLETE` unless `missing_count` is zero.
-pub(crate) fn check_complete(generation_name: &str, missing_count: u64) -> Result<()> {
-    if missing_count == 0 {
-        return Ok(());
-    }
-    let message = format!("generation {generation_name:?} lacks vectors for {missing_count} items");
-    Err(Error {
-        missing_count,
-        ..Error::new(ErrorCode::GenerationIncomplete, message)
-    })
 }

@@ -78,8 +78,9 @@ impl View {
         let generation_index = self.find_generation(name)?;
         let generation = &mut self.generations[generation_index];
         if is_active {
-            let missing_count = self.items.live.row_count - generation.vectors.live.row_count;
-            check_complete(name, missing_count as u64)?;
+            let item_count = self.items.live.row_count;
+            let missing_count = item_count - generation.vectors.live.row_count;
+            check_complete(name, missing_count as u64, item_count as u64)?;
         }
         generation.metadata.is_active_by_default = is_active;
         self.tenants
@@ -96,7 +97,11 @@ impl View {
         let generation_index = self.find_generation(name)?;
         let mut tenant = self.get_tenant(tenant_name).into_owned();
         if is_active {
-            check_complete(name, tenant.get_missing_count(generation_index))?;
+            check_complete(
+                name,
+                tenant.get_missing_count(generation_index),
+                tenant.item_count,
+            )?;
         }
         tenant.coverages[generation_index].is_active = is_active;
         self.tenants.insert(tenant_name, tenant);

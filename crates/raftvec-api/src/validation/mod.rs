@@ -1,9 +1,12 @@
 //! The checks on requests that need no stored state.
 
-use std::ops::RangeInclusive;
+mod field_checks;
 
 use prost::Message;
 
+pub(crate) use self::field_checks::check_range;
+pub use self::field_checks::require_field;
+use self::field_checks::{check_batch, check_distinct, check_enum, check_name};
 use crate::item::normalize_uuid;
 use crate::limits::*;
 use crate::{
@@ -18,10 +21,10 @@ impl WriteRequest {
     /// Checks everything that does not depend on the collection's state.
     pub fn validate(&self) -> Result<()> {
         use write_request::Operation;
-        let target = require_field("target", &self.target)?;
+        let target = require_field("target", self.target.as_ref())?;
         target.validate()?;
         self.write_id.iter().try_for_each(WriteId::validate)?;
-        let operation = require_field("operation", &self.operation)?;
+        let operation = require_field("operation", self.operation.as_ref())?;
         check_range(
             "request size in bytes",
             operation.encoded_len(),
@@ -52,15 +55,15 @@ impl ReadRequest {
     /// Checks everything that does not depend on the collection's state.
     pub fn validate(&self) -> Result<()> {
         use read_request::Operation;
-        require_field("target", &self.target)?.validate()?;
+        require_field("target", self.target.as_ref())?.validate()?;
         check_range(
             "request size in bytes",
             self.encoded_len(),
             0..=MAX_REQUEST_BYTES,
         )?;
-        match require_field("operation", &self.operation)? {
+        match require_field("operation", self.operation.as_ref())? {
             Operation::Query(query) => {
-                require_field("query vector", &query.vector)?.validate()?;
+                require_field("query vector", query.vector.as_ref())?.validate()?;
                 check_range("k", query.k as usize, 1..=MAX_K)?;
                 check_filter(query.filter.as_ref())
             }
@@ -143,8 +146,8 @@ impl ConditionalUpsert {
 impl PayloadEdit {
     fn validate(&self) -> Result<()> {
         use payload_edit::Selection;
-        PayloadEditor::compile(require_field("change", &self.change)?)?;
-        match require_field("selection", &self.selection)? {
+        PayloadEditor::compile(require_field("change", self.change.as_ref())?)?;
+        match require_field("selection", self.selection.as_ref())? {
             Selection::Ids(list) => check_batch("ids", &list.ids, ItemId::validate),
             Selection::Filter(filter) => check_filter(Some(filter)),
         }
@@ -159,7 +162,7 @@ impl PayloadIndexChange {
                 "tenant {tenant:?} is set, but payload indexes apply to all tenants"
             )));
         }
-        let key = match require_field("payload index change", &self.kind)? {
+        let key = match require_field("payload index change", self.kind.as_ref())? {
             Kind::Create(spec) => {
                 check_enum::<PayloadFieldType>("field_type", spec.field_type)?;
                 &spec.key
@@ -173,7 +176,7 @@ impl PayloadIndexChange {
 impl GenerationChange {
     fn validate(&self, tenant: &str) -> Result<()> {
         use generation_change::Kind;
-        match require_field("generation change", &self.kind)? {
+        match require_field("generation change", self.kind.as_ref())? {
             Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) | Kind::ForceDrop(_)
                 if !tenant.is_empty() =>
             {
@@ -229,7 +232,7 @@ impl WriteId {
 
 impl ItemId {
     pub(crate) fn validate(&self) -> Result<()> {
-        match require_field("id", &self.kind)? {
+        match require_field("id", self.kind.as_ref())? {
             item_id::Kind::Number(_) => Ok(()),
             item_id::Kind::Text(text) => {
                 if let Some(normalized) = normalize_uuid(text) {
@@ -262,7 +265,7 @@ impl ItemVectors {
 impl BackfillVector {
     fn validate(&self) -> Result<()> {
         check_item(&self.id, || {
-            require_field("vector", &self.vector)?.validate()
+            require_field("vector", self.vector.as_ref())?.validate()
         })
     }
 }
@@ -295,33 +298,6 @@ impl Vector {
     }
 }
 
-pub(crate) fn require_field<'a, T>(field: &str, value: &'a Option<T>) -> Result<&'a T> {
-    value
-        .as_ref()
-        .ok_or_else(|| Error::invalid_argument(format!("{field} is missing")))
-}
-
-pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
-    field: &str,
-    value: T,
-    range: RangeInclusive<T>,
-) -> Result<()> {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    Err(Error::invalid_argument(format!(
-        "{field} is {value}; it must be from {} to {}",
-        range.start(),
-        range.end()
-    )))
-}
-
-fn check_enum<E: TryFrom<i32>>(field: &str, value: i32) -> Result<()> {
-    E::try_from(value)
-        .map(drop)
-        .map_err(|_| Error::invalid_argument(format!("{field} {value} is not defined")))
-}
-
 fn check_vectors(vectors: &[Vector], min_count: usize) -> Result<()> {
     check_range(
         "number of vectors",
@@ -332,54 +308,8 @@ fn check_vectors(vectors: &[Vector], min_count: usize) -> Result<()> {
     check_distinct("generation", vectors, |vector| &vector.generation)
 }
 
-fn check_name(field: &str, name: &str, min_bytes: usize) -> Result<()> {
-    check_range("name size in bytes", name.len(), min_bytes..=MAX_NAME_BYTES)
-        .map_err(|error| error.add_context(field))?;
-    if name.contains(char::is_control) {
-        return Err(Error::invalid_argument(format!(
-            "{field} {name:?} contains a control character"
-        )));
-    }
-    Ok(())
-}
-
-/// Callers bound `elements` first, because the comparison is quadratic.
-fn check_distinct<T, K: PartialEq + std::fmt::Debug>(
-    field: &str,
-    elements: &[T],
-    get_key: impl Fn(&T) -> &K,
-) -> Result<()> {
-    for (index, key) in elements.iter().map(&get_key).enumerate() {
-        if elements[..index]
-            .iter()
-            .any(|earlier| get_key(earlier) == key)
-        {
-            return Err(Error::invalid_argument(format!(
-                "{field} {key:?} appears twice"
-            )));
-        }
-    }
-    Ok(())
-}
-
-fn check_batch<T>(
-    field: &str,
-    elements: &[T],
-    check_element: impl Fn(&T) -> Result<()>,
-) -> Result<()> {
-    check_range("count", elements.len(), 0..=MAX_BATCH_ITEM_COUNT)
-        .map_err(|error| error.add_context(field))?;
-    elements
-        .iter()
-        .enumerate()
-        .try_for_each(|(index, element)| {
-            check_element(element)
-                .map_err(|error| error.add_context(format_args!("{field}[{index}]")))
-        })
-}
-
 fn check_item(id: &Option<ItemId>, check_contents: impl FnOnce() -> Result<()>) -> Result<()> {
-    let id = require_field("id", id)?;
+    let id = require_field("id", id.as_ref())?;
     id.validate()?;
     check_contents().map_err(|error| error.add_context(format_args!("id {id}")))
 }
