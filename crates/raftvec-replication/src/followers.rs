@@ -63,6 +63,12 @@ impl Followers {
         pin.renewed_at = renewed_at;
     }
 
+    pub fn renew_pin(&self, node_id: NodeId) {
+        if let Some(pin) = self.pins.lock().get_mut(&node_id) {
+            pin.renewed_at = Instant::now();
+        }
+    }
+
     /// Lists the pins whose entries have not been released for trimming.
     pub fn list_pins(&self) -> Vec<LogPin> {
         let pins = self.pins.lock();

@@ -25,7 +25,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::pipeline::pipeline_appends;
 use super::{
-    MAX_BATCH_BYTES, RaftLog, RaftSnapshot, SnapshotData, TypeConfig, Vote, count_command_bytes,
+    LogId, MAX_BATCH_BYTES, RaftLog, RaftSnapshot, SnapshotData, TypeConfig, Vote,
+    count_command_bytes,
 };
 use crate::NodeId;
 use crate::failure_detector::FailureDetector;
@@ -141,9 +142,16 @@ impl PeerClient {
         if let Ok(matching) = &result {
             self.is_catching_up
                 .fetch_and(*matching < leader_commit, Ordering::Relaxed);
-            followers.advance_pin(self.target, matching.next_index());
+            followers.renew_pin(self.target);
         }
         Ok(result.map_err(Into::into))
+    }
+
+    /// Releases the entries up to `matching`, which must be an outcome that openraft receives. It
+    /// resumes after the last such outcome, and offers a snapshot if that position is trimmed.
+    pub fn advance_pin(&self, matching: Option<LogId>) {
+        let followers = &self.network.followers;
+        followers.advance_pin(self.target, matching.next_index());
     }
 
     /// Returns `None` while the follower downloads. openraft's backoff between offers cannot be

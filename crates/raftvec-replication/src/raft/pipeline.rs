@@ -41,8 +41,11 @@ pub(super) fn pipeline_appends(
     Box::pin(stream::unfold(Some(pipeline), |pipeline| async {
         let mut pipeline = pipeline?;
         let outcome = pipeline.receive_outcome().await?;
-        let is_success = matches!(outcome, Ok(Ok(_)));
-        Some((outcome, is_success.then_some(pipeline)))
+        let Ok(Ok(matching)) = outcome else {
+            return Some((outcome, None));
+        };
+        pipeline.client.advance_pin(matching);
+        Some((outcome, Some(pipeline)))
     }))
 }
 

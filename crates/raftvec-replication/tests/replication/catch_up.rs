@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use raftvec_replication::ReplicationConfig;
+use raftvec_replication::{NodeId, ReplicationConfig};
 use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::{Instant, sleep};
 
@@ -165,4 +165,72 @@ async fn missed_entries_are_paced_and_survive_a_power_loss_between_parts() {
     assert_eq!(cluster.get_status(follower).transferred_bytes, 0);
     assert!(started_at.elapsed() > Duration::from_secs(2));
     cluster.assert_converged().await;
+}
+
+/// Stores the entries of the first large request, and never answers it.
+struct ResponseDroppingHandler {
+    inner: Arc<dyn Handler>,
+    large_request_count: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Handler for ResponseDroppingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let is_dropped = request.len() > COMMAND_BYTES
+            && self.large_request_count.fetch_add(1, Ordering::Relaxed) == 0;
+        let response = self.inner.handle(request).await;
+        if is_dropped {
+            std::future::pending().await
+        }
+        response
+    }
+}
+
+/// Kills `follower`, lets the leader trim up to its pin, and asserts that it returns by replay.
+async fn assert_replay_after_trimming(cluster: &mut Cluster, follower: NodeId) {
+    cluster.kill_node(follower).await;
+    for (node_id, node) in &cluster.nodes {
+        *node.state.index.lock() = Some(vec![*node_id as u8; 8 << 20].into());
+    }
+    for _ in 0..2 {
+        cluster.write_and_save(1).await;
+        sleep(Duration::from_secs(2)).await;
+    }
+    cluster.start_node(follower);
+    assert!(cluster.wait_for_first_read(follower).await == cluster.acknowledged);
+    assert_eq!(cluster.get_status(follower).transferred_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_crashes_between_reordered_responses_replays() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.write_and_save(3).await;
+    let handler = Arc::new(ResponseDroppingHandler {
+        inner: cluster.get_host(follower).get_raft_handler(),
+        large_request_count: AtomicU64::new(0),
+    });
+    cluster
+        .network
+        .register_handler(&follower.to_string(), Service::Raft, handler);
+    cluster.write_command(vec![0; COMMAND_BYTES].into()).await;
+    sleep(Duration::from_millis(50)).await;
+    assert_replay_after_trimming(&mut cluster, follower).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_crashes_between_paced_parts_replays() {
+    let config = ReplicationConfig {
+        max_transfer_bytes_per_s: NonZeroU64::new(1 << 20),
+        ..ReplicationConfig::default()
+    };
+    let mut cluster = Cluster::start_with(3, config).await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.kill_node(follower).await;
+    for value in 0..60 {
+        cluster.write_command(vec![value; 32 << 10].into()).await;
+    }
+    cluster.start_node(follower);
+    sleep(Duration::from_millis(700)).await;
+    assert_replay_after_trimming(&mut cluster, follower).await;
 }
