@@ -94,4 +94,4 @@ no further entries and had no reason to save.
 A replica that must wait in this state now asks its peers to save a snapshot. Serving log entries from
 a follower was the alternative, but needs a second transfer path. The request only sets a flag, because
 a save of a large shard would outlast the call. One case remains for the operator override: the peer
-holds the entries but never learned that they are committed.
+holds the entries but never learned that they are committed. Entry 096 removes that case.

@@ -57,10 +57,10 @@ with a p99 of 156 ms. An empty disk took 0.74 s before those writes, so the boun
 missed. The peers' snapshot had grown: the transfer was 854 MiB against 182 MiB. Which of its files
 grew was not examined.
 
-## Open: a transfer after a short outage
+## A transfer after a short outage
 
 One warm restart at `eb0c696` fetched 1.0 GB after 10 s of downtime and served in 0.85 s, where replay
 takes 0.3 to 0.5 s (079). The leader had been elected 10 s before the kill. Its logged save rates do
 not explain that choice. Another candidate is that the log pin advanced past openraft's own progress
 on a pipelined response. Neither was confirmed, so the leader now logs the planner's inputs whenever
-it stops keeping entries for a follower.
+it stops keeping entries for a follower. Entry 096 reproduces and fixes the second candidate.

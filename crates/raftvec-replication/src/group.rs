@@ -14,7 +14,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::host::HostServices;
 use crate::instance::Instance;
-use crate::raft::{RaftLog, Vote};
+use crate::raft::{LogId, RaftLog, Vote};
 use crate::read_gate::ReadGate;
 use crate::recovery::RecoveryTimeline;
 use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, Seed, StateMachine};
@@ -62,6 +62,8 @@ pub(crate) struct Group {
     pub timeline: Mutex<RecoveryTimeline>,
     /// The commit index in the last append request. It serves only to estimate progress.
     pub leader_commit_index: AtomicU64,
+    /// A local entry that a damaged peer knows to be committed. Setting it restarts the instance.
+    pub reported_commit: watch::Sender<Option<LogId>>,
     /// Set by the operator override, and cleared when the disk is confirmed.
     pub is_rejoin_forced: AtomicBool,
     /// Set while the local state is known to be wrong and has not been discarded.
@@ -97,6 +99,7 @@ impl Group {
             transfer_progress: Progress::default(),
             timeline: Mutex::new(RecoveryTimeline::new()),
             leader_commit_index: AtomicU64::new(0),
+            reported_commit: watch::Sender::new(None),
             is_rejoin_forced: AtomicBool::new(false),
             needs_rebuild: watch::Sender::new(false),
             may_hold_only_copy: AtomicBool::new(false),

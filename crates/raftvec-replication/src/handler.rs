@@ -124,9 +124,8 @@ impl Instance {
                 encode_message(&self.answer_read_index(source, vote).await?)
             }
             RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
-            RaftRequest::RequestSnapshot(index) => {
-                self.requested_snapshot_index
-                    .store(index, Ordering::Relaxed);
+            RaftRequest::RequestSnapshot(log_id) => {
+                self.handle_snapshot_request(log_id).await?;
                 encode_message(&())
             }
             RaftRequest::AnnounceStart => encode_message(&self.handle_announcement(source).await?),

@@ -96,6 +96,9 @@ impl Supervisor {
             _ = wait_for_value(&group.needs_rebuild, |&needs_rebuild| needs_rebuild) => {
                 Err(Failure::Recoverable("a rebuild from peers was requested".to_owned()))
             }
+            _ = wait_for_value(&group.reported_commit, Option::is_some) => {
+                Err(Failure::Recoverable("a damaged peer reported a later commit position".to_owned()))
+            }
             failure = instance.run_until_failure(background_load) => Err(failure),
         }
     }

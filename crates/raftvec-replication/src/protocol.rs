@@ -69,9 +69,9 @@ pub(crate) enum RaftRequest {
     /// Tells a leader that the sender's Raft has started. The response is an `Option<u64>`: on the
     /// leader, the first log index that it can send.
     AnnounceStart,
-    /// Asks the receiver to save a snapshot unless it has one at or after this log index. The
-    /// response is `()`, and does not wait for the save.
-    RequestSnapshot(u64),
+    /// Asks the receiver to save a snapshot unless it has one at or after this log id, which is
+    /// committed. The response is `()`, and does not wait for the save.
+    RequestSnapshot(LogId),
 }
 
 impl From<RaftRequest> for Request {

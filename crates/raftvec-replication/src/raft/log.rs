@@ -176,6 +176,12 @@ impl RaftLog {
         Ok(entries)
     }
 
+    /// Returns whether the log holds an untrimmed entry with `log_id`.
+    pub async fn contains_entry(&self, log_id: LogId) -> Result<bool> {
+        let entries = self.read_batch(log_id.index..log_id.index + 1).await?;
+        Ok(entries.first().is_some_and(|entry| entry.log_id == log_id))
+    }
+
     pub fn append_entries(
         &self,
         entries: &[Entry],

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::Failure;
 use crate::group::Group;
-use crate::raft::{Applier, LogId, RaftLog, SnapshotMeta};
+use crate::raft::{Applier, RaftLog, SnapshotMeta};
 
 /// A replica's storage before its state is loaded.
 #[derive(Clone)]
@@ -67,6 +67,7 @@ impl LocalState {
             self.remove_corrupt_entry(index, &meta).await?;
         }
         self.align_log(&meta).await?;
+        self.adopt_reported_commit().await?;
         let end_index = self.log.get_committed().next_index();
         self.replay_log(meta.last_log_id.next_index()..end_index)
             .await
@@ -98,7 +99,9 @@ impl LocalState {
         self.log
             .adopt_term(snapshot_id.leader_id.term, self.group.host.node_id)
             .await?;
-        if self.has_log_id(snapshot_id).await? {
+        if self.log.get_committed() >= Some(snapshot_id)
+            || self.log.contains_entry(snapshot_id).await?
+        {
             return self.log.adopt_snapshot(meta);
         }
         // Entries that follow a contradicting one were never committed.
@@ -107,14 +110,6 @@ impl LocalState {
         }
         self.log.adopt_snapshot(meta)?;
         self.log.purge_entries(snapshot_id).await
-    }
-
-    async fn has_log_id(&self, log_id: LogId) -> Result<bool, Failure> {
-        if self.log.get_committed() >= Some(log_id) {
-            return Ok(true);
-        }
-        let entries = self.log.read_batch(log_id.index..log_id.index + 1).await?;
-        Ok(entries.first().is_some_and(|entry| entry.log_id == log_id))
     }
 
     /// Applies the committed entries in `range`, reading each batch while the previous one is

@@ -9,6 +9,7 @@ mod progress;
 mod rejoin;
 mod repair;
 mod seed;
+mod snapshot_request;
 
 pub(crate) use self::background_load::BackgroundLoad;
 pub(crate) use self::local_state::LocalState;

@@ -12,13 +12,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use raftvec_rejoin::DiskState;
 use raftvec_snapshot::Snapshot;
 
 use super::LocalState;
 use crate::error::Failure;
-use crate::protocol::{PollResponse, RaftRequest};
+use crate::protocol::PollResponse;
 use crate::raft::SnapshotMeta;
 use crate::{NodeId, ReplicaPhase};
 
@@ -147,20 +146,6 @@ impl LocalState {
                 false,
             )
             .await
-    }
-
-    /// A peer may have applied the trimmed entries without saving them. Without a leader it
-    /// receives no further entries, so it would never save by itself.
-    async fn request_peer_snapshots(&self) {
-        let (group, purged_index) = (&self.group, self.log.get_first_index().saturating_sub(1));
-        let requests = group.list_peers().into_iter().map(|peer| {
-            group.call_peer::<()>(
-                peer,
-                RaftRequest::RequestSnapshot(purged_index),
-                REPAIR_RETRY_DELAY,
-            )
-        });
-        join_all(requests).await;
     }
 
     async fn load_download(&self, download: Snapshot) -> Result<Option<SnapshotMeta>> {

@@ -1,10 +1,14 @@
 //! Damaged snapshots, manifests and logs, and diverged state.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use raftvec_log::LogDiskImage;
 use raftvec_replication::{ClusterId, NodeId, ReplicationConfig};
 use raftvec_snapshot::{FileRef, SimulatedFileSystem};
+use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, GROUP_ID};
@@ -120,6 +124,68 @@ async fn only_intact_replica_saves_the_snapshot_that_a_damaged_one_needs() {
     cluster.start_node(wiped);
     assert_repaired(&cluster, damaged, "no snapshot manifest").await;
     assert_eq!(cluster.get_status(intact).snapshots_saved, 1);
+}
+
+const LAST_COMMAND: &[u8] = b"last command";
+
+/// Rejects every request after the one with [`LAST_COMMAND`].
+struct DisconnectingHandler {
+    inner: Arc<dyn Handler>,
+    is_disconnected: AtomicBool,
+}
+
+#[async_trait::async_trait]
+impl Handler for DisconnectingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let mut windows = request.windows(LAST_COMMAND.len());
+        let is_last = windows.any(|window| window == LAST_COMMAND);
+        if self.is_disconnected.fetch_or(is_last, Ordering::Relaxed) {
+            return Err(TransportError::Timeout);
+        }
+        self.inner.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_intact_replica_learns_a_commit_from_the_damaged_one_if_it_has_the_entry() {
+    for has_entry in [true, false] {
+        let mut cluster = Cluster::start().await;
+        let [damaged, wiped, intact] = cluster.get_roles().await;
+        cluster.write_commands(15).await;
+        sleep(Duration::from_secs(1)).await;
+        let (address, inner) = (
+            intact.to_string(),
+            cluster.get_host(intact).get_raft_handler(),
+        );
+        let handler = Arc::new(DisconnectingHandler {
+            inner: inner.clone(),
+            is_disconnected: AtomicBool::new(!has_entry),
+        });
+        let network = cluster.network.clone();
+        network.register_handler(&address, Service::Raft, handler);
+        let trimmed_index = cluster.write_command(LAST_COMMAND.into()).await;
+        cluster.get_replica(damaged).save_snapshot().await.unwrap();
+        cluster.write_commands(1).await;
+        cluster.get_replica(damaged).save_snapshot().await.unwrap();
+        let is_trimmed = || cluster.get_status(damaged).first_log_index > trimmed_index;
+        cluster.wait_until("the log is trimmed", is_trimmed).await;
+        assert!(cluster.get_status(intact).committed_index < trimmed_index);
+
+        cluster.write_commands(1).await;
+        cluster.kill_node(damaged).await;
+        cluster.wipe_node(wiped).await;
+        cluster.nodes.get_mut(&damaged).unwrap().file_system = SimulatedFileSystem::new(0);
+        network.register_handler(&address, Service::Raft, inner);
+        cluster.start_node(damaged);
+        cluster.start_node(wiped);
+        if has_entry {
+            assert_repaired(&cluster, damaged, "no snapshot manifest").await;
+        } else {
+            sleep(Duration::from_secs(60)).await;
+            assert!(cluster.get_status(intact).applied_index < trimmed_index);
+            assert!((1..=3).all(|node_id| !cluster.get_status(node_id).is_leader));
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
