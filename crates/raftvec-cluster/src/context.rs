@@ -1,5 +1,6 @@
 //! The state that a node has from its start, before it has joined a cluster.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -52,6 +53,10 @@ pub(crate) struct NodeContext {
     pub join_wait_reason: Mutex<String>,
     /// Ends the current pause of the join loop or the heartbeat loop.
     pub contact_wakeup: Notify,
+    /// Requests of [`crate::protocol`] that this process has answered.
+    pub answered_request_count: AtomicU64,
+    /// The size of those requests and their responses.
+    pub traffic_bytes: AtomicU64,
 }
 
 impl NodeContext {
@@ -73,6 +78,8 @@ impl NodeContext {
             has_stored_replicas,
             join_wait_reason: Mutex::new("it is starting".to_owned()),
             contact_wakeup: Notify::new(),
+            answered_request_count: AtomicU64::new(0),
+            traffic_bytes: AtomicU64::new(0),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Answers requests from other nodes.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use raftvec_api::{Error, Result};
@@ -25,15 +27,21 @@ impl<S: ShardMachine> Handler for PeerHandler<S> {
         match self.service {
             Service::Raft => get_host()?.get_raft_handler().handle(request).await,
             Service::Transfer => get_host()?.get_transfer_handler().handle(request).await,
-            Service::Cluster => {
-                let response = self.dispatch_request(decode_message(&request)?).await;
-                Ok(response.unwrap_or_else(|error| encode_result::<()>(Err(error))))
-            }
+            Service::Cluster => self.answer_request(&request).await,
         }
     }
 }
 
 impl<S: ShardMachine> PeerHandler<S> {
+    async fn answer_request(&self, request: &[u8]) -> Result<Bytes, TransportError> {
+        let response = self.dispatch_request(decode_message(request)?).await;
+        let response = response.unwrap_or_else(|error| encode_result::<()>(Err(error)));
+        let (context, byte_count) = (self.node.get_context(), request.len() + response.len());
+        context.answered_request_count.fetch_add(1, Relaxed);
+        context.traffic_bytes.fetch_add(byte_count as u64, Relaxed);
+        Ok(response)
+    }
+
     async fn dispatch_request(&self, envelope: Envelope<Request>) -> Result<Bytes> {
         self.check_cluster_id(&envelope)?;
         let context = self.node.get_context();

@@ -1,6 +1,7 @@
 //! Starts and stops a node, and gives access to its replicas.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -147,6 +148,8 @@ impl<S: ShardMachine> ClusterNode<S> {
         let mut status = NodeStatus {
             node: Some(context.config.to_node_record().to_api(node_id)),
             reachable: true,
+            catalog_request_count: context.answered_request_count.load(Relaxed),
+            catalog_traffic_bytes: context.traffic_bytes.load(Relaxed),
             ..NodeStatus::default()
         };
         let Some(member) = self.shared.member.get() else {
