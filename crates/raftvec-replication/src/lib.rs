@@ -22,6 +22,7 @@ mod lifecycle;
 mod membership;
 mod proposal;
 mod protocol;
+mod quorum_read;
 mod raft;
 mod read_gate;
 mod read_index;

@@ -43,7 +43,7 @@ pub enum ReadConsistency {
     },
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct CompletedRound {
     number: u64,
     read_index: u64,
@@ -52,6 +52,8 @@ struct CompletedRound {
 #[derive(Default)]
 pub(crate) struct ReadRounds {
     demand: Notify,
+    /// Wakes [`crate::quorum_read`], which leaves `demand` to the leader's rounds.
+    arrival: Notify,
     started_count: AtomicU64,
     /// The reads that have arrived since the last round started.
     waiting_count: AtomicU64,
@@ -59,14 +61,31 @@ pub(crate) struct ReadRounds {
 }
 
 impl ReadRounds {
-    /// Returns a commit index that a leader confirmed after this call began.
+    /// Returns a commit index that a majority confirmed after this call began.
     pub async fn obtain_read_index(&self) -> u64 {
         let started_count = self.started_count.load(Ordering::SeqCst);
         self.waiting_count.fetch_add(1, Ordering::Relaxed);
         self.demand.notify_one();
+        self.arrival.notify_one();
         wait_for_value(&self.last_completed, |round| round.number > started_count)
             .await
             .read_index
+    }
+
+    pub async fn wait_for_arrival(&self) {
+        self.arrival.notified().await;
+    }
+
+    /// Returns the number of a round that covers the reads that are waiting now.
+    pub fn start_round(&self) -> u64 {
+        self.started_count.fetch_add(1, Ordering::SeqCst) + 1
+    }
+
+    /// Rounds may complete in any order.
+    pub fn complete_round(&self, number: u64, read_index: u64) {
+        let round = CompletedRound { number, read_index };
+        self.last_completed
+            .send_modify(|last| *last = round.max(*last));
     }
 }
 
@@ -180,19 +199,24 @@ impl Instance {
         let rounds = &self.read_rounds;
         loop {
             rounds.demand.notified().await;
-            let number = rounds.started_count.fetch_add(1, Ordering::SeqCst) + 1;
             let is_busy = rounds.waiting_count.swap(0, Ordering::Relaxed) >= BUSY_READ_COUNT;
             let next_round_time = Instant::now() + BUSY_ROUND_INTERVAL;
-            match self.run_read_round().await {
-                Some(read_index) => {
-                    _ = rounds
-                        .last_completed
-                        .send_replace(CompletedRound { number, read_index })
-                }
-                None => rounds.demand.notify_one(),
+            tokio::select! {
+                biased;
+                () = self.complete_leader_round() => {}
+                never = self.run_quorum_rounds() => match never {},
             }
             if is_busy && Instant::now() < next_round_time {
                 sleep_until(next_round_time).await;
+            }
+        }
+    }
+
+    async fn complete_leader_round(&self) {
+        loop {
+            let number = self.read_rounds.start_round();
+            if let Some(read_index) = self.run_read_round().await {
+                return self.read_rounds.complete_round(number, read_index);
             }
         }
     }

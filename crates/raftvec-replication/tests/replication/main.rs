@@ -7,6 +7,7 @@ mod failover;
 mod forced_rejoin;
 mod membership;
 mod mutations;
+mod quorum_reads;
 mod reads;
 mod real_storage;
 mod rejoin;

@@ -1,0 +1,76 @@
+//! A read index without the leader, so that linearizable reads need not wait for an election.
+//!
+//! Let this replica's log end with a committed entry. Any later entry is first committed by a quorum
+//! of the configuration at that entry or of the next one, and both intersect every quorum of the
+//! former. If the logs of such a quorum also end with that entry, and none of them may have lost
+//! entries, then no later entry was committed before they were polled.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use raftvec_rejoin::{DiskState, ReplicaReport};
+use tokio::time::{sleep, timeout};
+
+use crate::instance::Instance;
+use crate::raft::{LogPosition, get_log_position};
+
+/// How long a round waits for the leader alone.
+const LEADER_DELAY: Duration = Duration::from_millis(20);
+/// Bounds the messages that a slow leader causes.
+const ROUND_INTERVAL: Duration = Duration::from_millis(2);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+const POLL_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Instance {
+    /// Completes rounds for the waiting reads. The caller cancels it when a leader has answered.
+    pub async fn run_quorum_rounds(&self) -> Infallible {
+        let rounds = &self.read_rounds;
+        sleep(LEADER_DELAY).await;
+        loop {
+            let number = rounds.start_round();
+            match timeout(POLL_TIMEOUT, self.confirm_log_end()).await {
+                Ok(Some(read_index)) => {
+                    rounds.complete_round(number, read_index);
+                    sleep(ROUND_INTERVAL).await;
+                    rounds.wait_for_arrival().await;
+                }
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Returns the commit index if the logs of a quorum of followers end there.
+    async fn confirm_log_end(&self) -> Option<u64> {
+        let (group, summary) = (&self.group, self.log.get_summary());
+        let (node_id, leader) = (group.host.node_id, group.get_leader());
+        let committed = summary.get_committed()?;
+        let is_witness = |report: &ReplicaReport<LogPosition>| {
+            report.disk_state == DiskState::Confirmed
+                && report.last_log_id == Some(get_log_position(committed))
+        };
+        // Only a leader's answer opens the gate, since it also reveals a second history.
+        if !group.gate.is_open()
+            || leader == Some(node_id)
+            || !is_witness(&group.create_report(&self.log))
+        {
+            return None;
+        }
+        let membership = summary.get_membership_before(committed.index + 1)?;
+        let peers = membership
+            .voter_ids()
+            .filter(|&voter| voter != node_id && Some(voter) != leader);
+        let mut responses = group.poll_peers(peers.collect());
+        let mut witnesses = BTreeSet::from([node_id]);
+        while let Some((peer, response)) = responses.next().await {
+            witnesses.extend(is_witness(&response.report).then_some(peer));
+            let has_majority =
+                |voters: &BTreeSet<_>| voters.intersection(&witnesses).count() > voters.len() / 2;
+            if membership.get_joint_config().iter().all(has_majority) {
+                return Some(committed.index);
+            }
+        }
+        None
+    }
+}
