@@ -25,6 +25,8 @@ struct GateState {
     applied_index: u64,
     /// When the newest applied read index was requested. The gate is closed while it is absent.
     refreshed_at: Option<Instant>,
+    /// No leader has confirmed a read index for a while. Only reads that accept old state succeed.
+    has_lost_contact: bool,
 }
 
 impl GateState {
@@ -49,6 +51,18 @@ impl ReadGate {
 
     pub fn is_open(&self) -> bool {
         self.get_open_epoch().is_some()
+    }
+
+    /// Returns whether the gate is open and the replica follows its leader.
+    pub fn is_serving(&self) -> bool {
+        let state = self.state.borrow();
+        state.refreshed_at.is_some() && !state.has_lost_contact
+    }
+
+    /// The next [`Self::open`] undoes this.
+    pub fn mark_contact_lost(&self) {
+        self.state
+            .send_modify(|state| state.has_lost_contact = true);
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -86,6 +100,7 @@ impl ReadGate {
         self.state.send_if_modified(|state| {
             if state.epoch == epoch {
                 state.refreshed_at = Some(requested_at);
+                state.has_lost_contact = false;
             }
             // No task waits for `refreshed_at`.
             false

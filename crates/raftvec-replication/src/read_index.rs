@@ -21,6 +21,8 @@ use crate::{NodeId, ReadError, ReadPermit};
 
 /// Interval of the background ReadIndex that lets session reads proceed without one.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// Without a read index for this long, reads with the default staleness limit fail.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_INITIAL_LAG: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// A round costs as much CPU as several queries. After one that this many reads shared, the next
@@ -174,15 +176,22 @@ impl Instance {
     }
 
     /// Catches up, and returns when the last applied read index was requested. The replica then
-    /// lacks what was committed since, and reads would wait for that. While the gate is closed, it
+    /// lacks what was committed since, and reads would wait for that. Until the replica serves, it
     /// therefore repeats the catch-up for as long as each one halves the lag.
     async fn reduce_lag(&self) -> Instant {
         let mut previous_lag = Duration::MAX;
         loop {
             let requested_at = Instant::now();
-            self.catch_up_with_leader().await;
+            let Ok(read_index) =
+                timeout(CONTACT_TIMEOUT, self.read_rounds.obtain_read_index()).await
+            else {
+                self.group.gate.mark_contact_lost();
+                self.group.record_phase(self.group.get_phase());
+                continue;
+            };
+            self.group.gate.wait_for_applied_index(read_index).await;
             let lag = requested_at.elapsed();
-            if self.group.gate.is_open() || lag <= MAX_INITIAL_LAG || lag > previous_lag / 2 {
+            if self.group.gate.is_serving() || lag <= MAX_INITIAL_LAG || lag > previous_lag / 2 {
                 return requested_at;
             }
             previous_lag = lag;
@@ -246,7 +255,7 @@ impl Instance {
             return Some(self.confirm_read_index().await.ok()?.index);
         }
         let request = RaftRequest::ReadIndex {
-            is_catching_up: !group.gate.is_open(),
+            is_catching_up: !group.gate.is_serving(),
             vote: self.is_confirmed().then(|| self.log.get_vote()).flatten(),
         };
         let log_id: LogId = group

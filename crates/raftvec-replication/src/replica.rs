@@ -58,9 +58,10 @@ impl Replica {
         self.group.get_leader()
     }
 
-    /// Returns whether the replica has caught up and answers reads.
+    /// Returns whether the replica has caught up and is in contact with a leader. Without that
+    /// contact, it still answers the session reads that allow enough staleness.
     pub fn is_serving(&self) -> bool {
-        self.group.gate.is_open()
+        self.group.gate.is_serving()
     }
 
     /// Returns whether commands that add data must be refused, because free space is below the

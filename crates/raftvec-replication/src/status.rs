@@ -19,7 +19,8 @@ pub enum ReplicaPhase {
     PollingPeers,
     /// Downloading or installing a peer's snapshot.
     FetchingSnapshot,
-    /// Applying entries up to a commit position obtained after the start.
+    /// Applying entries up to a commit position obtained after the start, or after 2 s in which no
+    /// leader confirmed one.
     CatchingUp,
     /// Answering reads.
     Serving,
@@ -87,7 +88,7 @@ pub struct ReplicaStatus {
 
 impl Group {
     pub fn get_phase(&self) -> ReplicaPhase {
-        if self.gate.is_open() {
+        if self.gate.is_serving() {
             ReplicaPhase::Serving
         } else {
             self.diagnostics.lock().recovery_phase

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use raftvec_replication::{NodeId, ReplicationConfig};
+use raftvec_replication::{NodeId, ReadConsistency, ReplicaPhase, ReplicationConfig};
 use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::{Instant, sleep};
 
@@ -233,4 +233,28 @@ async fn replica_that_crashes_between_paced_parts_replays() {
     cluster.start_node(follower);
     sleep(Duration::from_millis(700)).await;
     assert_replay_after_trimming(&mut cluster, follower).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_replica_reports_catching_up_until_it_has_the_missed_entries() {
+    for role_index in 0..2 {
+        let mut cluster = Cluster::start().await;
+        let node_id = cluster.get_roles().await[role_index];
+        cluster.isolate_node(node_id);
+        sleep(Duration::from_secs(3)).await;
+        let status = cluster.get_status(node_id);
+        assert_eq!(status.phase, ReplicaPhase::CatchingUp);
+        assert!(status.waiting_for.is_some());
+        let consistency = ReadConsistency::Session {
+            index: 0,
+            max_staleness: Duration::MAX,
+        };
+        assert!(cluster.read_commands(node_id, consistency).await.is_ok());
+
+        let last_index = cluster.write_commands(5).await;
+        cluster.network.unblock_links();
+        let is_serving = || cluster.get_replica(node_id).is_serving();
+        cluster.wait_until("the replica serves", is_serving).await;
+        assert!(cluster.get_status(node_id).applied_index >= last_index);
+    }
 }
