@@ -1,6 +1,7 @@
 //! The TCP transport against a server on a loopback port.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -53,6 +54,7 @@ struct TestServer {
     listener: Arc<TcpListener>,
     address: String,
     waiters: watch::Sender<()>,
+    accepted_count: Arc<AtomicUsize>,
     stop: CancellationToken,
     _task: AbortOnDropHandle<std::io::Result<()>>,
 }
@@ -72,6 +74,9 @@ impl TestServer {
         let incoming = futures::stream::try_unfold(listener.clone(), async |listener| {
             Ok(Some((listener.accept().await?.0, listener)))
         });
+        let accepted_count = Arc::<AtomicUsize>::default();
+        let counter = accepted_count.clone();
+        let incoming = incoming.inspect_ok(move |_| _ = counter.fetch_add(1, Ordering::Relaxed));
         let serving = PeerServer::new(config, create_handler, stop.clone())
             .intercept_connections(incoming)
             .try_for_each_concurrent(None, async |mut stream| {
@@ -82,6 +87,7 @@ impl TestServer {
             address: listener.local_addr().unwrap().to_string(),
             listener,
             waiters,
+            accepted_count,
             stop,
             _task: AbortOnDropHandle::new(tokio::spawn(serving)),
         }
@@ -272,5 +278,26 @@ async fn both_ends_require_a_certificate_of_the_cluster() {
         let transport = TcpTransport::new(create_config(client_tls.clone()));
         let result = server.send_request(&transport, "a").await;
         assert_eq!(result.is_ok(), is_accepted, "index={index}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn idle_connection_is_closed_unless_it_has_carried_raft_messages() {
+    for (service, expected_count) in [(Service::Cluster, 2), (Service::Raft, 1)] {
+        let (server, transport) = start_plaintext_pair().await;
+        let other_server = TestServer::start(create_config(None)).await;
+        let call_server = || transport.call(&server.address, service, Bytes::new(), TIMEOUT);
+        call_server().await.unwrap();
+        for _ in 0..2 {
+            tokio::time::pause();
+            tokio::time::advance(TIMEOUT).await;
+            tokio::time::resume();
+            other_server.send_request(&transport, "").await.unwrap();
+        }
+        call_server().await.unwrap();
+        assert_eq!(
+            server.accepted_count.load(Ordering::Relaxed),
+            expected_count
+        );
     }
 }

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use super::TcpConfig;
 use super::connection::Connection;
@@ -18,15 +19,61 @@ use crate::{Service, Transport, TransportError};
 const MIN_LARGE_REQUEST_BYTES: usize = 128 << 10;
 /// One task on each side drives a connection, and networks limit the rate of a single TCP stream.
 const MAX_BULK_CONNECTION_COUNT: usize = 4;
+/// Probes and status requests reach many peers once, and each open connection costs both nodes
+/// buffers and keepalive packets.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The connections to one peer, by [`TrafficClass`]. Each call in progress holds a reference, so
-/// the reference count is a connection's load.
-type PeerConnections = [Vec<Arc<Connection>>; TrafficClass::ALL.len()];
+#[derive(Default)]
+struct Peer {
+    /// By [`TrafficClass`]. Each call in progress holds a reference, so the reference count is a
+    /// connection's load.
+    connections: [Vec<Arc<Connection>>; TrafficClass::ALL.len()],
+    /// Whether a call has started since the last sweep.
+    is_recently_used: bool,
+    /// Its connections stay open, so that an election does not wait for a handshake.
+    is_raft_peer: bool,
+}
 
-/// Calls the [`crate::PeerServer`]s of other nodes. It connects on first use and after a failure.
+impl Peer {
+    fn is_needed(&self) -> bool {
+        let mut connections = self.connections.iter().flatten();
+        connections.any(|connection| {
+            !connection.has_failed()
+                && (self.is_recently_used || self.is_raft_peer || Arc::strong_count(connection) > 1)
+        })
+    }
+}
+
+struct PeerTable {
+    peers: HashMap<String, Peer>,
+    swept_at: Instant,
+}
+
+impl PeerTable {
+    fn record_call(&mut self, address: &str, service: Service) -> &mut Peer {
+        if self.swept_at.elapsed() >= IDLE_TIMEOUT {
+            self.remove_idle_peers();
+        }
+        let peer = self.peers.entry(address.to_owned()).or_default();
+        peer.is_recently_used = true;
+        peer.is_raft_peer |= service == Service::Raft;
+        peer
+    }
+
+    fn remove_idle_peers(&mut self) {
+        self.swept_at = Instant::now();
+        self.peers.retain(|_, peer| peer.is_needed());
+        for peer in self.peers.values_mut() {
+            peer.is_recently_used = false;
+        }
+    }
+}
+
+/// Calls the [`crate::PeerServer`]s of other nodes. It connects on first use and after a failure,
+/// and its calls close the idle connections to nodes with which it shares no Raft group.
 pub struct TcpTransport {
     config: TcpConfig,
-    peers: Mutex<HashMap<String, PeerConnections>>,
+    peers: Mutex<PeerTable>,
 }
 
 impl TcpTransport {
@@ -34,19 +81,27 @@ impl TcpTransport {
     pub fn new(config: TcpConfig) -> Self {
         Self {
             config,
-            peers: Mutex::default(),
+            peers: Mutex::new(PeerTable {
+                peers: HashMap::new(),
+                swept_at: Instant::now(),
+            }),
         }
     }
 
     /// Returns the least loaded connection of `class`, or a new one if all are in use and the class
     /// may have another.
-    fn select_connection(&self, address: &str, class: TrafficClass) -> Arc<Connection> {
+    fn select_connection(
+        &self,
+        address: &str,
+        service: Service,
+        class: TrafficClass,
+    ) -> Arc<Connection> {
         let max_count = match class {
             TrafficClass::Small | TrafficClass::Large => 1,
             TrafficClass::Bulk => MAX_BULK_CONNECTION_COUNT,
         };
         let mut peers = self.peers.lock();
-        let pool = &mut peers.entry(address.to_owned()).or_default()[class as usize];
+        let pool = &mut peers.record_call(address, service).connections[class as usize];
         pool.retain(|connection| !connection.has_failed());
         let least_loaded = pool
             .iter()
@@ -69,7 +124,7 @@ impl TcpTransport {
         request: Bytes,
         timeout: Duration,
     ) -> Result<Bytes, TransportError> {
-        let connection = self.select_connection(address, class);
+        let connection = self.select_connection(address, service, class);
         tokio::time::timeout(timeout, connection.call(service, request))
             .await
             .map_err(|_| TransportError::Timeout)?

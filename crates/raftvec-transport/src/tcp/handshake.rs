@@ -7,7 +7,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
@@ -17,11 +17,16 @@ use super::TcpConfig;
 /// Magic and protocol version. No TLS or HTTP/2 connection starts with its first byte.
 const PREFACE: [u8; 4] = *b"RVP\x01";
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The kernel repeats a lost SYN only after 1 s, which would delay the recovery from a partition.
+const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The kernel closes a connection whose data or keepalive probes are unacknowledged for this long.
 /// After a partition, a new connection is then not subject to the retransmission backoff.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
+/// Replaces that timeout at the calling end of [`TrafficClass::Small`], whose calls have expired by
+/// then.
+const SMALL_UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// An established connection.
 pub(super) type PeerStream = Either<TcpStream, TlsStream<TcpStream>>;
@@ -49,7 +54,11 @@ pub(super) async fn connect_stream(
     config: &TcpConfig,
 ) -> io::Result<PeerStream> {
     let mut stream = connect_to_host(address, config.local_ip).await?;
-    set_socket_options(&stream)?;
+    let unacknowledged_timeout = match class {
+        TrafficClass::Small => SMALL_UNACKNOWLEDGED_TIMEOUT,
+        TrafficClass::Large | TrafficClass::Bulk => UNACKNOWLEDGED_TIMEOUT,
+    };
+    set_socket_options(&stream, unacknowledged_timeout)?;
     let preface = [PREFACE.as_slice(), &[class as u8]].concat();
     stream.write_all(&preface).await?;
     let Some(tls) = &config.tls else {
@@ -82,7 +91,7 @@ pub(super) async fn read_preface(stream: &mut TcpStream) -> io::Result<Option<Tr
 
 /// Completes an incoming connection whose preface has been read.
 pub(super) async fn accept_stream(stream: TcpStream, config: &TcpConfig) -> io::Result<PeerStream> {
-    set_socket_options(&stream)?;
+    set_socket_options(&stream, UNACKNOWLEDGED_TIMEOUT)?;
     let Some(tls) = &config.tls else {
         return Ok(Either::Left(stream));
     };
@@ -94,12 +103,34 @@ pub(super) async fn accept_stream(stream: TcpStream, config: &TcpConfig) -> io::
 async fn connect_to_host(address: &str, local_ip: Option<IpAddr>) -> io::Result<TcpStream> {
     let mut result = Err(io::Error::other("the host has no IP address"));
     for remote_address in lookup_host(address).await? {
-        result = connect_socket(remote_address, local_ip).await;
+        result = connect_to_address(remote_address, local_ip).await;
         if result.is_ok() {
             break;
         }
     }
     result
+}
+
+/// The first attempt stays open beside the retries, because a round trip may exceed their interval.
+async fn connect_to_address(
+    address: SocketAddr,
+    local_ip: Option<IpAddr>,
+) -> io::Result<TcpStream> {
+    let retries = async {
+        sleep(CONNECT_RETRY_INTERVAL).await;
+        loop {
+            if let Ok(result) =
+                timeout(CONNECT_RETRY_INTERVAL, connect_socket(address, local_ip)).await
+            {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = timeout(CONNECT_TIMEOUT, connect_socket(address, local_ip)) => result?,
+        result = retries => result,
+    }
 }
 
 async fn connect_socket(address: SocketAddr, local_ip: Option<IpAddr>) -> io::Result<TcpStream> {
@@ -110,16 +141,16 @@ async fn connect_socket(address: SocketAddr, local_ip: Option<IpAddr>) -> io::Re
     if let Some(ip) = local_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
         socket.bind((ip, 0).into())?;
     }
-    timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+    socket.connect(address).await
 }
 
-fn set_socket_options(stream: &TcpStream) -> io::Result<()> {
+fn set_socket_options(stream: &TcpStream, unacknowledged_timeout: Duration) -> io::Result<()> {
     let keepalive = TcpKeepalive::new()
         .with_time(KEEPALIVE_INTERVAL)
         .with_interval(KEEPALIVE_INTERVAL);
     let socket = SockRef::from(stream);
     socket.set_tcp_keepalive(&keepalive)?;
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    socket.set_tcp_user_timeout(Some(unacknowledged_timeout))?;
     stream.set_nodelay(true)
 }
 
