@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use crate::catalog::{CatalogState, Command, NodeRecord};
+use crate::catalog::{CatalogState, CatalogUpdate, Command, NodeRecord};
 use crate::context::NodeContext;
 use crate::encoding::{Protobuf, decode_result};
 use crate::membership::PeerIdentity;
@@ -64,11 +64,12 @@ pub(crate) enum Request {
 pub(crate) enum LeaderRequest {
     /// Returns `()`.
     CheckLeadership,
-    /// Returns `Option<Arc<CatalogState>>`, which is `None` if the sender's copy is current.
+    /// Returns `Option<CatalogUpdate>`, which is `None` if the sender's copy is current.
     Heartbeat(Heartbeat),
     GetState,
     /// Returns once every reachable node acts on the current state.
     WaitForNodes,
+    /// Returns `CatalogUpdate`.
     Register(Registration),
     CreateCollection(Protobuf<CollectionSpec>),
     DeleteCollection(Uuid),
@@ -88,6 +89,7 @@ pub(crate) struct Registration {
     /// `None` if the node's disk holds no identity.
     pub node_id: Option<NodeId>,
     pub process_id: Uuid,
+    pub catalog_version: u64,
     pub node: NodeRecord,
 }
 
@@ -154,6 +156,21 @@ impl NodeContext {
         *self.catalog_leader.lock() =
             Some(leader).filter(|_| !response.as_ref().is_err_and(is_retryable));
         response
+    }
+
+    /// Applies the leader's `update` to `base`, or fetches the whole state if it does not apply.
+    pub async fn apply_update(
+        &self,
+        base: &CatalogState,
+        update: CatalogUpdate,
+    ) -> Result<Arc<CatalogState>> {
+        match update.apply_to(base) {
+            Some(state) => Ok(state),
+            None => {
+                self.call_leader(base, LeaderRequest::GetState, PEER_TIMEOUT)
+                    .await
+            }
+        }
     }
 
     /// Asks all catalog replicas at once, so that an unresponsive one causes no delay.

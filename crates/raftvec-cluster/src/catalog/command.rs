@@ -49,39 +49,45 @@ impl CatalogState {
     /// Returns the state after `command`, or `None` if the command changes nothing.
     pub fn apply_command(&self, command: Command) -> Result<Option<Self>> {
         let mut next = self.clone();
+        next.execute_command(command)?;
+        Ok((next != *self).then(|| next.increment_version()))
+    }
+
+    /// Does not increment the version. After an error, the state may be partly changed.
+    pub(super) fn execute_command(&mut self, command: Command) -> Result<()> {
         match command {
             Command::Import(state) if state.version > self.version => {
-                next = Arc::unwrap_or_clone(state);
+                *self = Arc::unwrap_or_clone(state);
             }
             Command::Import(_) => {}
             Command::RegisterNode { node, previous } => {
-                next.register_node(node, previous.as_deref())?
+                self.register_node(node, previous.as_deref())?
             }
             Command::SetDraining {
                 node_id,
                 is_draining,
-            } => next.set_draining(node_id, is_draining)?,
-            Command::RemoveNode(node_id) => next.remove_node(node_id)?,
+            } => self.set_draining(node_id, is_draining)?,
+            Command::RemoveNode(node_id) => self.remove_node(node_id)?,
             Command::CreateCollection {
                 uuid,
                 spec,
                 shard_voters,
             } => {
-                next.create_collection(uuid, spec, shard_voters)?;
+                self.create_collection(uuid, spec, shard_voters)?;
             }
-            Command::ActivateCollection(uuid) => next.activate_collection(uuid),
+            Command::ActivateCollection(uuid) => self.activate_collection(uuid),
             Command::AbortCreation(uuid) => {
-                next.collections
+                self.collections
                     .retain(|_, record| record.uuid != uuid || !record.is_creating);
             }
-            Command::DeleteCollection(uuid) => next.delete_collection(uuid),
+            Command::DeleteCollection(uuid) => self.delete_collection(uuid),
             Command::RemoveTombstone(uuid) => {
-                next.tombstones
+                self.tombstones
                     .retain(|_, tombstone| tombstone.uuid != uuid);
             }
-            Command::UpdateGroup { expected, updated } => next.update_group(&expected, updated)?,
+            Command::UpdateGroup { expected, updated } => self.update_group(&expected, updated)?,
         }
-        Ok((next != *self).then(|| next.increment_version()))
+        Ok(())
     }
 
     pub(super) fn increment_version(mut self) -> Self {

@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use raftvec_api::{Error, Result};
 use raftvec_replication::{SnapshotWriter, StateMachine};
 use raftvec_snapshot::{Manifest, Repository, SnapshotContents};
 use raftvec_transport::{decode_message, encode_message};
 
-use super::{CatalogState, Command};
+use super::update::ChangeHistory;
+use super::{CatalogState, CatalogUpdate, Command};
 use crate::encoding::encode_result;
 
 /// Holds no state until the first [`Command::Import`].
 #[derive(Default)]
 pub(crate) struct CatalogMachine {
     state: ArcSwapOption<CatalogState>,
+    history: Mutex<ChangeHistory>,
 }
 
 impl CatalogMachine {
@@ -23,16 +26,26 @@ impl CatalogMachine {
         self.state.load_full()
     }
 
+    /// Returns what a copy of `base_version` needs to become `target`, a state of this machine.
+    pub fn create_update(&self, base_version: u64, target: Arc<CatalogState>) -> CatalogUpdate {
+        self.history.lock().create_update(base_version, target)
+    }
+
+    fn publish_state(&self, command: Option<Command>, state: CatalogState) {
+        self.history.lock().record_change(command, &state);
+        self.state.store(Some(Arc::new(state)));
+    }
+
     fn apply_entry(&self, entry: &[u8]) -> Result<()> {
-        let command = decode_message(entry)
+        let command: Command = decode_message(entry)
             .map_err(|error| Error::invalid_argument(format!("catalog command: {error}")))?;
-        let next = match (self.get_state(), command) {
+        let next = match (self.get_state(), command.clone()) {
             (Some(state), command) => state.apply_command(command)?,
             (None, Command::Import(state)) => Some(Arc::unwrap_or_clone(state).increment_version()),
             (None, _) => return Err(Error::unavailable("the catalog is not initialized")),
         };
         if let Some(next) = next {
-            self.state.store(Some(Arc::new(next)));
+            self.publish_state(Some(command), next);
         }
         Ok(())
     }
@@ -67,11 +80,14 @@ impl StateMachine for CatalogMachine {
                 reason: error.to_string(),
             }
         })?;
-        self.state.store(state);
+        if let Some(state) = state {
+            self.publish_state(None, state);
+        }
         Ok(())
     }
 
     fn reset(&self) {
         self.state.store(None);
+        *self.history.lock() = ChangeHistory::default();
     }
 }

@@ -3,9 +3,11 @@
 mod command;
 mod machine;
 mod state;
+mod update;
 
 pub(crate) use command::Command;
 pub(crate) use machine::CatalogMachine;
 pub(crate) use state::{
     CATALOG_GROUP_ID, CatalogState, CollectionRecord, Group, NodeRecord, ReplicaMove, Tombstone,
 };
+pub(crate) use update::CatalogUpdate;

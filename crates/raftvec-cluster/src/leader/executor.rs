@@ -13,13 +13,15 @@ use super::{CatalogLeader, RECENT_READ};
 use crate::ShardMachine;
 use crate::catalog::Command;
 use crate::member::Member;
-use crate::membership::HEARTBEAT_INTERVAL;
+use crate::membership::{HEARTBEAT_INTERVAL, REPORT_INTERVAL};
 use crate::planner::{Observations, Planner, Task};
 use crate::protocol::{COMMIT_TIMEOUT, Request};
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits the rate of plans while changes arrive continuously.
 const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a node without a catalog replica checks whether it has received one.
+const REPLICA_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Plans and executes whenever this node leads the catalog.
 pub(crate) async fn run_executor<S: ShardMachine>(member: &Member<S>) -> Infallible {
@@ -28,6 +30,11 @@ pub(crate) async fn run_executor<S: ShardMachine>(member: &Member<S>) -> Infalli
         match member.get_catalog_leader() {
             Some(leader) => executor.execute_plan(&leader).await,
             None => executor = Executor::default(),
+        }
+        let has_catalog_replica = member.view.load().catalog_replica.is_some();
+        if !has_catalog_replica {
+            sleep(REPLICA_CHECK_INTERVAL).await;
+            continue;
         }
         sleep(MIN_PLAN_INTERVAL).await;
         let _ = timeout(
@@ -97,7 +104,7 @@ impl Executor {
     /// leader, because its disk is empty or its copy lists other catalog replicas.
     fn start_probes(&mut self, leader: &CatalogLeader, observations: &Observations, version: u64) {
         for (&node_id, node) in &observations.nodes {
-            let key = if node.heartbeat_age > 2 * HEARTBEAT_INTERVAL {
+            let key = if node.heartbeat_age > HEARTBEAT_INTERVAL + REPORT_INTERVAL {
                 JobKey::Search(node_id)
             } else if node
                 .report
@@ -151,7 +158,7 @@ async fn execute_task(leader: CatalogLeader, task: Task) -> Result<()> {
         leader.commit_command(&command).await?;
     }
     // The group's next task is planned from heartbeats that reflect this one.
-    sleep(HEARTBEAT_INTERVAL).await;
+    sleep(REPORT_INTERVAL).await;
     result
 }
 
@@ -159,6 +166,6 @@ async fn probe_node(leader: CatalogLeader, node_id: NodeId) -> Result<()> {
     if let Some(address) = leader.context.resolve_address(node_id) {
         leader.context.send_probe(&address).await;
     }
-    sleep(HEARTBEAT_INTERVAL).await;
+    sleep(REPORT_INTERVAL).await;
     Ok(())
 }

@@ -14,7 +14,7 @@ use raftvec_replication::{ProposeError, ReadConsistency};
 use raftvec_transport::encode_message;
 use tokio::sync::Notify;
 
-use crate::catalog::{CatalogState, Command};
+use crate::catalog::{CatalogState, CatalogUpdate, Command};
 use crate::context::NodeContext;
 use crate::encoding::{decode_result, encode_result};
 use crate::member::CatalogReplica;
@@ -62,7 +62,7 @@ impl CatalogLeader {
             }
             LeaderRequest::WaitForNodes => encode_result(self.wait_for_nodes().await),
             LeaderRequest::Register(registration) => {
-                encode_result(self.register_node(registration).await)
+                encode_result(self.handle_registration(registration).await)
             }
             LeaderRequest::CreateCollection(spec) => {
                 encode_result(self.create_collection(spec.0).await)
@@ -76,16 +76,23 @@ impl CatalogLeader {
         }
     }
 
-    async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Result<Option<Arc<CatalogState>>> {
+    async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Result<Option<CatalogUpdate>> {
         let state = self.read_state(RECENT_READ).await?;
-        let is_newer = state.version > heartbeat.catalog_version;
+        let base_version = heartbeat.catalog_version;
         self.state.tracker.lock().record_heartbeat(heartbeat);
         if !state.tombstones.is_empty()
             || state.collections.values().any(|record| record.is_creating)
         {
             self.state.executor_wakeup.notify_one();
         }
-        Ok(is_newer.then_some(state))
+        Ok((state.version > base_version)
+            .then(|| self.catalog.machine.create_update(base_version, state)))
+    }
+
+    async fn handle_registration(&self, registration: Registration) -> Result<CatalogUpdate> {
+        let base_version = registration.catalog_version;
+        let state = self.register_node(registration).await?;
+        Ok(self.catalog.machine.create_update(base_version, state))
     }
 
     async fn register_node(&self, registration: Registration) -> Result<Arc<CatalogState>> {
@@ -93,6 +100,7 @@ impl CatalogLeader {
             node_id,
             process_id,
             node,
+            ..
         } = registration;
         let state = self.read_state(ReadConsistency::Linearizable).await?;
         let recorded_id = state.find_node_id(&node.name).ok();

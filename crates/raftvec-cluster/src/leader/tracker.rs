@@ -86,8 +86,6 @@ impl HeartbeatTracker {
             };
             (node_id, observation)
         };
-        Observations {
-            nodes: state.nodes.keys().map(observe_node).collect(),
-        }
+        Observations::new(state.nodes.keys().map(observe_node).collect())
     }
 }

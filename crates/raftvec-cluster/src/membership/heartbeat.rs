@@ -2,24 +2,31 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use raftvec_api::{Error, Result};
 use raftvec_replication::AddressResolver;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::probe::create_duplicate_name_error;
 use crate::ShardMachine;
 use crate::catalog::CatalogState;
 use crate::context::Freshness;
 use crate::member::Member;
+use crate::planner::NodeReport;
 use crate::protocol::{Heartbeat, LeaderRequest, PEER_TIMEOUT, is_retryable};
 
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval at which an unchanged heartbeat is repeated.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A changed heartbeat is sent within this time.
+pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// Used while a client waits for this node to initialize a group.
-const CREATION_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const CREATION_REPORT_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Without a catalog leader, every node probes the catalog's nodes and the join addresses. Their
+/// load must not grow with the cluster, or it could prevent the election.
+const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
 
 impl<S: ShardMachine> Member<S> {
     /// Runs until the node must exit.
@@ -35,44 +42,62 @@ impl<S: ShardMachine> Member<S> {
 
     async fn run_heartbeats(&self, probe_trigger: &Notify) -> Result<Infallible> {
         loop {
-            match self.contact_leader().await {
-                Ok(()) => {}
+            let delivered = match self.contact_leader().await {
+                Ok(report) => Some(report),
                 Err(error) if is_retryable(&error) => {
                     tracing::debug!(%error, "heartbeat failed");
                     probe_trigger.notify_one();
+                    None
                 }
                 Err(error) => return Err(error),
-            }
-            self.check_own_record()?;
-            let is_creating = self.view.load().is_creating_group();
-            let interval = if is_creating {
-                CREATION_HEARTBEAT_INTERVAL
-            } else {
-                HEARTBEAT_INTERVAL
             };
-            let _ = timeout(interval, self.context.contact_wakeup.notified()).await;
+            self.check_own_record()?;
+            tokio::select! {
+                biased;
+                () = self.context.contact_wakeup.notified() => {}
+                () = self.wait_for_next_heartbeat(delivered) => {}
+            }
         }
     }
 
-    async fn contact_leader(&self) -> Result<()> {
+    async fn wait_for_next_heartbeat(&self, delivered: Option<NodeReport>) {
+        let deadline = Instant::now() + HEARTBEAT_INTERVAL;
+        loop {
+            sleep(self.get_report_interval(delivered.is_none())).await;
+            if Instant::now() >= deadline || delivered != Some(self.create_report()) {
+                return;
+            }
+        }
+    }
+
+    /// Quick retries from every node would keep an overloaded leader from recovering.
+    fn get_report_interval(&self, is_retry: bool) -> Duration {
+        let view = self.view.load();
+        if view.is_creating_group() && (!is_retry || view.catalog_replica.is_some()) {
+            CREATION_REPORT_INTERVAL
+        } else {
+            REPORT_INTERVAL
+        }
+    }
+
+    /// Returns the report that the leader has received.
+    async fn contact_leader(&self) -> Result<NodeReport> {
         let context = &self.context;
         if context.get_freshness() < Freshness::ConfirmedByLeader {
             context.install_state(&context.register(&*context.get_state()?).await?);
             context.raise_freshness(Freshness::ConfirmedByLeader);
         }
-        let state = context.get_state()?;
+        let (state, report) = (context.get_state()?, self.create_report());
         let request = LeaderRequest::Heartbeat(Heartbeat {
             node_id: self.node_id,
             process_id: context.process_id,
             catalog_version: state.version,
-            report: self.create_report(),
+            report: report.clone(),
         });
-        let newer: Option<Arc<CatalogState>> =
-            context.call_leader(&state, request, PEER_TIMEOUT).await?;
-        if let Some(state) = newer {
-            context.install_state(&state);
+        if let Some(update) = context.call_leader(&state, request, PEER_TIMEOUT).await? {
+            context.install_state(&context.apply_update(&state, update).await?);
         }
-        Ok(())
+        Ok(report)
     }
 
     /// Fails if the node was removed, or if another process has registered under its name.
@@ -106,8 +131,19 @@ impl<S: ShardMachine> Member<S> {
             }
             context.raise_freshness(Freshness::ComparedWithPeers);
             round_index += 1;
-            sleep(HEARTBEAT_INTERVAL).await;
+            sleep(self.get_probe_interval(&state)).await;
         }
+    }
+
+    /// An election, or a peer's contact with a new address, may depend on this node's probes.
+    fn get_probe_interval(&self, state: &CatalogState) -> Duration {
+        let node = state.nodes.get(&self.node_id);
+        if state.catalog_group.has_member(self.node_id)
+            || node.is_none_or(|node| node.peer_address != self.context.config.peer_address)
+        {
+            return MIN_PROBE_INTERVAL;
+        }
+        MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * state.nodes.len() as u32)
     }
 
     /// Lists the catalog's nodes and those that share a group with this one.

@@ -148,13 +148,13 @@ impl NodeContext {
         let registration = Registration {
             node_id: self.node_id.get().copied(),
             process_id: self.process_id,
+            catalog_version: state.version,
             node: self.config.to_node_record(),
         };
-        self.call_leader(
-            state,
-            LeaderRequest::Register(registration),
-            REGISTRATION_TIMEOUT,
-        )
-        .await
+        let request = LeaderRequest::Register(registration);
+        let update = self
+            .call_leader(state, request, REGISTRATION_TIMEOUT)
+            .await?;
+        self.apply_update(state, update).await
     }
 }

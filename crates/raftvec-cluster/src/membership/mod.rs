@@ -8,6 +8,6 @@ mod node_file;
 mod probe;
 
 pub(crate) use contacts::Contacts;
-pub(crate) use heartbeat::HEARTBEAT_INTERVAL;
+pub(crate) use heartbeat::{HEARTBEAT_INTERVAL, REPORT_INTERVAL};
 pub(crate) use node_file::{NodeFile, StoredNode};
 pub(crate) use probe::PeerIdentity;

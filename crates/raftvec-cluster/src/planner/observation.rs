@@ -17,7 +17,7 @@ pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 const FULL_DISK_BACKOFF: Duration = Duration::from_secs(600);
 
 /// The contents of a heartbeat.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     /// The catalog version for which the node has opened its replicas.
     pub reconciled_version: u64,
@@ -29,7 +29,7 @@ pub(crate) struct NodeReport {
     pub undeleted_group_ids: BTreeSet<GroupId>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub is_serving: bool,
     pub leadership: Option<Leadership>,
@@ -38,7 +38,7 @@ pub(crate) struct ReplicaReport {
 }
 
 /// A group's Raft membership as its leader reports it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Leadership {
     pub term: u64,
     /// Both halves during a joint change.
@@ -57,19 +57,38 @@ pub(crate) struct NodeObservation {
     pub report: Option<Arc<NodeReport>>,
 }
 
+impl NodeObservation {
+    fn get_live_report(&self) -> Option<&NodeReport> {
+        let report = self.report.as_deref();
+        report.filter(|_| self.heartbeat_age < HEARTBEAT_TIMEOUT)
+    }
+}
+
 /// A node is live, unreachable, or neither while a new leader waits for its first heartbeat.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Observations {
     pub nodes: BTreeMap<NodeId, NodeObservation>,
+    /// For each group, a live node that claims to lead it.
+    claimants: BTreeMap<GroupId, NodeId>,
 }
 
 impl Observations {
+    pub fn new(nodes: BTreeMap<NodeId, NodeObservation>) -> Self {
+        let mut claimants = BTreeMap::new();
+        for (&node_id, node) in &nodes {
+            let reports = node.get_live_report().into_iter();
+            for (&group_id, replica) in reports.flat_map(|report| &report.replicas) {
+                if replica.leadership.is_some() {
+                    claimants.entry(group_id).or_insert(node_id);
+                }
+            }
+        }
+        Self { nodes, claimants }
+    }
+
     /// Returns the report of a live node.
     pub fn get_report(&self, node_id: NodeId) -> Option<&NodeReport> {
-        let node = self.nodes.get(&node_id)?;
-        node.report
-            .as_deref()
-            .filter(|_| node.heartbeat_age < HEARTBEAT_TIMEOUT)
+        self.nodes.get(&node_id)?.get_live_report()
     }
 
     pub fn is_live(&self, node_id: NodeId) -> bool {
@@ -149,6 +168,6 @@ impl Observations {
             .filter_map(get_claim)
             .max_by_key(|(_, claim)| claim.term);
         // After a delayed membership change, the leader can be outside the placement.
-        member_claim.or_else(|| self.nodes.keys().copied().find_map(get_claim))
+        member_claim.or_else(|| get_claim(*self.claimants.get(&group.id)?))
     }
 }

@@ -45,15 +45,24 @@ async fn traffic_is_linear_in_the_node_count_with_and_without_a_catalog_leader()
     );
 
     let rates = measure_traffic(&cluster).await;
-    assert!(rates[0].request_count <= 2 * NODE_COUNT, "{rates:?}");
+    assert!(rates[0].request_count <= NODE_COUNT, "{rates:?}");
     assert!(
         rates[0].byte_count < 200 * rates[0].request_count,
         "{rates:?}"
     );
     assert_eq!(rates[1].request_count, 0);
 
+    let count_bytes = |cluster: &TestCluster| -> usize {
+        let nodes = cluster.nodes.iter();
+        nodes.map(|node| node.traffic.lock().byte_count).sum()
+    };
+    let initial_bytes = count_bytes(&cluster);
+    cluster.create_collection("small", 1, 3).await;
+    let bytes_per_node = (count_bytes(&cluster) - initial_bytes) / NODE_COUNT;
+    assert!(bytes_per_node < 2_000, "bytes_per_node={bytes_per_node}");
+
     cluster.kill_nodes(2..5).await;
     let rates = measure_traffic(&cluster).await;
-    assert!(rates[0].request_count <= 4 * NODE_COUNT, "{rates:?}");
+    assert!(rates[0].request_count <= 3 * NODE_COUNT, "{rates:?}");
     assert!(rates[5].request_count <= 10, "{rates:?}");
 }

@@ -158,9 +158,7 @@ impl ModelCluster {
             };
             (node_id, observation)
         };
-        Observations {
-            nodes: self.state.nodes.keys().map(observe_node).collect(),
-        }
+        Observations::new(self.state.nodes.keys().map(observe_node).collect())
     }
 
     pub fn create_plan(&self) -> Plan {
