@@ -14,11 +14,14 @@ mod trace;
 mod trace_set;
 mod usage;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use raftvec_harness::{ClusterOptions, Dataset, LocalCluster, find_raftvec_binary};
+use raftvec_harness::{
+    ClusterOptions, Dataset, LocalCluster, find_raftvec_binary, list_allowed_cores,
+};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
@@ -48,6 +51,10 @@ pub struct Scale {
     /// Racks of the local cluster
     #[arg(long, default_value_t = 9, conflicts_with = "addresses")]
     racks: usize,
+    /// Cores that each local node may use, assigned in rotation. A node sizes its thread pools by
+    /// them [default: all]
+    #[arg(long, conflicts_with = "addresses")]
+    cores_per_node: Option<NonZeroUsize>,
     /// The outages of the local cluster, at each query rate
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "node,rack,empty-rack,paused-rack,cluster", conflicts_with = "addresses")]
     outages: Vec<Outage>,
@@ -107,13 +114,8 @@ impl Scale {
     async fn run_on_cluster(&self, dataset: Dataset) -> Result<()> {
         let (mut cluster, mut addresses) = (None, self.remote.addresses.clone());
         if addresses.is_empty() {
-            eprintln!("starting {} nodes", self.nodes);
-            let options = ClusterOptions {
-                rack_count: self.racks,
-                ..ClusterOptions::new(find_raftvec_binary()?, self.nodes)
-            };
             addresses = cluster
-                .insert(LocalCluster::start(options).await?)
+                .insert(self.start_local_cluster().await?)
                 .list_grpc_addresses();
         }
         let nodes = cluster
@@ -134,6 +136,23 @@ impl Scale {
     fn get_stage_duration(&self, stage_index: usize) -> Duration {
         let seconds = self.duration_s.get(stage_index).or(self.duration_s.last());
         Duration::from_secs_f64(*seconds.unwrap_or(&self.phase_s))
+    }
+
+    async fn start_local_cluster(&self) -> Result<LocalCluster> {
+        eprintln!("starting {} nodes", self.nodes);
+        let mut cluster = LocalCluster::create(ClusterOptions {
+            rack_count: self.racks,
+            ..ClusterOptions::new(find_raftvec_binary()?, self.nodes)
+        })?;
+        if let Some(core_count) = self.cores_per_node {
+            let mut cores = list_allowed_cores()?.into_iter().cycle();
+            for node in &mut cluster.nodes {
+                node.cores = cores.by_ref().take(core_count.get()).collect();
+            }
+        }
+        cluster.start_nodes()?;
+        cluster.initialize().await?;
+        Ok(cluster)
     }
 
     fn get_phase_duration(&self) -> Duration {

@@ -74,9 +74,9 @@ impl<'a> ScaleRun<'a> {
 
         self.workload.log_step("measuring the idle cluster");
         sleep(self.options.get_phase_duration()).await;
-        let meter = UsageMeter::start(nodes)?;
+        let meter = UsageMeter::start(nodes).await?;
         sleep(self.options.get_phase_duration()).await;
-        let idle = meter.finish(nodes)?;
+        let idle = meter.finish(nodes).await?;
 
         let watchers = self.monitor.start_watchers();
         let mut migration_times = Vec::new();
@@ -163,13 +163,13 @@ impl<'a> ScaleRun<'a> {
         let (mut stages, mut stopping_loads) = (Vec::new(), JoinSet::new());
         let mut skip_signal = signal(SignalKind::user_defined1())?;
         for (index, query_rate) in self.options.list_query_rates().into_iter().enumerate() {
-            let (started_at, meter) = (self.monitor.get_time(), UsageMeter::start(nodes)?);
+            let (started_at, meter) = (self.monitor.get_time(), UsageMeter::start(nodes).await?);
             let load = self.start_load(query_rate);
             _ = timeout(self.options.get_stage_duration(index), skip_signal.recv()).await;
             stages.push(Stage {
                 query_rate,
                 window: started_at..self.monitor.get_time(),
-                usage: meter.finish(nodes)?,
+                usage: meter.finish(nodes).await?,
             });
             if !nodes.is_empty() {
                 self.apply_outages(nodes).await?;
