@@ -235,11 +235,9 @@ impl GenerationIndex {
 
     /// Returns the counters, in time proportional to the number of tenants.
     pub fn get_statistics(&self) -> IndexStatistics {
-        let saved_link_count = self.context.saved_link_count.load(Ordering::Relaxed);
-        let link_count = self.context.link_count.load(Ordering::Relaxed);
         let mut statistics = IndexStatistics {
             unlinked_count: self.get_unlinked_count(),
-            linked_since_save_count: link_count.saturating_sub(saved_link_count),
+            linked_since_save_count: self.get_unsaved_link_count(),
             ..IndexStatistics::default()
         };
         for tenant in self.tenants.load().values() {
@@ -255,6 +253,13 @@ impl GenerationIndex {
             }
         }
         statistics
+    }
+
+    /// Returns [`IndexStatistics::linked_since_save_count`] in constant time.
+    pub fn get_unsaved_link_count(&self) -> u64 {
+        let saved_link_count = self.context.saved_link_count.load(Ordering::Relaxed);
+        let link_count = self.context.link_count.load(Ordering::Relaxed);
+        link_count.saturating_sub(saved_link_count)
     }
 
     /// Returns [`IndexStatistics::unlinked_count`] in constant time.

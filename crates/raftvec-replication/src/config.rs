@@ -15,7 +15,8 @@ use crate::{ClusterId, NodeId};
 /// Settings shared by all replicas of a node.
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
-    /// Interval between a leader's heartbeats. It must be less than `election_timeout`.
+    /// Interval between a leader's heartbeats to a follower that has answered no recent request.
+    /// It must be less than `election_timeout`.
     pub heartbeat_interval: Duration,
     /// A leader's lease is twice this value. A follower campaigns when the leader has been silent
     /// for 1.5 times this value, or for up to 12 times this value after repeated timeouts.

@@ -3,13 +3,15 @@
 //! Heartbeats need no disk, so Raft itself never replaces such a leader.
 
 use std::convert::Infallible;
+use std::sync::Weak;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftvec_log::LogStore;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
+use crate::disk_space::create_sample_timer;
 use crate::host::HostServices;
 use crate::instance::Instance;
 
@@ -53,6 +55,21 @@ impl WriteTimer {
 }
 
 impl HostServices {
+    /// Runs until `services` is dropped. Nodes without a leader sample too, because that starts
+    /// the write timer.
+    pub async fn sample_disk_health(services: Weak<Self>) {
+        let mut timer = create_sample_timer();
+        loop {
+            timer.tick().await;
+            let Some(services) = services.upgrade() else {
+                return;
+            };
+            if services.get_disk_health() == DiskHealth::Unwritable {
+                services.unwritable_samples.notify_waiters();
+            }
+        }
+    }
+
     pub fn get_disk_health(&self) -> DiskHealth {
         let write_duration = self.write_timer.measure_pending_write();
         if self.disk_space.is_full() || write_duration >= STALLED_WRITE_DURATION {
@@ -69,12 +86,8 @@ impl Instance {
     pub async fn monitor_disk_health(&self) -> Infallible {
         let config = &self.group.host.config;
         loop {
-            sleep(config.heartbeat_interval).await;
-            // Followers make this call too, because it starts the write timer.
-            let health = self.group.services.get_disk_health();
-            if health == DiskHealth::Unwritable
-                && self.group.get_leader() == Some(self.group.host.node_id)
-            {
+            self.group.services.unwritable_samples.notified().await;
+            if self.group.get_leader() == Some(self.group.host.node_id) {
                 _ = timeout(
                     config.get_request_timeout(),
                     self.transfer_to_healthy_voter(),

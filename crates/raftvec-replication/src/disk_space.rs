@@ -4,9 +4,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
 use crate::HostOptions;
 
-const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Timers that are created together keep expiring together, so they wake the process once.
+pub(crate) fn create_sample_timer() -> Interval {
+    let mut timer = interval(SAMPLE_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    timer.reset();
+    timer
+}
 
 pub(crate) struct DiskSpace {
     host: Arc<HostOptions>,
@@ -40,12 +50,13 @@ impl DiskSpace {
     }
 
     async fn run_monitor(disk_space: Weak<Self>) {
+        let mut timer = create_sample_timer();
         while let Some(disk_space) = disk_space.upgrade() {
             let executor = disk_space.host.executor;
             executor
                 .run(move || disk_space.refresh_available_bytes())
                 .await;
-            tokio::time::sleep(REFRESH_INTERVAL).await;
+            timer.tick().await;
         }
     }
 

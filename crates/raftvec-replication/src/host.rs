@@ -9,7 +9,7 @@ use futures::future::join_all;
 use parking_lot::RwLock;
 use raftvec_transfer::{Donor, Fetcher};
 use raftvec_transport::Handler;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::disk_health::{DiskHealth, WriteTimer};
 use crate::disk_space::DiskSpace;
@@ -27,6 +27,8 @@ pub(crate) struct HostServices {
     pub fetcher: Fetcher,
     pub write_timer: WriteTimer,
     pub disk_space: Arc<DiskSpace>,
+    /// Notified whenever a sample finds the disk full or stalled.
+    pub unwritable_samples: Notify,
     pub fatal_error: SetOnce<String>,
 }
 
@@ -54,8 +56,10 @@ impl ReplicaHost {
                 .with_rate_limit(options.config.max_transfer_bytes_per_s),
             write_timer: WriteTimer::new(options.log_store.clone()),
             disk_space: DiskSpace::start_monitor(options.clone()),
+            unwritable_samples: Notify::new(),
             fatal_error: SetOnce::new(),
         });
+        tokio::spawn(HostServices::sample_disk_health(Arc::downgrade(&services)));
         Self {
             options,
             services,

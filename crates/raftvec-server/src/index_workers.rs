@@ -1,7 +1,7 @@
 //! Low-priority threads that link, repair and calibrate the indexes of all local replicas.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use raftvec_replication::{Replica, ReplicaPhase};
 use tokio_util::sync::CancellationToken;
@@ -10,6 +10,9 @@ use crate::thread_priority::lower_thread_priority;
 use crate::{ClusterNode, get_core_count};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
+/// After this long without work, polls are [`LONG_IDLE_INTERVAL`] apart.
+const LONG_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
+const LONG_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Starts one worker for each core. They run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
@@ -29,8 +32,13 @@ fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex
         if !maintain_indexes(cluster) {
             // One idle worker polls. The others block here until it finds work.
             let _guard = poll_lock.lock();
+            let idle_since = Instant::now();
             while !stop.is_cancelled() && !maintain_indexes(cluster) {
-                std::thread::sleep(IDLE_INTERVAL);
+                std::thread::sleep(if idle_since.elapsed() < LONG_IDLE_THRESHOLD {
+                    IDLE_INTERVAL
+                } else {
+                    LONG_IDLE_INTERVAL
+                });
             }
         }
     }

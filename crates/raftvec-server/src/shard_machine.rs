@@ -63,10 +63,9 @@ impl StateMachine for ShardMachine {
     }
 
     fn estimate_recovery_work(&self) -> RecoveryWork {
-        let statistics = self.shard.get_statistics();
         RecoveryWork {
-            unsaved_duration: statistics.unsaved_link_duration / get_core_count() as u32,
-            has_pending_work: statistics.unlinked_count > 0,
+            unsaved_duration: self.shard.estimate_unsaved_link_duration() / get_core_count() as u32,
+            has_pending_work: self.shard.get_unlinked_count() > 0,
         }
     }
 

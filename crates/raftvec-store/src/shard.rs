@@ -52,8 +52,6 @@ pub struct ShardStatistics {
     pub tenant_count: u64,
     /// Vectors that wait to be linked into a graph.
     pub unlinked_count: u64,
-    /// Estimated CPU time to repeat the linking and payload indexing that no snapshot holds.
-    pub unsaved_link_duration: Duration,
     /// The lowest recall that calibration measured, if any index is calibrated.
     pub measured_recall: Option<f32>,
     /// Size of the item and vector rows, including dead ones.
@@ -263,15 +261,10 @@ impl Shard {
             tenant_count: view.tenants.len() as u64,
             row_bytes: view.items.total_bytes as u64,
             index_bytes: view.payload_indexes.get_memory_bytes(),
-            unsaved_link_duration: view.payload_indexes.estimate_unsaved_duration(),
             ..ShardStatistics::default()
         };
         for generation in &view.generations {
             let index = generation.index.get_statistics();
-            let cost_factor =
-                (f64::from(generation.metadata.spec.dimension) / LINK_REFERENCE_DIMENSION).max(1.0);
-            statistics.unsaved_link_duration +=
-                LINK_DURATION.mul_f64(index.linked_since_save_count as f64 * cost_factor);
             statistics.unlinked_count += index.unlinked_count;
             let recalls = [statistics.measured_recall, index.measured_recall];
             statistics.measured_recall = recalls.into_iter().flatten().reduce(f32::min);
@@ -279,6 +272,18 @@ impl Shard {
             statistics.index_bytes += index.memory_bytes;
         }
         statistics
+    }
+
+    /// Estimates the CPU time to repeat the linking and payload indexing that no snapshot holds. It
+    /// takes constant time and no lock.
+    pub fn estimate_unsaved_link_duration(&self) -> Duration {
+        let view = self.published_view.load();
+        let durations = view.generations.iter().map(|generation| {
+            let cost_factor =
+                (f64::from(generation.metadata.spec.dimension) / LINK_REFERENCE_DIMENSION).max(1.0);
+            LINK_DURATION.mul_f64(generation.index.get_unsaved_link_count() as f64 * cost_factor)
+        });
+        view.payload_indexes.estimate_unsaved_duration() + durations.sum()
     }
 
     /// Returns [`ShardStatistics::unlinked_count`] in constant time.

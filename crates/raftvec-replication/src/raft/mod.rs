@@ -124,8 +124,14 @@ pub(crate) async fn start_raft(
 
 fn create_raft_config(config: &ReplicationConfig) -> Config {
     let election_timeout_ms = config.election_timeout.as_millis() as u64;
+    let heartbeat_interval_ms = config.heartbeat_interval.as_millis() as u64;
     Config {
-        heartbeat_interval: config.heartbeat_interval.as_millis() as u64,
+        heartbeat_interval: heartbeat_interval_ms,
+        // Appends and the leader's periodic ReadIndex round make a heartbeat redundant. With the
+        // default settings, this just exceeds the interval of those rounds.
+        heartbeat_min_interval: Some(
+            election_timeout_ms.saturating_sub(heartbeat_interval_ms) * 3 / 4,
+        ),
         election_timeout_min: election_timeout_ms,
         election_timeout_max: election_timeout_ms * 2,
         enable_pre_vote: Some(true),

@@ -71,7 +71,7 @@ impl IndexedReplica {
 
 fn measure_unsaved_work(replica: &Replica) -> Duration {
     replica.finish_maintenance();
-    replica.shard.get_statistics().unsaved_link_duration
+    replica.shard.estimate_unsaved_link_duration()
 }
 
 #[test]

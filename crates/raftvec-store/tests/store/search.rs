@@ -22,21 +22,9 @@ fn restore_linked_replica() -> Replica {
             let (mut replica, repository) = (create_replica(&GENERATIONS), create_repository());
             replica.write(upsert_ids(0..ITEM_COUNT, &GENERATIONS));
             replica.finish_maintenance();
-            assert!(
-                !replica
-                    .shard
-                    .get_statistics()
-                    .unsaved_link_duration
-                    .is_zero()
-            );
+            assert!(!replica.shard.estimate_unsaved_link_duration().is_zero());
             let snapshot = replica.try_save(&repository).unwrap();
-            assert!(
-                replica
-                    .shard
-                    .get_statistics()
-                    .unsaved_link_duration
-                    .is_zero()
-            );
+            assert!(replica.shard.estimate_unsaved_link_duration().is_zero());
             (repository, snapshot)
         });
         builder.join().unwrap()
