@@ -18,6 +18,7 @@ mod group;
 mod handler;
 mod host;
 mod instance;
+mod leadership;
 mod lifecycle;
 mod membership;
 mod proposal;

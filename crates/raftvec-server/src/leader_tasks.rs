@@ -52,13 +52,13 @@ async fn expire_clients(cluster: &ClusterNode) {
 }
 
 /// Each log entry does a bounded amount of compaction, so a shard that is idle after a large
-/// delete needs further entries. An expiry through index 0 has no other effect.
+/// delete needs further entries.
 async fn advance_compaction(cluster: &ClusterNode) {
     loop {
         tokio::time::sleep(COMPACTION_INTERVAL).await;
         for shard in list_led_shards(cluster) {
             if shard.machine.shard.has_pending_compaction() {
-                propose_expiry(&shard, 0).await;
+                propose_noop(&shard).await;
             }
         }
     }
@@ -68,6 +68,11 @@ fn list_led_shards(cluster: &ClusterNode) -> Vec<Arc<ShardReplica>> {
     let mut shards = cluster.list_replicas();
     shards.retain(|shard| shard.replica.get_leader() == cluster.get_node_id());
     shards
+}
+
+/// An expiry through index 0 expires no client.
+async fn propose_noop(shard: &ShardReplica) {
+    propose_expiry(shard, 0).await;
 }
 
 async fn propose_expiry(shard: &ShardReplica, through_index: u64) {

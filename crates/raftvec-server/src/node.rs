@@ -17,7 +17,7 @@ use raftvec_cluster::{ClusterConfig, NodeResources};
 use raftvec_log::{LogConfig, LogError, LogStore};
 use raftvec_snapshot::OsFileSystem;
 use raftvec_transfer::BlockingExecutor;
-use raftvec_transport::{PeerServer, TcpConfig, TcpTransport};
+use raftvec_transport::{PeerServer, PeerTls, TcpConfig, TcpTransport};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -54,32 +54,17 @@ pub async fn run_node(
     let credentials = Credentials::load(&config)?;
     let listeners = Listeners::bind(&config, &credentials).await?;
     let cluster_config = config.build_cluster_config()?;
-    let peer_config = GrpcConfig {
+    let peer_config = build_forwarding_config(&credentials, &listeners)?;
+    let bulk_runtime = BulkRuntime::start().context("cannot start the transfer threads")?;
+    let tcp_config = TcpConfig {
         tls: credentials
             .tls
             .as_ref()
-            .map(TlsIdentity::build_peer_client_config),
-        api_key: None,
-        use_peer_address: true,
-        use_unary_calls: false,
-        // Nodes on one machine would otherwise all connect from 127.0.0.1.
-        local_ip: Some(listeners.peer.local_addr()?.ip()).filter(|ip| ip.is_loopback()),
-    };
-    let bulk_runtime = BulkRuntime::start().context("cannot start the transfer threads")?;
-    let peer_tls = credentials.tls.as_ref().map(TlsIdentity::build_peer_tls);
-    let tcp_config = TcpConfig {
-        tls: peer_tls.transpose().context(INVALID_TLS_MESSAGE)?,
+            .map(|identity| build_peer_tls(identity, &cluster_config.peer_address))
+            .transpose()?,
         local_ip: peer_config.local_ip,
         bulk_runtime: bulk_runtime.handle.clone(),
     };
-    if let Some(tls) = &tcp_config.tls {
-        // With another host's certificate, a node could join and send heartbeats, and would be
-        // given replicas although no peer can connect to it.
-        let address = &cluster_config.peer_address;
-        tls.check_address(address).with_context(|| {
-            format!("the certificate in --tls-dir does not cover the peer address {address}")
-        })?;
-    }
     let log_config = config.build_log_config()?;
     let mut shutdown_signal = std::pin::pin!(shutdown_signal);
     let log_store = tokio::select! {
@@ -118,18 +103,36 @@ pub async fn run_node(
         reason = node.cluster.wait_for_fatal_error() => bail!(reason),
         Some(result) = servers.join_next() => return result?.context("a listener failed"),
     }
-    tracing::info!("node is handing over leadership and stopping");
-    // The handover needs the peer port, and requests in progress then go to the new leaders.
-    node.cluster.shutdown().await;
-    stop.cancel();
-    if tokio::time::timeout(DRAIN_TIMEOUT, servers.join_all())
-        .await
-        .is_err()
-    {
-        tracing::warn!("closing connections that are still open after {DRAIN_TIMEOUT:?}");
-    }
+    node.shut_down(servers, &stop).await;
     log_store.close();
     Ok(())
+}
+
+fn build_forwarding_config(
+    credentials: &Credentials,
+    listeners: &Listeners,
+) -> std::io::Result<GrpcConfig> {
+    Ok(GrpcConfig {
+        tls: credentials
+            .tls
+            .as_ref()
+            .map(TlsIdentity::build_peer_client_config),
+        api_key: None,
+        use_peer_address: true,
+        use_unary_calls: false,
+        // Nodes on one machine would otherwise all connect from 127.0.0.1.
+        local_ip: Some(listeners.peer.local_addr()?.ip()).filter(|ip| ip.is_loopback()),
+    })
+}
+
+/// With another host's certificate, a node could join and send heartbeats, and would be given
+/// replicas although no peer can connect to it.
+fn build_peer_tls(identity: &TlsIdentity, peer_address: &str) -> anyhow::Result<PeerTls> {
+    let tls = identity.build_peer_tls().context(INVALID_TLS_MESSAGE)?;
+    tls.check_address(peer_address).with_context(|| {
+        format!("the certificate in --tls-dir does not cover the peer address {peer_address}")
+    })?;
+    Ok(tls)
 }
 
 /// Opening may have to create a log file, so it waits while the disk is full.
@@ -245,6 +248,19 @@ impl Node {
             stop.clone(),
         ));
         Ok(servers)
+    }
+
+    async fn shut_down(&self, servers: JoinSet<anyhow::Result<()>>, stop: &CancellationToken) {
+        tracing::info!("node is handing over leadership and stopping");
+        // The handover needs the peer port, and requests in progress then go to the new leaders.
+        self.cluster.shutdown().await;
+        stop.cancel();
+        if tokio::time::timeout(DRAIN_TIMEOUT, servers.join_all())
+            .await
+            .is_err()
+        {
+            tracing::warn!("closing connections that are still open after {DRAIN_TIMEOUT:?}");
+        }
     }
 
     fn build_grpc_routes(&self, keys: Option<Arc<KeyStore>>, stop: &CancellationToken) -> Router {

@@ -47,7 +47,7 @@ async fn force_rejoin(
 }
 
 #[tokio::test(start_paused = true)]
-async fn cluster_returns_unaided_after_power_loss_on_all_nodes() {
+async fn cluster_recovers_without_an_operator_after_power_loss_on_all_nodes() {
     let (mut cluster, collection) = create_cluster_after_power_loss().await;
     cluster.start_nodes();
     cluster.wait_until_healthy().await;

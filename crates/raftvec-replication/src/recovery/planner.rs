@@ -6,7 +6,7 @@ use std::time::Duration;
 
 /// A replica that serves sooner by replay may reach full speed this much later than by a transfer,
 /// which loads its peers and the network.
-const FULL_SPEED_ALLOWANCE: Duration = Duration::from_secs(5);
+const FULL_SPEED_MARGIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryMethod {
@@ -35,7 +35,7 @@ impl RecoveryRates {
         let serve_seconds =
             log_bytes as f64 * (1.0 / self.bytes_per_second + self.apply_seconds_per_byte);
         let full_speed_seconds = serve_seconds + log_bytes as f64 * self.link_seconds_per_byte;
-        let allowed_seconds = transfer_seconds + FULL_SPEED_ALLOWANCE.as_secs_f64();
+        let allowed_seconds = transfer_seconds + FULL_SPEED_MARGIN.as_secs_f64();
         if serve_seconds < transfer_seconds && full_speed_seconds < allowed_seconds {
             RecoveryMethod::Replay
         } else {

@@ -6,6 +6,7 @@ mod install;
 mod policy;
 mod save;
 mod scrub;
+mod trim;
 
 pub(crate) use self::history::SaveHistory;
 pub(crate) use self::install::SnapshotOffer;

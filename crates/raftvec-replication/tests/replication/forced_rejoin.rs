@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 
-const SETTLE_DURATION: Duration = Duration::from_secs(10);
+const CONVERGENCE_DELAY: Duration = Duration::from_secs(10);
 
 /// Nodes 1 and 2 return on disks from before `election_count` elections and continue by the
 /// override. Node 3 stays down, with a later term and a longer log.
@@ -15,7 +15,7 @@ async fn force_rejoin_on_old_disks(election_count: usize) -> Cluster {
     let mut cluster = Cluster::start().await;
     cluster.write_commands(3).await;
     cluster.assert_converged().await;
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     let old_disks = [1, 2].map(|node_id| (node_id, cluster.copy_disk(node_id)));
     for _ in 0..election_count {
         let leader = cluster.wait_for_leader().await;
@@ -31,7 +31,7 @@ async fn force_rejoin_on_old_disks(election_count: usize) -> Cluster {
         cluster.restore_disk(node_id, disk);
         cluster.start_node(node_id);
     }
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     for node_id in [1, 2] {
         assert!(cluster.get_replica(node_id).force_rejoin());
     }
@@ -47,7 +47,7 @@ async fn write_after_the_override_survives_the_return_of_a_replica_with_a_later_
         cluster.write_command("after the override".into()).await;
         cluster.start_node(3);
         assert_eq!(cluster.wait_for_first_read(3).await, cluster.acknowledged);
-        sleep(SETTLE_DURATION).await;
+        sleep(CONVERGENCE_DELAY).await;
         cluster.assert_converged().await;
     }
 }
@@ -57,10 +57,10 @@ async fn override_after_a_complete_poll_lets_the_missing_replica_rebuild() {
     let mut cluster = Cluster::start().await;
     let [leader, wiped, lagging] = cluster.get_roles().await;
     cluster.write_commands(3).await;
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     cluster.kill_node(lagging).await;
     cluster.write_commands(10).await;
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     cluster.wipe_node(wiped).await;
     // The restarted leader answers the poll, but cannot be elected without `lagging`.
     cluster.block_link(leader, lagging);
@@ -68,7 +68,7 @@ async fn override_after_a_complete_poll_lets_the_missing_replica_rebuild() {
     cluster.restart_node(leader).await;
     cluster.start_node(wiped);
     cluster.start_node(lagging);
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     let waiting_for = cluster.get_status(wiped).waiting_for.unwrap();
     assert!(waiting_for.contains("durable log"), "{waiting_for}");
 
@@ -86,10 +86,10 @@ async fn override_after_a_complete_poll_lets_the_missing_replica_rebuild() {
 async fn fork_history_without_override(cluster: &mut Cluster) -> NodeId {
     let [intact, b, c] = cluster.get_roles().await;
     cluster.write_commands(3).await;
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     let machines = [b, c].map(|node_id| (node_id, cluster.copy_machine(node_id)));
     cluster.write_commands(10).await;
-    sleep(SETTLE_DURATION).await;
+    sleep(CONVERGENCE_DELAY).await;
     for node_id in [b, c, intact] {
         cluster.kill_node(node_id).await;
     }
@@ -110,7 +110,7 @@ async fn contradicted_replica_keeps_the_only_copy_until_the_override() {
     // The second start finds the same contradiction only if the first one kept the log.
     for _ in 0..2 {
         cluster.restart_node(intact).await;
-        sleep(SETTLE_DURATION).await;
+        sleep(CONVERGENCE_DELAY).await;
         assert!(!cluster.get_replica(intact).is_serving());
         let waiting_for = cluster.get_status(intact).waiting_for.unwrap();
         assert!(waiting_for.contains("only copy"), "{waiting_for}");

@@ -75,7 +75,7 @@ async fn each_replica_in_turn_returns_with_an_empty_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn group_returns_unaided_after_power_loss_on_all_nodes() {
+async fn group_recovers_without_an_operator_after_power_loss_on_all_nodes() {
     let mut cluster = Cluster::start().await;
     cluster.write_until_trimmed().await;
     for _ in 0..5 {
