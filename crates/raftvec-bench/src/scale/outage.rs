@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use raftvec_harness::LocalNode;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -30,12 +31,11 @@ impl Outage {
             .iter_mut()
             .try_for_each(|node| self.stop_node(node))?;
         sleep(downtime).await;
-        for node in &mut affected {
-            match self {
-                Self::PausedRack => node.resume()?,
-                _ => node.start()?,
-            }
-        }
+        // Started in sequence, the first nodes of a large cluster would wait seconds for their peers.
+        affected.par_iter_mut().try_for_each(|node| match self {
+            Self::PausedRack => node.resume(),
+            _ => node.start(),
+        })?;
         for node in affected {
             node.wait_until_ready().await?;
         }
