@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use raftvec_faults::{
-    Coverage, Endpoints, FaultClusterConfig, Report, generate_plan, observe_cluster, run_plan,
+    Coverage, Endpoints, FaultClusterConfig, Report, WorkloadOptions, generate_plan,
+    observe_cluster, run_plan,
 };
 
 use crate::options::RemoteCluster;
@@ -23,6 +24,9 @@ pub struct Faults {
         conflicts_with = "addresses"
     )]
     faults: usize,
+    /// Also send conditional writes and payload edits
+    #[arg(long, conflicts_with = "check")]
+    edits: bool,
     /// Number of local nodes
     #[arg(long, value_name = "N", default_value_t = 4, conflicts_with = "addresses",
         value_parser = clap::value_parser!(u8).range(4..=16))]
@@ -71,6 +75,10 @@ impl Faults {
         }
         let directory = self.select_output_directory()?;
         eprintln!("recording the history in {}", directory.display());
+        let options = WorkloadOptions {
+            seed: self.seed,
+            has_edits: self.edits,
+        };
         if !self.remote.addresses.is_empty() {
             let endpoints = Endpoints {
                 addresses: self.remote.addresses.clone(),
@@ -78,7 +86,7 @@ impl Faults {
             };
             return observe_cluster(
                 endpoints,
-                self.seed,
+                options,
                 Duration::from_secs(self.duration_s),
                 &directory,
             )
@@ -92,7 +100,7 @@ impl Faults {
         };
         run_plan(
             &config,
-            self.seed,
+            options,
             &generate_plan(self.seed, self.faults, config.node_count),
         )
         .await

@@ -16,7 +16,7 @@ pub use injection::{Breakpoint, FaultCluster, FaultClusterConfig, Preload, Proxy
 pub use plan::{Activity, Fault, FaultKind, Step, generate_plan};
 pub use report::{Coverage, Report};
 pub use scenario::{observe_cluster, run_plan};
-pub use workload::Endpoints;
+pub use workload::{Endpoints, WorkloadOptions};
 
 fn choose_element<T: Copy>(elements: &[T], rng: &mut StdRng) -> T {
     elements[rng.random_range(0..elements.len())]

@@ -1,4 +1,4 @@
-//! Runs the workload, with a plan of faults or against a cluster that others disturb.
+//! Runs the workload, with a plan of faults or against a cluster with external faults.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -7,20 +7,20 @@ use std::time::Duration;
 use raftvec_history::{Event, Rule, Timestamp};
 
 use crate::recorder::Recorder;
-use crate::workload::{Endpoints, Workload};
+use crate::workload::{Endpoints, Workload, WorkloadOptions};
 use crate::{Activity, Coverage, Fault, FaultCluster, FaultClusterConfig, FaultKind, Report, Step};
 
 /// Starts a local cluster, runs `plan` under the workload, and checks the history. A hang or a
 /// crash ends the plan early, and is a violation in the report.
 pub async fn run_plan(
     config: &FaultClusterConfig,
-    workload_seed: u64,
+    options: impl Into<WorkloadOptions>,
     plan: &[Step],
 ) -> anyhow::Result<Report> {
     let cluster = FaultCluster::start(config).await?;
     let recorder = cluster.recorder.clone();
     let mut run = Run {
-        workload: Workload::start(cluster.endpoints.clone(), recorder.clone(), workload_seed)
+        workload: Workload::start(cluster.endpoints.clone(), recorder.clone(), options.into())
             .await?,
         cluster,
         coverage: Coverage::default(),
@@ -41,12 +41,12 @@ pub async fn run_plan(
 /// Runs the workload on an existing cluster for `duration`, and checks the history.
 pub async fn observe_cluster(
     endpoints: Endpoints,
-    seed: u64,
+    options: impl Into<WorkloadOptions>,
     duration: Duration,
     output_directory: &Path,
 ) -> anyhow::Result<Report> {
     let recorder = Arc::new(Recorder::create(output_directory)?);
-    let mut workload = Workload::start(endpoints, recorder.clone(), seed).await?;
+    let mut workload = Workload::start(endpoints, recorder.clone(), options.into()).await?;
     eprintln!("the collection is loaded; the workload runs for {duration:?}");
     tokio::time::sleep(duration).await;
     if let Err(error) = workload.finish().await {
@@ -83,7 +83,7 @@ impl Run {
                 Step::Heal(fault) => self.heal_fault(fault)?,
                 Step::CopyDisk(node_index) => self.cluster.copy_disk(node_index)?,
                 Step::Wait(duration) => tokio::time::sleep(duration).await,
-                Step::AwaitRecovery => drop(self.cluster.await_recovery().await?),
+                Step::AwaitRecovery => drop(self.cluster.wait_for_recovery().await?),
             }
         }
         self.workload.finish().await
@@ -102,7 +102,7 @@ impl Run {
         ) {
             self.majority_losses
                 .push((fault, self.cluster.recorder.get_time()));
-            self.workload.provoke_refusal().await?;
+            self.workload.write_until_refused().await?;
         }
         Ok(())
     }

@@ -19,10 +19,13 @@ pub type Embedding = [f32; DIMENSION];
 pub struct Payload {
     /// The tenant that the item was written to.
     pub tenant: TenantIndex,
-    /// The upsert that stored the item.
+    /// The write that stored the whole payload.
     pub write_id: WriteId,
     /// The field that filters match.
     pub bucket: u64,
+    /// The last edit that set fields.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edit_id: Option<WriteId>,
 }
 
 impl Payload {
@@ -32,6 +35,21 @@ impl Payload {
             tenant,
             write_id,
             bucket: (write_id + item_id) % BUCKET_COUNT,
+            edit_id: None,
+        }
+    }
+
+    /// Returns the payload that the overwrite `write_id` gives to all its items.
+    pub fn new_overwritten(tenant: TenantIndex, write_id: WriteId) -> Self {
+        Self::new(tenant, write_id, 0).with_edit(write_id)
+    }
+
+    /// Returns the payload after the edit `edit_id` has set its fields.
+    pub fn with_edit(self, edit_id: WriteId) -> Self {
+        Self {
+            bucket: edit_id % BUCKET_COUNT,
+            edit_id: Some(edit_id),
+            ..self
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Payload, Violation};
+use crate::{Edit, Payload, Violation};
 
 /// Microseconds since the start of the history, on the recording process's monotonic clock.
 pub type Timestamp = u64;
@@ -107,6 +107,8 @@ pub enum Change {
         /// The generations whose vectors each item carries.
         generations: Vec<Generation>,
     },
+    /// Changes the items that meet a condition, or their payloads.
+    Edit(Edit),
     /// Deletes distinct keys.
     Delete(Vec<Key>),
     /// Deletes the items with this [`Payload::bucket`].
@@ -151,7 +153,7 @@ pub enum Outcome {
     Acknowledged {
         /// The token in the response.
         positions: Positions,
-        /// Items upserted, deleted or backfilled.
+        /// Items upserted, edited, deleted or backfilled.
         affected_count: u64,
     },
     /// The write must never apply. The value is the error.

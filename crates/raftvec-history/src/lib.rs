@@ -5,6 +5,7 @@
 
 mod checker;
 mod content;
+mod edit;
 mod event;
 mod file;
 mod verdict;
@@ -13,6 +14,7 @@ pub use checker::check_history;
 pub use content::{
     BUCKET_COUNT, DIMENSION, Embedding, Metric, Payload, embed_item, embed_query, get_metric,
 };
+pub use edit::{Edit, Selection, UpsertMode};
 pub use event::*;
 pub use file::{HistoryWriter, read_history};
 pub use verdict::{Rule, Statistics, Verdict, Violation};

@@ -12,7 +12,7 @@ use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
 use raftvec_history::Event;
 use rand::prelude::*;
 
-use super::conditions::{derive_node_conditions, derive_obstructions};
+use super::conditions::{derive_link_faults, derive_node_conditions};
 use super::disk::corrupt_files;
 use super::node::FaultNode;
 use super::preload::Breakpoint;
@@ -80,7 +80,7 @@ impl FaultCluster {
         .await
         .context("cannot initialize the cluster")?;
         cluster.node_ids = wait_until(LIVENESS_TIMEOUT, || cluster.fetch_node_ids()).await?;
-        cluster.await_recovery().await?;
+        cluster.wait_for_recovery().await?;
         Ok(cluster)
     }
 
@@ -140,17 +140,17 @@ impl FaultCluster {
     fn apply_conditions(&mut self) -> anyhow::Result<()> {
         let faults = &self.active_faults;
         for (callee_index, callee) in self.nodes.iter().enumerate() {
-            let obstructions = self
+            let link_faults = self
                 .nodes
                 .iter()
                 .enumerate()
                 .flat_map(|(caller_index, caller)| {
-                    let obstructions = faults.iter().flat_map(move |fault| {
-                        derive_obstructions(fault, caller_index, callee_index)
+                    let link_faults = faults.iter().flat_map(move |fault| {
+                        derive_link_faults(fault, caller_index, callee_index)
                     });
-                    obstructions.map(|&obstruction| (caller.local.peer_address.ip(), obstruction))
+                    link_faults.map(|&link_fault| (caller.local.peer_address.ip(), link_fault))
                 });
-            callee.proxy.set_obstructions(obstructions.collect());
+            callee.proxy.set_link_faults(link_faults.collect());
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let conditions = derive_node_conditions(faults, index);
@@ -278,7 +278,7 @@ impl FaultCluster {
     }
 
     /// Cancels any drain, and waits until every replica serves and may vote.
-    pub async fn await_recovery(&mut self) -> anyhow::Result<ClusterStatus> {
+    pub async fn wait_for_recovery(&mut self) -> anyhow::Result<ClusterStatus> {
         if let Some(node_index) = self.draining_node_index.take() {
             self.set_draining(node_index, false).await?;
         }

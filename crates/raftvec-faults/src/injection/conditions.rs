@@ -1,6 +1,6 @@
 //! Derives each node's conditions from all active faults, so that faults can overlap freely.
 
-use super::proxy::Obstruction;
+use super::proxy::LinkFault;
 use crate::{Fault, FaultKind};
 
 /// The longest exceeds the election timeout.
@@ -35,9 +35,9 @@ pub fn derive_node_conditions(faults: &[Fault], node_index: usize) -> NodeCondit
 }
 
 /// Returns what `fault` does to the connections that node `caller` opens to node `callee`.
-pub fn derive_obstructions(fault: &Fault, caller: usize, callee: usize) -> &'static [Obstruction] {
-    use Obstruction::{HoldRequests, HoldResponses, Reset};
-    const HOLD_ALL: &[Obstruction] = &[HoldRequests, HoldResponses];
+pub fn derive_link_faults(fault: &Fault, caller: usize, callee: usize) -> &'static [LinkFault] {
+    use LinkFault::{HoldRequests, HoldResponses, Reset};
+    const HOLD_ALL: &[LinkFault] = &[HoldRequests, HoldResponses];
     let (is_outbound, is_inbound) = (caller == fault.node_index, callee == fault.node_index);
     let is_in_pair = |index| index == fault.node_index || index == fault.peer_index;
     match fault.kind {

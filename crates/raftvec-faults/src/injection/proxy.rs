@@ -18,15 +18,15 @@ use tokio_util::task::AbortOnDropHandle;
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// What happens to the connections that one sender opens. Held bytes are delivered late, when the
-/// obstruction ends, as TCP does after a partition.
+/// fault ends, as TCP does after a partition.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Obstruction {
+pub enum LinkFault {
     Reset,
     HoldRequests,
     HoldResponses,
 }
 
-pub type Obstructions = BTreeSet<(IpAddr, Obstruction)>;
+pub type LinkFaults = BTreeSet<(IpAddr, LinkFault)>;
 
 /// A bandwidth that all connections of a proxy share.
 struct RateLimit {
@@ -48,7 +48,7 @@ impl RateLimit {
 pub struct Proxy {
     /// The address that the node must advertise.
     pub address: SocketAddr,
-    obstructions: watch::Sender<Obstructions>,
+    link_faults: watch::Sender<LinkFaults>,
     response_limit: Arc<OnceLock<RateLimit>>,
     _task: AbortOnDropHandle<()>,
 }
@@ -57,12 +57,12 @@ impl Proxy {
     /// Listens on a free port of the IP of `target`.
     pub async fn start(target: SocketAddr) -> io::Result<Self> {
         let listener = TcpListener::bind((target.ip(), 0)).await?;
-        let (obstructions, receiver) = watch::channel(Obstructions::new());
+        let (link_faults, receiver) = watch::channel(LinkFaults::new());
         let response_limit = Arc::new(OnceLock::new());
         Ok(Self {
             response_limit: response_limit.clone(),
             address: listener.local_addr()?,
-            obstructions,
+            link_faults,
             _task: AbortOnDropHandle::new(tokio::spawn(accept_connections(
                 listener,
                 target,
@@ -80,15 +80,15 @@ impl Proxy {
         });
     }
 
-    pub(crate) fn set_obstructions(&self, obstructions: Obstructions) {
-        self.obstructions.send_replace(obstructions);
+    pub(crate) fn set_link_faults(&self, link_faults: LinkFaults) {
+        self.link_faults.send_replace(link_faults);
     }
 }
 
 async fn accept_connections(
     listener: TcpListener,
     target: SocketAddr,
-    obstructions: watch::Receiver<Obstructions>,
+    link_faults: watch::Receiver<LinkFaults>,
     response_limit: Arc<OnceLock<RateLimit>>,
 ) {
     let mut connections = JoinSet::new();
@@ -96,7 +96,7 @@ async fn accept_connections(
         if let Ok((stream, sender)) = listener.accept().await {
             let link = Link {
                 sender: sender.ip(),
-                obstructions: obstructions.clone(),
+                link_faults: link_faults.clone(),
                 response_limit: response_limit.clone(),
             };
             connections.spawn(link.serve_connection(stream, target));
@@ -107,7 +107,7 @@ async fn accept_connections(
 
 struct Link {
     sender: IpAddr,
-    obstructions: watch::Receiver<Obstructions>,
+    link_faults: watch::Receiver<LinkFaults>,
     response_limit: Arc<OnceLock<RateLimit>>,
 }
 
@@ -115,7 +115,7 @@ impl Link {
     async fn serve_connection(self, inbound: TcpStream, target: SocketAddr) {
         tokio::select! {
             biased;
-            () = self.wait_for_state(Obstruction::Reset, true) => {}
+            () = self.wait_for_state(LinkFault::Reset, true) => {}
             // Closing both sockets passes an error on to the nodes.
             _ = self.relay_connection(inbound, target) => {}
         }
@@ -126,15 +126,15 @@ impl Link {
         mut inbound: TcpStream,
         target: SocketAddr,
     ) -> io::Result<((), ())> {
-        self.wait_for_state(Obstruction::HoldRequests, false).await;
+        self.wait_for_state(LinkFault::HoldRequests, false).await;
         let mut outbound = TcpStream::connect(target).await?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
         let (inbound_reader, inbound_writer) = inbound.split();
         let (outbound_reader, outbound_writer) = outbound.split();
         tokio::try_join!(
-            self.relay_bytes(inbound_reader, outbound_writer, Obstruction::HoldRequests),
-            self.relay_bytes(outbound_reader, inbound_writer, Obstruction::HoldResponses),
+            self.relay_bytes(inbound_reader, outbound_writer, LinkFault::HoldRequests),
+            self.relay_bytes(outbound_reader, inbound_writer, LinkFault::HoldResponses),
         )
     }
 
@@ -142,12 +142,12 @@ impl Link {
         &self,
         mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
-        hold: Obstruction,
+        hold: LinkFault,
     ) -> io::Result<()> {
         let mut buffer = vec![0; BUFFER_BYTES];
         loop {
             let result = reader.read(&mut buffer).await;
-            if let (Obstruction::HoldResponses, Some(limit), Ok(length)) =
+            if let (LinkFault::HoldResponses, Some(limit), Ok(length)) =
                 (hold, self.response_limit.get(), &result)
             {
                 sleep_until(limit.reserve_bytes(*length)).await;
@@ -160,13 +160,11 @@ impl Link {
         }
     }
 
-    async fn wait_for_state(&self, obstruction: Obstruction, is_present: bool) {
-        let mut receiver = self.obstructions.clone();
+    async fn wait_for_state(&self, link_fault: LinkFault, is_present: bool) {
+        let mut receiver = self.link_faults.clone();
         // An error means that the proxy was dropped, which also aborts this task.
         _ = receiver
-            .wait_for(|obstructions| {
-                obstructions.contains(&(self.sender, obstruction)) == is_present
-            })
+            .wait_for(|link_faults| link_faults.contains(&(self.sender, link_fault)) == is_present)
             .await;
     }
 }

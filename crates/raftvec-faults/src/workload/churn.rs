@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use raftvec_history::{BUCKET_COUNT, Change, Lookup, Outcome};
+use raftvec_history::{BUCKET_COUNT, Change, Edit, Filter, Lookup, Outcome, Selection, UpsertMode};
 use rand::prelude::*;
 
 use super::context::Context;
 use super::reader::Reader;
 use super::tenants::{APPEND_ONLY_TENANT, Tenant};
 use super::writer::{Delivery, Writer};
+use crate::choose_element;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_BATCH_SIZE: usize = 20;
@@ -23,13 +24,22 @@ pub async fn run_churn(mut writer: Writer, reader: Reader, tenant: &Tenant, mut 
     let context = writer.context.clone();
     let mut recent_writes = VecDeque::new();
     while context.sleep_unless_stopped(WRITE_INTERVAL).await {
-        let change = choose_change(&context, tenant, &mut rng);
+        let (edit_guard, change) = if context.has_edits && rng.random() {
+            let guard = context.edit_lock.read().await;
+            (
+                Some(guard),
+                Change::Edit(choose_edit(&context, tenant, &mut rng)),
+            )
+        } else {
+            (None, choose_change(&context, tenant, &mut rng))
+        };
         let delivery = match change {
             Change::Upsert { .. } if rng.random() => Delivery::Automatic { node_id: None },
             Change::Upsert { .. } => Delivery::Identified,
             _ => Delivery::Resolved,
         };
         let write = writer.send_change(tenant, change, delivery).await;
+        drop(edit_guard);
         if let (Outcome::Unknown(_), Change::Upsert { keys, .. }) = (&write.outcome, &write.change)
         {
             // The fence makes the outcome final, and the read shows it to the checker.
@@ -61,6 +71,41 @@ fn choose_change(context: &Context, tenant: &Tenant, rng: &mut StdRng) -> Change
             keys,
             generations: context.migration.lock().choose_write_generations(rng),
         },
+    }
+}
+
+fn choose_edit(context: &Context, tenant: &Tenant, rng: &mut StdRng) -> Edit {
+    use UpsertMode::{InsertOnly, InsertOrUpdate, UpdateOnly};
+    let keys = tenant.choose_keys(MAX_BATCH_SIZE, rng);
+    let generations = context.migration.lock().choose_write_generations(rng);
+    let generation = choose_element(&generations, rng);
+    let bucket = rng.random_range(0..BUCKET_COUNT);
+    let conditions = [
+        Filter::All,
+        Filter::Bucket(bucket),
+        Filter::MissingGeneration(generation),
+    ];
+    let condition = choose_element(&conditions, rng);
+    let selection = if tenant.id_count <= MAX_BULK_DELETE_ID_COUNT && rng.random_bool(0.3) {
+        Selection::Bucket(bucket)
+    } else {
+        Selection::Keys(keys.clone())
+    };
+    match rng.random_range(0..8) {
+        0..3 => Edit::Upsert {
+            keys,
+            generations,
+            condition,
+            mode: choose_element(&[InsertOrUpdate, InsertOnly, UpdateOnly], rng),
+        },
+        3 => Edit::UpdateVectors {
+            keys,
+            generation,
+            condition,
+        },
+        4 => Edit::OverwritePayload(keys),
+        5 => Edit::DeleteEditId(selection),
+        _ => Edit::SetFields(selection),
     }
 }
 

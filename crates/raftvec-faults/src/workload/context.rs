@@ -37,6 +37,10 @@ pub struct Context {
     /// The token of a session that includes every response to any client.
     pub session_token: Mutex<SessionToken>,
     pub migration: Mutex<MigrationState>,
+    pub has_edits: bool,
+    /// An edit is retried until it is acknowledged, so no shard may refuse it for its generations.
+    /// It holds this for reading, and the migration acquires it for writing after each stage.
+    pub edit_lock: tokio::sync::RwLock<()>,
     pub next_client_index: AtomicU32,
     pub next_write_id: AtomicU64,
     pub next_appended_id: AtomicU64,

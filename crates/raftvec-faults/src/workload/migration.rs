@@ -80,14 +80,14 @@ impl Migrator {
 
     async fn migrate_generation(&mut self, old: Generation, new: Generation) {
         self.commit_change(Change::AddGeneration(new)).await;
-        self.set_state(old, Stage::Backfilling);
+        self.set_state(old, Stage::Backfilling).await;
         let (stale_backfill, _) = self.embed_page(&EDITED_TENANT, new, 0).await;
         self.edit_items(old).await;
         if let Some(change) = stale_backfill {
             self.commit_change(change).await;
         }
         self.backfill_tenants(new).await;
-        self.set_state(old, Stage::DualWriting);
+        self.set_state(old, Stage::DualWriting).await;
         // Activation fails while an upsert that omitted the new generation lacks its backfill.
         while !self.try_activation(new).await {
             tokio::time::sleep(RETRY_DELAY).await;
@@ -98,12 +98,13 @@ impl Migrator {
             .sleep_unless_stopped(COEXISTENCE_DURATION)
             .await;
         self.commit_change(Change::DeactivateGeneration(old)).await;
-        self.set_state(new, Stage::Idle);
+        self.set_state(new, Stage::Idle).await;
         self.commit_change(Change::DropGeneration(old)).await;
     }
 
-    fn set_state(&self, generation: Generation, stage: Stage) {
+    async fn set_state(&self, generation: Generation, stage: Stage) {
         *self.writer.context.migration.lock() = MigrationState { generation, stage };
+        drop(self.writer.context.edit_lock.write().await);
     }
 
     async fn commit_change(&mut self, change: Change) {

@@ -34,6 +34,24 @@ use crate::recorder::Recorder;
 const BULK_BATCH_SIZE: usize = 500;
 const MAX_REFUSAL_ATTEMPT_COUNT: usize = 30;
 
+/// What the clients send. A seed alone converts to the default workload.
+#[derive(Clone, Copy)]
+pub struct WorkloadOptions {
+    /// Seeds the choice of requests.
+    pub seed: u64,
+    /// Makes half of the random changes conditional writes and payload edits.
+    pub has_edits: bool,
+}
+
+impl From<u64> for WorkloadOptions {
+    fn from(seed: u64) -> Self {
+        Self {
+            seed,
+            has_edits: false,
+        }
+    }
+}
+
 pub struct Workload {
     context: Arc<Context>,
     client: Client,
@@ -46,7 +64,7 @@ impl Workload {
     pub async fn start(
         endpoints: Endpoints,
         recorder: Arc<Recorder>,
-        seed: u64,
+        WorkloadOptions { seed, has_edits }: WorkloadOptions,
     ) -> anyhow::Result<Self> {
         let mut workload = Self {
             client: endpoints.create_client()?,
@@ -57,6 +75,8 @@ impl Workload {
                 collection_name: format!("faults-{:016x}", rand::random::<u64>()),
                 session_token: Default::default(),
                 migration: Default::default(),
+                has_edits,
+                edit_lock: Default::default(),
                 next_client_index: 0.into(),
                 next_write_id: 1.into(),
                 next_appended_id: APPEND_ONLY_TENANT.id_count.into(),
@@ -179,7 +199,7 @@ impl Workload {
     }
 
     /// Sends writes until one is refused. The checker reports it if none is.
-    pub async fn provoke_refusal(&mut self) -> anyhow::Result<()> {
+    pub async fn write_until_refused(&mut self) -> anyhow::Result<()> {
         let mut writer = Writer::new(&self.context)?;
         for _ in 0..MAX_REFUSAL_ATTEMPT_COUNT {
             if let Outcome::Refused(_) = churn::append_items(&mut writer, None, &mut self.rng).await

@@ -32,7 +32,7 @@ pub static CHURNED_TENANTS: [Tenant; 5] = [
 ];
 /// The migration edits this tenant between listing its items and backfilling them.
 pub static EDITED_TENANT: Tenant = Tenant::new(5, 12, 1);
-/// Each write uses new ids, which grow past `id_count`, so the final read shows its fate.
+/// Each write uses new ids, which grow past `id_count`, so the final read shows whether it applied.
 pub static APPEND_ONLY_TENANT: Tenant = Tenant::new(6, 100, SHARD_COUNT);
 
 pub fn iter_tenants() -> impl Iterator<Item = &'static Tenant> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use crate::{
-    Answer, Change, Event, Item, Lookup, Outcome, Positions, Read, ShardIndex, TenantIndex,
+    Answer, Change, Edit, Event, Item, Lookup, Outcome, Positions, Read, ShardIndex, TenantIndex,
     Timestamp, Write, WriteId,
 };
 
@@ -42,19 +42,20 @@ impl<'a> History<'a> {
         history
     }
 
-    /// An item's version is the position of its upsert. The first read of an item decides, and
-    /// every other read is then checked against that.
+    /// An item's version is the position of its upsert, until a payload edit raises it. The lowest
+    /// version that is read decides, and every other read is then checked against that.
     fn infer_positions(&self) -> HashMap<WriteId, Positions> {
         let mut positions = HashMap::<WriteId, Positions>::new();
         for (read, answer) in &self.answers {
             for item in &answer.items {
-                if let Some((write, shard)) = self.find_upsert(read.tenant, item)
+                if let Some((write, shard)) = self.find_origin(read.tenant, item)
                     && matches!(write.outcome, Outcome::Unknown(_))
                 {
                     positions
                         .entry(write.id)
                         .or_default()
                         .entry(shard)
+                        .and_modify(|version| *version = item.version.min(*version))
                         .or_insert(item.version);
                 }
             }
@@ -89,13 +90,15 @@ impl<'a> History<'a> {
         answers
     }
 
-    /// Returns the upsert that the payload of `item` names, and the item's shard.
-    pub fn find_upsert(&self, tenant: TenantIndex, item: &Item) -> Option<(&'a Write, ShardIndex)> {
+    /// Returns the write that the payload of `item` names, and the item's shard.
+    pub fn find_origin(&self, tenant: TenantIndex, item: &Item) -> Option<(&'a Write, ShardIndex)> {
         let write = self
             .writes
             .get(&item.payload.write_id)
             .filter(|write| write.tenant == tenant)?;
-        let Change::Upsert { keys, .. } = &write.change else {
+        let (Change::Upsert { keys, .. }
+        | Change::Edit(Edit::Upsert { keys, .. } | Edit::OverwritePayload(keys))) = &write.change
+        else {
             return None;
         };
         Some((write, keys.iter().find(|key| key.id == item.id)?.shard))

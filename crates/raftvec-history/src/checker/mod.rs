@@ -103,28 +103,35 @@ pub fn check_history(events: &[Event]) -> Verdict {
     statistics.lowest_recall = recall.get_lowest_mean();
     violations.extend(recall.check_means());
 
-    for event in events {
+    violations.extend(check_other_events(&history, &model));
+    violations.extend(availability::check_completion(&history));
+    Verdict::new(violations, statistics)
+}
+
+/// Checks the events that are neither a write nor a read.
+fn check_other_events(history: &History, model: &model::Model) -> Vec<Violation> {
+    let mut violations = Vec::new();
+    for event in history.events {
         match event {
             Event::Duplicate {
                 write_id,
                 positions,
             } => {
-                violations.extend(order::check_duplicate(&history, *write_id, positions));
+                violations.extend(order::check_duplicate(history, *write_id, positions));
             }
             Event::MajorityLoss(interval) => {
-                violations.extend(availability::check_majority_loss(&history, *interval));
+                violations.extend(availability::check_majority_loss(history, *interval));
             }
             Event::FinalPlacement { time, replicas } => {
                 violations.extend(availability::check_convergence(
-                    &history, &model, *time, replicas,
+                    history, model, *time, replicas,
                 ));
             }
             Event::Failure(violation) => violations.push(violation.clone()),
             Event::Write(_) | Event::Read(_) | Event::NodeStart { .. } | Event::Note { .. } => {}
         }
     }
-    violations.extend(availability::check_completion(&history));
-    Verdict::new(violations, statistics)
+    violations
 }
 
 fn count_events(history: &History) -> Statistics {
@@ -133,6 +140,11 @@ fn count_events(history: &History) -> Statistics {
         let is_unknown = matches!(write.outcome, Outcome::Unknown(_));
         let is_applied = history.get_positions(write.id).is_some();
         statistics.add_count("writes_acknowledged", is_applied && !is_unknown);
+        let is_edit = matches!(write.change, Change::Edit(_));
+        statistics.add_count(
+            "edits_acknowledged",
+            is_edit && write.outcome.is_acknowledged(),
+        );
         let ends_migration = matches!(write.change, Change::DropGeneration(_));
         statistics.add_count("migrations_finished", is_applied && ends_migration);
         statistics.add_count("writes_refused", !is_applied && !is_unknown);

@@ -147,7 +147,7 @@ struct RecallScope {
     process_start: Option<Timestamp>,
 }
 
-/// Sums of samples by scope, so that good indexes cannot hide one that a recovery spoiled.
+/// Sums of samples by scope, so that other indexes cannot mask one whose recall a recovery lowered.
 #[derive(Default)]
 pub(super) struct RecallTable(BTreeMap<RecallScope, RecallSample>);
 

@@ -6,7 +6,9 @@ use super::history::History;
 use super::model::{ItemState, Model};
 use super::queries::{RecallSample, check_query};
 use super::{CheckResult, Mismatch};
-use crate::{Answer, Filter, Item, Key, Lookup, Outcome, Read, Rule, TenantIndex, get_metric};
+use crate::{
+    Answer, Filter, Item, Key, Lookup, Outcome, Read, Rule, ShardIndex, TenantIndex, get_metric,
+};
 
 /// Allows for the rounding of normalization.
 const VECTOR_TOLERANCE: f32 = 1e-6;
@@ -27,27 +29,7 @@ pub(super) fn check_answer(
         "the token {positions:?} omits one of shards {:?}",
         read.shards
     );
-    let mut item_ids = HashSet::new();
-    for item in &answer.items {
-        require!(
-            item_ids.insert(item.id),
-            Rule::SinglePosition,
-            "id {} is returned twice",
-            item.id
-        );
-        check_item(history, model, read, answer, item).map_err(|Mismatch { rule, message }| {
-            let Item {
-                id,
-                version,
-                payload,
-                ..
-            } = item;
-            let message = format!(
-                "id {id} with version {version} and {payload:?} at {positions:?} {message}"
-            );
-            Mismatch { rule, message }
-        })?;
-    }
+    check_items(history, model, read, answer)?;
     let iter_matching = |filter: Filter| {
         model
             .iter_live_items(read.tenant, positions)
@@ -80,7 +62,6 @@ pub(super) fn check_answer(
                 iter_matching(*filter).filter(|(key, _)| id_range.contains(&key.id)),
             )?;
         }
-
         Lookup::Count(filter) => {
             let expected_count = iter_matching(*filter).count() as u64;
             require!(
@@ -95,6 +76,32 @@ pub(super) fn check_answer(
     Ok(None)
 }
 
+fn check_items(history: &History, model: &Model, read: &Read, answer: &Answer) -> CheckResult {
+    let positions = &answer.positions;
+    let mut item_ids = HashSet::new();
+    for item in &answer.items {
+        require!(
+            item_ids.insert(item.id),
+            Rule::SinglePosition,
+            "id {} is returned twice",
+            item.id
+        );
+        check_item(history, model, read, answer, item).map_err(|Mismatch { rule, message }| {
+            let Item {
+                id,
+                version,
+                payload,
+                ..
+            } = item;
+            let message = format!(
+                "id {id} with version {version} and {payload:?} at {positions:?} {message}"
+            );
+            Mismatch { rule, message }
+        })?;
+    }
+    Ok(())
+}
+
 /// Checks that `item` is the live state of its key at the answer's position.
 fn check_item(
     history: &History,
@@ -103,32 +110,7 @@ fn check_item(
     answer: &Answer,
     item: &Item,
 ) -> CheckResult {
-    let create_mismatch = |rule, message: &str| Mismatch {
-        rule,
-        message: message.to_owned(),
-    };
-    require!(
-        item.payload.tenant == read.tenant,
-        Rule::TenantIsolation,
-        "belongs to another tenant"
-    );
-    let (write, shard) = history
-        .find_upsert(read.tenant, item)
-        .ok_or_else(|| create_mismatch(Rule::Content, "was never written"))?;
-    require!(
-        !matches!(write.outcome, Outcome::Refused(_)),
-        Rule::RefusalIsFinal,
-        "comes from a write with outcome {:?}",
-        write.outcome
-    );
-    require!(
-        history
-            .iter_positions(write.id)
-            .any(|entry| entry == (shard, item.version)),
-        Rule::AtMostOnce,
-        "comes from a write that also applied at {:?}",
-        history.get_positions(write.id)
-    );
+    let shard = check_origin(history, model, read, item)?;
     let position = answer.positions.get(&shard).copied().unwrap_or(0);
     require!(
         item.version <= position,
@@ -154,6 +136,48 @@ fn check_item(
         check_vectors(model, read.tenant, item, state)?;
     }
     Ok(())
+}
+
+/// Checks that a write that applied can have stored `item`, and returns the item's shard.
+fn check_origin(
+    history: &History,
+    model: &Model,
+    read: &Read,
+    item: &Item,
+) -> CheckResult<ShardIndex> {
+    require!(
+        item.payload.tenant == read.tenant,
+        Rule::TenantIsolation,
+        "belongs to another tenant"
+    );
+    let (write, shard) = history
+        .find_origin(read.tenant, item)
+        .ok_or_else(|| create_mismatch(Rule::Content, "was never written"))?;
+    require!(
+        !matches!(write.outcome, Outcome::Refused(_)),
+        Rule::RefusalIsFinal,
+        "comes from a write with outcome {:?}",
+        write.outcome
+    );
+    require!(
+        history
+            .iter_positions(write.id)
+            .any(|entry| entry == (shard, item.version))
+            || model
+                .payload_edit_positions
+                .contains(&(shard, item.version)),
+        Rule::AtMostOnce,
+        "comes from a write that also applied at {:?}",
+        history.get_positions(write.id)
+    );
+    Ok(shard)
+}
+
+fn create_mismatch(rule: Rule, message: &str) -> Mismatch {
+    Mismatch {
+        rule,
+        message: message.to_owned(),
+    }
 }
 
 fn check_vectors(

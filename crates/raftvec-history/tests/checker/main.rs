@@ -1,4 +1,5 @@
 //! Shows that the checker accepts a correct history and rejects a bad one for each rule.
 
 mod builder;
+mod edits;
 mod rules;

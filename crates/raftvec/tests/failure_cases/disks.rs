@@ -45,7 +45,7 @@ async fn deletes_free_space_on_nearly_full_volumes() -> Result<()> {
     fixture.wait_until_linked().await?;
     fixture.trim_logs().await?;
     for (node_index, volume) in volumes.iter().enumerate() {
-        volume.add_ballast(capacity_bytes / 20)?;
+        volume.add_filler_file(capacity_bytes / 20)?;
         wait_until_disk_is_full(&fixture, node_index).await?;
     }
     record
@@ -85,7 +85,7 @@ async fn disk_that_fills_during_a_snapshot_recovers_without_a_restart() -> Resul
     record.upsert_items(0..500, 1).await?;
     let save = fixture.suspend_snapshot(leader).await?;
     let newest_manifest = fixture.list_files(leader, "manifest").pop().unwrap().1;
-    volumes[leader].add_ballast(0)?;
+    volumes[leader].add_filler_file(0)?;
     fixture.preloads[leader].clear_breakpoint();
     // The save can succeed in space that the node frees by trimming.
     assert!(save.await?.is_ok() || newest_manifest.exists());
@@ -95,7 +95,7 @@ async fn disk_that_fills_during_a_snapshot_recovers_without_a_restart() -> Resul
         .query(build_query(&generate_query(0)))
         .await?;
 
-    volumes[leader].remove_ballast()?;
+    volumes[leader].remove_filler_file()?;
     fixture
         .wait_for_replicas(leader, |replica| replica.waiting_for.is_empty())
         .await?;

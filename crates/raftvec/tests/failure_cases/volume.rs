@@ -13,7 +13,7 @@ const MOUNT_SCRIPT: &str = r#"mount -t tmpfs -o "size=$1" tmpfs "$0" && echo mou
 pub struct Volume {
     /// Keeps the namespace alive until its standard input closes.
     process: Child,
-    ballast_path: PathBuf,
+    filler_path: PathBuf,
 }
 
 impl Volume {
@@ -40,20 +40,20 @@ impl Volume {
         node.data_directory = root.join("data");
         Ok(is_mounted.then_some(Self {
             process,
-            ballast_path: root.join("ballast"),
+            filler_path: root.join("filler"),
         }))
     }
 
-    /// Writes a ballast file that leaves `free_bytes` available.
-    pub fn add_ballast(&self, free_bytes: u64) -> Result<()> {
-        let mut file = fs::File::create(&self.ballast_path)?;
+    /// Writes a filler file that leaves `free_bytes` available.
+    pub fn add_filler_file(&self, free_bytes: u64) -> Result<()> {
+        let mut file = fs::File::create(&self.filler_path)?;
         let error = io::copy(&mut io::repeat(1), &mut file).unwrap_err();
         ensure!(error.kind() == ErrorKind::StorageFull, error);
         Ok(file.set_len(file.metadata()?.len() - free_bytes)?)
     }
 
-    pub fn remove_ballast(&self) -> Result<()> {
-        Ok(fs::remove_file(&self.ballast_path)?)
+    pub fn remove_filler_file(&self) -> Result<()> {
+        Ok(fs::remove_file(&self.filler_path)?)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Fault tests on real processes.
 
+mod edits;
 mod fixture;
 mod majority;
 #[cfg(debug_assertions)]

@@ -44,7 +44,7 @@ impl TestCluster {
         };
         cluster.get_client().create_collection(spec).await.unwrap();
         let shards = cluster
-            .await_recovery()
+            .wait_for_recovery()
             .await
             .unwrap()
             .collections
@@ -234,7 +234,7 @@ async fn shards_return_after_all_nodes_reboot_even_without_a_catalog_node() {
     test.heal_fault(reboot);
     test.shards = test
         .cluster
-        .await_recovery()
+        .wait_for_recovery()
         .await
         .unwrap()
         .collections

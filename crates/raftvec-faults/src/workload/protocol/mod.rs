@@ -1,5 +1,7 @@
 //! Converts between the history's operations and the API's messages.
 
+mod edits;
+
 use raftvec_api as api;
 use raftvec_api::generation_change::Kind as GenerationStep;
 use raftvec_api::read_request::Operation as ReadOperation;
@@ -56,6 +58,26 @@ fn build_vector(generation: Generation, write_id: WriteId, key: Key) -> api::Vec
     )
 }
 
+fn build_items(
+    tenant: &Tenant,
+    write_id: WriteId,
+    keys: &[Key],
+    generations: &[Generation],
+) -> Vec<api::Item> {
+    let build_item = |&key: &Key| api::Item {
+        id: Some(tenant.encode_id(key.id)),
+        vectors: generations
+            .iter()
+            .map(|&generation| build_vector(generation, write_id, key))
+            .collect(),
+        payload: serde_json::to_vec(&Payload::new(tenant.index, write_id, key.id))
+            .expect("a payload has only integers")
+            .into(),
+        version: 0,
+    };
+    keys.iter().map(build_item).collect()
+}
+
 pub fn encode_change(tenant: &Tenant, write_id: WriteId, change: &Change) -> WriteOperation {
     let change_generation =
         |step| WriteOperation::ChangeGeneration(api::GenerationChange { kind: Some(step) });
@@ -63,22 +85,10 @@ pub fn encode_change(tenant: &Tenant, write_id: WriteId, change: &Change) -> Wri
         Change::Upsert {
             ref keys,
             ref generations,
-        } => {
-            let build_item = |&key: &Key| api::Item {
-                id: Some(tenant.encode_id(key.id)),
-                vectors: generations
-                    .iter()
-                    .map(|&generation| build_vector(generation, write_id, key))
-                    .collect(),
-                payload: serde_json::to_vec(&Payload::new(tenant.index, write_id, key.id))
-                    .expect("a payload has only integers")
-                    .into(),
-                version: 0,
-            };
-            WriteOperation::Upsert(api::Upsert {
-                items: keys.iter().map(build_item).collect(),
-            })
-        }
+        } => WriteOperation::Upsert(api::Upsert {
+            items: build_items(tenant, write_id, keys, generations),
+        }),
+        Change::Edit(ref edit) => edits::encode_edit(tenant, write_id, edit),
         Change::Delete(ref keys) => {
             WriteOperation::Delete(keys.iter().map(|key| tenant.encode_id(key.id)).collect())
         }

@@ -1,5 +1,7 @@
 //! Builds the model by applying each shard's writes in the order of their positions.
 
+mod edits;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::CheckResult;
@@ -57,7 +59,9 @@ fn check_acknowledgement(write: &Write, expected_count: usize) -> CheckResult {
             );
             Rule::Content
         }
-        Change::DeleteBucket(_) | Change::DeleteTenant | Change::Fence => Rule::Content,
+        Change::DeleteBucket(_) | Change::DeleteTenant | Change::Edit(_) | Change::Fence => {
+            Rule::Content
+        }
         Change::Backfill { .. } => Rule::BackfillVersion,
         _ => return Ok(()),
     };
@@ -120,13 +124,14 @@ impl<'a> ShardReplay<'a> {
         Ok(())
     }
 
-    /// Returns the number of items that the write upserts, deletes or backfills on this shard.
+    /// Returns the number of items that the write changes on this shard.
     fn apply_write(&mut self, write: &Write) -> usize {
         let (shard, tenant) = (self.shard, write.tenant);
         match &write.change {
             Change::Upsert { keys, generations } => {
                 return self.upsert_items(write, keys, generations);
             }
+            Change::Edit(edit) => return self.apply_edit(write, edit),
             Change::Delete(keys) => return self.delete_items(tenant, keys),
             Change::DeleteBucket(bucket) => {
                 return self.delete_matching(tenant, Filter::Bucket(*bucket));
@@ -180,12 +185,14 @@ impl<'a> ShardReplay<'a> {
     }
 
     fn delete_matching(&mut self, tenant: TenantIndex, filter: Filter) -> usize {
-        let keys: Vec<Key> = self
-            .model
+        self.delete_items(tenant, &self.list_matching_keys(tenant, filter))
+    }
+
+    fn list_matching_keys(&self, tenant: TenantIndex, filter: Filter) -> Vec<Key> {
+        self.model
             .iter_live_items(tenant, &[(self.shard, self.position)].into())
             .filter_map(|(key, state)| state.matches_filter(filter).then_some(key))
-            .collect();
-        self.delete_items(tenant, &keys)
+            .collect()
     }
 
     fn attach_vectors(
@@ -209,11 +216,10 @@ impl<'a> ShardReplay<'a> {
                     .insert((tenant, source.key.id, generation));
                 continue;
             };
-            state.vectors.retain(|entry| entry.0 != generation);
-            state.vectors.push((
+            state.set_vector(
                 generation,
                 embed_item(generation, source.write_id, source.key.id),
-            ));
+            );
             self.model
                 .set_state(tenant, source.key, self.position, Some(state));
             attached_count += 1;

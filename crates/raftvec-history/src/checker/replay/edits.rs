@@ -1,0 +1,105 @@
+//! Applies conditional writes and payload edits to the model.
+
+use super::ShardReplay;
+use crate::checker::model::ItemState;
+use crate::{Edit, Filter, Key, Payload, Selection, TenantIndex, UpsertMode, Write, embed_item};
+
+impl ShardReplay<'_> {
+    /// Returns the number of items that `edit` changes on this shard.
+    pub(super) fn apply_edit(&mut self, write: &Write, edit: &Edit) -> usize {
+        let tenant = write.tenant;
+        match edit {
+            Edit::Upsert {
+                keys,
+                generations,
+                condition,
+                mode,
+            } => {
+                let keys = self.filter_keys(tenant, keys, |state| match state {
+                    Some(state) => {
+                        *mode != UpsertMode::InsertOnly && state.matches_filter(*condition)
+                    }
+                    None => *mode != UpsertMode::UpdateOnly,
+                });
+                self.upsert_items(write, &keys, generations)
+            }
+            Edit::UpdateVectors {
+                keys,
+                generation,
+                condition,
+            } => {
+                let keys = self.filter_keys(tenant, keys, |state| {
+                    state.is_some_and(|state| state.matches_filter(*condition))
+                });
+                self.update_live_items(tenant, &keys, |key, state| {
+                    state.set_vector(*generation, embed_item(*generation, write.id, key.id));
+                })
+            }
+            Edit::OverwritePayload(keys) => {
+                let selection = Selection::Keys(keys.clone());
+                self.edit_payloads(tenant, &selection, |_| {
+                    Payload::new_overwritten(tenant, write.id)
+                })
+            }
+            Edit::SetFields(selection) => {
+                self.edit_payloads(tenant, selection, |payload| payload.with_edit(write.id))
+            }
+            Edit::DeleteEditId(selection) => {
+                self.edit_payloads(tenant, selection, |payload| Payload {
+                    edit_id: None,
+                    ..payload
+                })
+            }
+        }
+    }
+
+    fn filter_keys(
+        &self,
+        tenant: TenantIndex,
+        keys: &[Key],
+        is_selected: impl Fn(Option<&ItemState>) -> bool,
+    ) -> Vec<Key> {
+        let mut keys = keys.to_vec();
+        keys.retain(|&key| {
+            key.shard == self.shard && is_selected(self.model.get_state(tenant, key, self.position))
+        });
+        keys
+    }
+
+    fn edit_payloads(
+        &mut self,
+        tenant: TenantIndex,
+        selection: &Selection,
+        edit_payload: impl Fn(Payload) -> Payload,
+    ) -> usize {
+        let keys = match selection {
+            Selection::Keys(keys) => keys,
+            Selection::Bucket(bucket) => &self.list_matching_keys(tenant, Filter::Bucket(*bucket)),
+        };
+        let version = self.position;
+        self.model
+            .payload_edit_positions
+            .insert((self.shard, version));
+        self.update_live_items(tenant, keys, |_, state| {
+            (state.version, state.payload) = (version, edit_payload(state.payload));
+        })
+    }
+
+    fn update_live_items(
+        &mut self,
+        tenant: TenantIndex,
+        keys: &[Key],
+        update_state: impl Fn(Key, &mut ItemState),
+    ) -> usize {
+        let mut updated_count = 0;
+        for &key in keys.iter().filter(|key| key.shard == self.shard) {
+            if let Some(mut state) = self.model.get_state(tenant, key, self.position).cloned() {
+                update_state(key, &mut state);
+                self.model
+                    .set_state(tenant, key, self.position, Some(state));
+                updated_count += 1;
+            }
+        }
+        updated_count
+    }
+}
