@@ -6,7 +6,9 @@
 
 mod backup;
 mod directory;
+pub mod file_stream;
 pub mod messages;
+mod paced_call;
 mod replica;
 mod restore;
 

@@ -1,11 +1,8 @@
 //! Converts between a repository and the messages of the `Backup` service. Both ends use it.
 
-use raftvec_api::{Error, ErrorCode, FileBlock, FileId, FileRange, Result, ShardSnapshot};
-use raftvec_snapshot::{Block, FileRef, Manifest, Repository};
+use raftvec_api::{Error, ErrorCode, FileId, Result, ShardSnapshot};
+use raftvec_snapshot::{FileRef, Manifest, Repository};
 use raftvec_transport::{decode_message, encode_message};
-
-/// A segment fits in one range, and the concurrent ranges fit in a node's budget for requests.
-pub(crate) const BLOCKS_PER_RANGE: usize = 20;
 
 /// Returns the message for `manifest`, which the collection `source_uuid` saved, without a route.
 pub fn encode_snapshot(source_uuid: &str, manifest: &Manifest) -> ShardSnapshot {
@@ -30,8 +27,9 @@ pub fn encode_file_id(file: FileRef) -> FileId {
     }
 }
 
-fn decode_file_id(range: &FileRange) -> Result<FileRef> {
-    let FileId { hash, length } = range.file.clone().unwrap_or_default();
+/// Returns the file that `id` names.
+pub fn decode_file_id(id: Option<FileId>) -> Result<FileRef> {
+    let FileId { hash, length } = id.unwrap_or_default();
     let hash = hash[..].try_into().map_err(|_| {
         Error::invalid_argument(format!("file.hash has {} bytes; expected 16", hash.len()))
     })?;
@@ -41,50 +39,19 @@ fn decode_file_id(range: &FileRange) -> Result<FileRef> {
     })
 }
 
-/// Returns `range` with its verified blocks.
-pub async fn read_range(repository: &Repository, range: FileRange) -> Result<FileRange> {
-    let file = decode_file_id(&range)?;
-    access_repository(repository, move |repository| {
-        let mut blocks = Vec::new();
-        for block_index in (range.first_block_index..u64::MAX).take(BLOCKS_PER_RANGE) {
-            let block = repository.read_block(&file, block_index)?;
-            blocks.extend(block.map(|block| FileBlock {
-                checksum: u64::from_le_bytes(block.checksum),
-                data: block.data,
-            }));
-        }
-        Ok(FileRange { blocks, ..range })
-    })
-    .await
-}
-
-/// Verifies and stores the blocks of `range`, and completes the file if it lacks no other block.
-pub async fn write_range(repository: &Repository, range: FileRange) -> Result<()> {
-    let file = decode_file_id(&range)?;
-    access_repository(repository, move |repository| {
-        let partial_file = repository.open_partial_file(&file)?;
-        for (block_index, block) in (range.first_block_index..u64::MAX).zip(range.blocks) {
-            let block = Block {
-                checksum: block.checksum.to_le_bytes(),
-                data: block.data,
-            };
-            partial_file.write_block(block_index, &block)?;
-        }
-        if partial_file.list_missing_blocks().is_empty() {
-            partial_file.finish()?;
-        }
-        Ok(())
-    })
-    .await
-}
-
 /// Runs `operation` on a blocking thread, and classifies its error.
 pub async fn access_repository<T: Send + 'static>(
     repository: &Repository,
     operation: impl FnOnce(&Repository) -> raftvec_snapshot::Result<T> + Send + 'static,
 ) -> Result<T> {
     let repository = repository.clone();
-    let result = tokio::task::spawn_blocking(move || operation(&repository))
+    run_blocking(move || operation(&repository)).await
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> raftvec_snapshot::Result<T> + Send + 'static,
+) -> Result<T> {
+    let result = tokio::task::spawn_blocking(operation)
         .await
         .map_err(|error| Error::outcome_unknown(error.to_string()))?;
     result.map_err(|error| {

@@ -4,27 +4,33 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use raftvec_api::backup_client::BackupClient;
-use raftvec_api::{Error, FileRange, RestoreState, ShardRoute, ShardSnapshot};
-use raftvec_client::{Client, GrpcChannel, GrpcConfig, GrpcConnector};
-use raftvec_snapshot::{BLOCK_BYTES, FileRef, Manifest, Repository};
+use raftvec_api::{Error, FileChunk, Node, RestoreState, ShardRoute, ShardSnapshot};
+use raftvec_client::{Client, GrpcChannel, GrpcConfig, GrpcConnector, NodeConnector};
+use raftvec_snapshot::{FileRef, Manifest, Repository};
+use raftvec_transfer::UploadPacer;
 use tonic::{Response, Streaming};
 
-use crate::messages::{BLOCKS_PER_RANGE, decode_manifest, encode_file_id, read_range, write_range};
+use crate::file_stream::{FileSink, FileSource, get_stream_bytes};
+use crate::messages::{decode_manifest, encode_file_id};
+use crate::paced_call::PacedCall;
 
 /// A client that can also reach the `Backup` service of each node.
 pub struct ClusterConnection {
     /// Sends all other requests.
     pub client: Client,
     connector: Arc<GrpcConnector>,
+    /// Has its own connections, so that a probe waits only where a query would.
+    probe_connector: Arc<GrpcConnector>,
 }
 
 impl ClusterConnection {
     /// Takes the arguments of [`Client::new`].
     pub fn new(grpc_addresses: Vec<String>, config: GrpcConfig) -> Result<Self> {
-        let connector = Arc::new(GrpcConnector::new(config)?);
+        let connector = Arc::new(GrpcConnector::new(config.clone())?);
         Ok(Self {
             client: Client::with_connector(grpc_addresses, connector.clone()),
             connector,
+            probe_connector: Arc::new(GrpcConnector::new(config)?),
         })
     }
 
@@ -45,6 +51,18 @@ impl ClusterConnection {
                 ..ShardRoute::default()
             },
             service: self.connector.get_backup_client(node)?,
+            pacer: self.start_pacer(node),
+        })
+    }
+
+    fn start_pacer(&self, node: &Node) -> UploadPacer {
+        let target = Arc::new((self.probe_connector.clone(), node.clone()));
+        UploadPacer::with_probe(node.grpc_address.clone(), move || {
+            let target = target.clone();
+            async move {
+                let (connector, node) = &*target;
+                connector.ping(node).await.is_ok()
+            }
         })
     }
 }
@@ -54,6 +72,7 @@ pub(crate) struct RemoteReplica {
     pub description: String,
     pub route: ShardRoute,
     service: BackupClient<GrpcChannel>,
+    pacer: UploadPacer,
 }
 
 /// A snapshot whose files the replica keeps until this is dropped.
@@ -73,19 +92,43 @@ impl RemoteReplica {
     }
 
     pub async fn download_file(&self, file: FileRef, repository: &Repository) -> Result<()> {
-        for range in self.list_ranges(file) {
-            let range = extract_body(self.service.clone().read_range(range).await)?;
-            write_range(repository, range).await?;
-        }
-        Ok(())
+        let read_file = async |requests| self.service.clone().read_file(requests).await;
+        let call = PacedCall::open(self.build_header(file), read_file).await?;
+        let mut sink = FileSink::open(repository, file).await?;
+        let build_request = async |byte_count: usize| {
+            Ok(FileChunk {
+                requested_bytes: byte_count as u32,
+                ..FileChunk::default()
+            })
+        };
+        let store_chunk = async |chunk: FileChunk| Ok(sink.write_chunk(&chunk.data).await?);
+        call.exchange_chunks(
+            &self.pacer,
+            get_stream_bytes(file),
+            build_request,
+            store_chunk,
+        )
+        .await?;
+        Ok(sink.finish().await?)
     }
 
     pub async fn upload_file(&self, file: FileRef, repository: &Repository) -> Result<()> {
-        for range in self.list_ranges(file) {
-            let range = read_range(repository, range).await?;
-            extract_body(self.service.clone().write_range(range).await)?;
-        }
-        Ok(())
+        let write_file = async |requests| self.service.clone().write_file(requests).await;
+        let call = PacedCall::open(self.build_header(file), write_file).await?;
+        let mut source = FileSource::new(repository.clone(), file);
+        let build_request = async |byte_count| {
+            Ok(FileChunk {
+                data: source.read_chunk(byte_count).await?,
+                ..FileChunk::default()
+            })
+        };
+        call.exchange_chunks(
+            &self.pacer,
+            get_stream_bytes(file),
+            build_request,
+            async |_| Ok(()),
+        )
+        .await
     }
 
     pub async fn begin_restore(&self, snapshot: ShardSnapshot) -> Result<RestoreState> {
@@ -96,17 +139,12 @@ impl RemoteReplica {
         extract_body(self.service.clone().finish_restore(snapshot).await).map(drop)
     }
 
-    /// Lists the ranges of `file` without their blocks. An empty file has one.
-    fn list_ranges(&self, file: FileRef) -> impl Iterator<Item = FileRange> {
-        let block_count = file.length.div_ceil(BLOCK_BYTES as u64).max(1);
-        (0..block_count)
-            .step_by(BLOCKS_PER_RANGE)
-            .map(move |first_block_index| FileRange {
-                route: Some(self.route.clone()),
-                file: Some(encode_file_id(file)),
-                first_block_index,
-                blocks: Vec::new(),
-            })
+    fn build_header(&self, file: FileRef) -> FileChunk {
+        FileChunk {
+            route: Some(self.route.clone()),
+            file: Some(encode_file_id(file)),
+            ..FileChunk::default()
+        }
     }
 }
 

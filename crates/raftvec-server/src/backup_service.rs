@@ -5,39 +5,62 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
-use raftvec_api::backup_server::Backup;
+use raftvec_api::backup_server::{Backup, BackupServer};
+use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    Error, FileRange, FinishRestoreResponse, RestoreState, Result, ShardRoute, ShardSnapshot,
-    WriteRangeResponse,
+    Error, FileChunk, FinishRestoreResponse, RestoreState, Result, ShardRoute, ShardSnapshot,
+    require_field,
 };
-use raftvec_auth::Action;
+use raftvec_auth::{Action, Caller};
+use raftvec_backup::file_stream::{FileSink, FileSource};
 use raftvec_backup::messages::{
-    access_repository, decode_manifest, encode_file_id, encode_snapshot, read_range, write_range,
+    access_repository, decode_file_id, decode_manifest, encode_file_id, encode_snapshot,
 };
 use raftvec_replication::{ReadConsistency, Seed};
 use raftvec_snapshot::{Manifest, Repository, Snapshot};
 use raftvec_store::{ShardConfig, adopt_snapshot};
-use tonic::Request;
+use tonic::service::interceptor::InterceptedService;
+use tonic::{Request, Streaming};
 
-use crate::admin_service::{GrpcResult, authorize_request};
+use crate::admin_service::GrpcResult;
 use crate::{ClusterNode, ShardReplica};
 
 /// Time that a replica gets to apply the acknowledged writes before another one is tried.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
+type ChunkStream = BoxStream<'static, tonic::Result<FileChunk>>;
+type Interceptor = fn(Request<()>) -> tonic::Result<Request<()>>;
+
 pub struct BackupService {
-    pub cluster: ClusterNode,
+    cluster: ClusterNode,
+}
+
+/// The admission layer would wait for the end of a request stream, so this service is outside it.
+/// It therefore refuses a caller that is not an administrator before it reads a message.
+pub fn create_backup_service(
+    cluster: ClusterNode,
+) -> InterceptedService<BackupServer<BackupService>, Interceptor> {
+    let server = BackupServer::new(BackupService { cluster });
+    InterceptedService::new(
+        server.max_decoding_message_size(MAX_MESSAGE_BYTES),
+        |request| {
+            Caller::from_extensions(request.extensions())?.authorize(Action::Administer)?;
+            Ok(request)
+        },
+    )
 }
 
 #[async_trait]
 impl Backup for BackupService {
     type PinSnapshotStream = BoxStream<'static, tonic::Result<ShardSnapshot>>;
+    type ReadFileStream = ChunkStream;
+    type WriteFileStream = ChunkStream;
 
     async fn pin_snapshot(
         &self,
         request: Request<ShardRoute>,
     ) -> GrpcResult<Self::PinSnapshotStream> {
-        let shard = self.find_serving_shard(&authorize_request(request, Action::Administer)?)?;
+        let shard = self.find_serving_shard(&request.into_inner())?;
         let repository = get_repository(&shard)?;
         let snapshot = save_current_snapshot(&shard, &repository).await?;
         let mut manifest = snapshot.manifest().clone();
@@ -49,14 +72,28 @@ impl Backup for BackupService {
         Ok(stream::iter([Ok(message)]).chain(pin).boxed().into())
     }
 
-    async fn read_range(&self, request: Request<FileRange>) -> GrpcResult<FileRange> {
-        let range = authorize_request(request, Action::Administer)?;
-        let shard = self.find_serving_shard(require_route(&range.route)?)?;
-        Ok(read_range(&get_repository(&shard)?, range).await?.into())
+    async fn read_file(&self, request: Request<Streaming<FileChunk>>) -> GrpcResult<ChunkStream> {
+        let mut requests = request.into_inner();
+        let header = requests.message().await?.unwrap_or_default();
+        let shard = self.find_serving_shard(require_field("route", header.route.as_ref())?)?;
+        let source = FileSource::new(get_repository(&shard)?, decode_file_id(header.file)?);
+        let responses =
+            stream::try_unfold((requests, source), async |(mut requests, mut source)| {
+                let Some(request) = requests.message().await? else {
+                    return Ok(None);
+                };
+                let data = source.read_chunk(request.requested_bytes as usize).await?;
+                let response = FileChunk {
+                    data,
+                    ..FileChunk::default()
+                };
+                Ok(Some((response, (requests, source))))
+            });
+        Ok(responses.boxed().into())
     }
 
     async fn begin_restore(&self, request: Request<ShardSnapshot>) -> GrpcResult<RestoreState> {
-        let snapshot = &authorize_request(request, Action::Administer)?;
+        let snapshot = &request.into_inner();
         let Some(shard) = self.find_unstarted_shard(&snapshot.route)? else {
             return Ok(RestoreState {
                 finished: true,
@@ -86,19 +123,29 @@ impl Backup for BackupService {
         .into())
     }
 
-    async fn write_range(&self, request: Request<FileRange>) -> GrpcResult<WriteRangeResponse> {
-        let range = authorize_request(request, Action::Administer)?;
-        if let Some(shard) = self.find_unstarted_shard(&range.route)? {
-            write_range(&get_repository(&shard)?, range).await?;
-        }
-        Ok(WriteRangeResponse {}.into())
+    async fn write_file(&self, request: Request<Streaming<FileChunk>>) -> GrpcResult<ChunkStream> {
+        let mut requests = request.into_inner();
+        let header = requests.message().await?.unwrap_or_default();
+        let Some(shard) = self.find_unstarted_shard(&header.route)? else {
+            return Ok(stream::empty().boxed().into());
+        };
+        let sink = FileSink::open(&get_repository(&shard)?, decode_file_id(header.file)?).await?;
+        let responses = stream::try_unfold((requests, sink), async |(mut requests, mut sink)| {
+            let Some(request) = requests.message().await? else {
+                sink.finish().await?;
+                return Ok(None);
+            };
+            sink.write_chunk(&request.data).await?;
+            Ok(Some((FileChunk::default(), (requests, sink))))
+        });
+        Ok(responses.boxed().into())
     }
 
     async fn finish_restore(
         &self,
         request: Request<ShardSnapshot>,
     ) -> GrpcResult<FinishRestoreResponse> {
-        let snapshot = authorize_request(request, Action::Administer)?;
+        let snapshot = request.into_inner();
         if let Some(shard) = self.find_unstarted_shard(&snapshot.route)? {
             shard
                 .replica
@@ -119,17 +166,12 @@ impl BackupService {
         &self,
         route: &Option<ShardRoute>,
     ) -> Result<Option<Arc<ShardReplica>>> {
-        let route = require_route(route)?;
+        let route = require_field("route", route.as_ref())?;
         let shard = self
             .cluster
             .get_restore_target(&route.collection_uuid, route.shard_index)?;
         Ok(shard.filter(|shard| shard.replica.needs_seed()))
     }
-}
-
-fn require_route(route: &Option<ShardRoute>) -> Result<&ShardRoute> {
-    let route = route.as_ref();
-    route.ok_or_else(|| Error::invalid_argument("route is missing"))
 }
 
 fn get_repository(shard: &ShardReplica) -> Result<Repository> {

@@ -8,7 +8,6 @@ use anyhow::{Context, bail};
 use axum::Router;
 use futures::future::OptionFuture;
 use raftvec_api::admin_server::AdminServer;
-use raftvec_api::backup_server::BackupServer;
 use raftvec_api::data_server::DataServer;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_auth::KeyStore;
@@ -25,7 +24,7 @@ use tonic::service::Routes;
 use crate::admin_service::{AdminService, PROCESS_START_TIME};
 use crate::admission::{Protocol, add_admission_layer};
 use crate::authentication::add_authentication_layer;
-use crate::backup_service::BackupService;
+use crate::backup_service::create_backup_service;
 use crate::bulk_runtime::BulkRuntime;
 use crate::connector::ForwardingConnector;
 use crate::credentials::{Credentials, TlsIdentity};
@@ -269,15 +268,12 @@ impl Node {
         let admin_server = AdminServer::new(AdminService {
             cluster: self.cluster.clone(),
         });
-        let backup_server = BackupServer::new(BackupService {
-            cluster: self.cluster.clone(),
-        });
-        let routes = Routes::new(data_server)
-            .add_service(admin_server)
-            .add_service(backup_server.max_decoding_message_size(MAX_MESSAGE_BYTES));
+        let routes = Routes::new(data_server).add_service(admin_server);
         let routes = add_admission_layer(routes.into_axum_router(), Protocol::Grpc);
         let stream_server = create_stream_service(self.data_service.clone(), stop.clone());
-        let routes = Routes::from(routes).add_service(stream_server);
+        let routes = Routes::from(routes)
+            .add_service(stream_server)
+            .add_service(create_backup_service(self.cluster.clone()));
         add_authentication_layer(routes.into_axum_router(), Protocol::Grpc, keys)
     }
 

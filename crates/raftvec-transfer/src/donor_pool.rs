@@ -91,7 +91,7 @@ impl DonorPool {
         let mut tasks = JoinSet::new();
         for (index, client) in self.clients.iter().cloned().enumerate() {
             tasks.spawn(self.clone().probe_donor(index));
-            tasks.spawn(async move { client.path.run_probes(&client).await });
+            tasks.spawn(async move { client.run_probes().await });
         }
         tasks
     }

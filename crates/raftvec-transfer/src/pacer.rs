@@ -7,11 +7,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftvec_transport::TransportError;
 use tokio::sync::{Mutex as FifoMutex, MutexGuard as FifoGuard, Notify};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::protocol::DonorClient;
 use crate::window::{CongestionWindow, Priority};
 
 /// The shortest time from one probe of a donor to the next.
@@ -83,19 +81,23 @@ struct PathState {
 impl PeerPath {
     /// Adapts the window to the round-trip time of pings, until the future is dropped. A ping
     /// touches no disk and shares no connection with data, so it is delayed only as a query is.
-    pub async fn run_probes(&self, client: &DonorClient) {
+    /// `send_ping` returns whether the peer answered.
+    pub async fn run_probes<F: Future<Output = bool>>(
+        &self,
+        address: &str,
+        send_ping: impl Fn() -> F,
+    ) {
         let _prober = self.prober.lock().await;
         loop {
             self.wait_for_state(|state| (state.in_flight_bytes > 0).then_some(()))
                 .await;
             let start = Instant::now();
-            // The peer may lack this client's group and still serve the others on this path.
-            if let Ok(()) | Err(TransportError::Rejected(_)) = client.send_ping().await {
+            if send_ping().await {
                 self.update_state(|state| {
                     let demand = state.demand.take();
                     state.window.record_probe(start.elapsed(), demand);
                     tracing::trace!(
-                        donor = client.address,
+                        donor = address,
                         round_trip_us = start.elapsed().as_micros(),
                         window_bytes = state.window.get_size_bytes(),
                         "probed a donor"

@@ -79,6 +79,16 @@ impl DonorClient {
         decode_message(&self.send_request(Operation::Ping).await?)
     }
 
+    /// Adapts the path's window to the round-trip time of pings, until the future is dropped.
+    pub async fn run_probes(&self) {
+        // The peer may lack this client's group and still serve the others on this path.
+        let send_ping = || async {
+            let result = self.send_ping().await;
+            matches!(result, Ok(()) | Err(TransportError::Rejected(_)))
+        };
+        self.path.run_probes(&self.address, send_ping).await;
+    }
+
     pub async fn get_offer(&self, request: OfferRequest) -> Result<Option<Offer>, TransportError> {
         decode_message(&self.send_request(Operation::GetOffer(request)).await?)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::pacer::{PeerPath, Reservation};
+use crate::pacer::{Pacer, PeerPath, Reservation};
 use crate::protocol::DonorClient;
 use crate::window::Priority;
 
@@ -19,7 +19,22 @@ pub struct UploadPacer {
 impl UploadPacer {
     pub(crate) fn start(client: DonorClient) -> Self {
         let path = client.path.clone();
-        let probes = tokio::spawn(async move { client.path.run_probes(&client).await });
+        let probes = tokio::spawn(async move { client.run_probes().await });
+        Self {
+            path,
+            _probes: AbortOnDropHandle::new(probes),
+        }
+    }
+
+    /// Paces calls outside the peer protocol, such as those of a backup. `send_ping` must use its
+    /// own connection to `address`, and return whether the peer answered.
+    pub fn with_probe<F: Future<Output = bool> + Send>(
+        address: String,
+        send_ping: impl Fn() -> F + Send + 'static,
+    ) -> Self {
+        let path = Pacer::new(None).get_path(&address);
+        let probed_path = path.clone();
+        let probes = tokio::spawn(async move { probed_path.run_probes(&address, send_ping).await });
         Self {
             path,
             _probes: AbortOnDropHandle::new(probes),

@@ -1,6 +1,7 @@
 //! Tests of the command line, backups, restarts, credentials and overload handling, on real processes.
 
 mod backup;
+mod backup_permissions;
 mod commands;
 mod configuration;
 mod credentials;
