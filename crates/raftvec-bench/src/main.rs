@@ -14,6 +14,7 @@ mod qdrant;
 mod rack;
 mod recovery;
 mod report;
+mod runner;
 mod scale;
 mod search;
 mod shard_scenario;

@@ -5,7 +5,8 @@ use serde_json::Value;
 
 use crate::deployment::Deployment;
 use crate::options::ClusterSelection;
-use crate::testbed::{Scenario, run_scenario};
+use crate::runner::run_scenario;
+use crate::testbed::Scenario;
 use crate::{churn, failover, ingest, recovery, search, snapshot};
 
 #[derive(clap::Subcommand)]

@@ -24,7 +24,7 @@ pub struct QueryParameters {
 }
 
 impl QueryParameters {
-    pub(crate) fn allows_passage(&self, passage: Passage) -> bool {
+    pub(crate) fn matches_filter(&self, passage: Passage) -> bool {
         self.filter
             .is_none_or(|filter| filter.matches_passage(passage))
     }
@@ -124,7 +124,7 @@ mod tests {
             revision: 0,
         });
         let match_count = passages
-            .filter(|&passage| parameters.allows_passage(passage))
+            .filter(|&passage| parameters.matches_filter(passage))
             .count();
         assert!((1_850..2_150).contains(&match_count), "{match_count}");
     }

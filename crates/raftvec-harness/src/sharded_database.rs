@@ -37,6 +37,33 @@ struct Tenant {
     shard_indexes: Vec<u32>,
 }
 
+impl Tenant {
+    /// Declares the tenant if it is large.
+    async fn create(
+        collection: &RaftvecDatabase,
+        tenant: u32,
+        expected_row_count: u64,
+        shard_count: u32,
+    ) -> Result<Self> {
+        let shard_indexes = if expected_row_count >= MIN_DECLARED_ROW_COUNT {
+            let session = collection.open_session(Some(tenant));
+            session
+                .declare_tenant(expected_row_count)
+                .await?
+                .shard_indexes
+        } else {
+            vec![get_home_shard(
+                &collection.build_target(tenant).tenant,
+                shard_count,
+            )]
+        };
+        Ok(Self {
+            session: collection.copy_session(),
+            shard_indexes,
+        })
+    }
+}
+
 impl ShardedDatabase {
     /// Creates the collection `name` unless it exists, and declares the large tenants of `dataset`.
     /// Several processes may do this at once.
@@ -74,22 +101,8 @@ impl ShardedDatabase {
             let expected_row_count =
                 corpus.get_row_count(tenant) * FULL_SHARD_ROW_COUNT * u64::from(shard_count)
                     / corpus.get_total_row_count();
-            let shard_indexes = if expected_row_count >= MIN_DECLARED_ROW_COUNT {
-                let session = collection.open_session(Some(tenant));
-                session
-                    .declare_tenant(expected_row_count)
-                    .await?
-                    .shard_indexes
-            } else {
-                vec![get_home_shard(
-                    &collection.build_target(tenant).tenant,
-                    shard_count,
-                )]
-            };
-            tenants.push(Tenant {
-                session: collection.copy_session(),
-                shard_indexes,
-            });
+            tenants
+                .push(Tenant::create(&collection, tenant, expected_row_count, shard_count).await?);
         }
         Ok(Self {
             collection: Arc::new(collection),
@@ -170,15 +183,15 @@ impl Database for ShardedDatabase {
 
     async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {
         let (session, shards) = (self.get_session(tenant), self.get_tenant_shards(tenant));
-        let mut node_ids = BTreeMap::<usize, Vec<u64>>::new();
+        let mut ids_by_node = BTreeMap::<usize, Vec<u64>>::new();
         for &id in ids {
             let shard = get_item_shard(&session.encode_id(id), shards);
-            node_ids
+            ids_by_node
                 .entry(self.placement[shard as usize][replica_index])
                 .or_default()
                 .push(id);
         }
-        let reads = node_ids
+        let reads = ids_by_node
             .iter()
             .map(|(&node_index, ids)| session.get_rows(node_index, tenant, ids));
         Ok(try_join_all(reads).await?.concat())

@@ -61,17 +61,7 @@ pub enum ClusterCommand {
 
 pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> {
     let output = match command {
-        ClusterCommand::Init { client } => {
-            let result = client
-                .send_request(Method::POST, &["cluster", "init"], None)
-                .await?;
-            let cluster_id = result["cluster_id"].as_str().unwrap_or_default();
-            if result["already_initialized"] == true {
-                format!("Cluster {cluster_id} was already initialized.")
-            } else {
-                format!("Initialized cluster {cluster_id}.")
-            }
-        }
+        ClusterCommand::Init { client } => init_cluster(&client).await?,
         ClusterCommand::Status { client, json } => {
             let result = client.send_request(Method::GET, &["cluster"], None).await?;
             if json {
@@ -84,21 +74,7 @@ pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> 
             client,
             name,
             cancel,
-        } => {
-            let path = ["cluster", "nodes", &name, "drain"];
-            let result = client
-                .send_request(Method::POST, &path, Some(json!({ "cancel": cancel })))
-                .await?;
-            let state = if cancel {
-                "is no longer draining"
-            } else {
-                "is draining"
-            };
-            format!(
-                "Node {name} {state}. Replicas on it: {}.",
-                result["remaining_replica_count"]
-            )
-        }
+        } => drain_node(&client, &name, cancel).await?,
         ClusterCommand::Remove { client, name } => {
             client
                 .send_request(Method::DELETE, &["cluster", "nodes", &name], None)
@@ -127,4 +103,32 @@ pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> 
         }
     };
     print_line(output)
+}
+
+async fn init_cluster(client: &AdminClient) -> anyhow::Result<String> {
+    let result = client
+        .send_request(Method::POST, &["cluster", "init"], None)
+        .await?;
+    let cluster_id = result["cluster_id"].as_str().unwrap_or_default();
+    Ok(if result["already_initialized"] == true {
+        format!("Cluster {cluster_id} was already initialized.")
+    } else {
+        format!("Initialized cluster {cluster_id}.")
+    })
+}
+
+async fn drain_node(client: &AdminClient, name: &str, cancel: bool) -> anyhow::Result<String> {
+    let path = ["cluster", "nodes", name, "drain"];
+    let result = client
+        .send_request(Method::POST, &path, Some(json!({ "cancel": cancel })))
+        .await?;
+    let state = if cancel {
+        "is no longer draining"
+    } else {
+        "is draining"
+    };
+    Ok(format!(
+        "Node {name} {state}. Replicas on it: {}.",
+        result["remaining_replica_count"]
+    ))
 }

@@ -50,7 +50,7 @@ fn check_answer(evidence: &Evidence, query: &QueryRecord, answer: &Answer) -> Re
             .filter_map(|version| version.get_passage(tenant))
             .collect();
         ensure!(!passages.is_empty(), "id={id} is returned but is not live");
-        passages.retain(|&passage| parameters.allows_passage(passage));
+        passages.retain(|&passage| parameters.matches_filter(passage));
         ensure!(
             !passages.is_empty(),
             "id={id} is returned but does not match the filter"
@@ -90,6 +90,6 @@ fn is_hit_count_possible(evidence: &Evidence, query: &QueryRecord, hit_count: us
     let mut matches = versions
         .filter(|version| version.is_certain(&query.interval))
         .filter_map(|version| version.get_passage(query.tenant))
-        .filter(|&passage| parameters.allows_passage(passage));
+        .filter(|&passage| parameters.matches_filter(passage));
     matches.nth(hit_count).is_none()
 }

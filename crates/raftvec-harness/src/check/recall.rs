@@ -167,7 +167,7 @@ impl Candidates for CertainRows<'_> {
     fn get_visible_id(&self, row_index: usize, query_index: usize) -> Option<u64> {
         let (passage, version) = self.rows[row_index];
         let query = self.queries[query_index];
-        (version.is_certain(&query.interval) && query.plan.parameters.allows_passage(passage))
+        (version.is_certain(&query.interval) && query.plan.parameters.matches_filter(passage))
             .then_some(passage.id)
     }
 }

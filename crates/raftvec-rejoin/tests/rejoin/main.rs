@@ -3,3 +3,4 @@
 mod decisions;
 mod model;
 mod model_checks;
+mod scenarios;

@@ -25,10 +25,10 @@ async fn bad_vector_in_a_batch_stores_nothing_on_any_shard() {
         ("[]", "id 77", "found []"),
         ("[1, 2, 3]", "id 77", "3"),
     ];
-    let good_points =
+    let valid_points =
         String::from_iter((0..30).map(|id| format!(r#"{{"id": {id}, "vector": [1, 1]}}, "#)));
     for (vector, item, problem) in cases {
-        let body = format!(r#"{{"points": [{good_points}{{"id": 77, "vector": {vector}}}]}}"#);
+        let body = format!(r#"{{"points": [{valid_points}{{"id": 77, "vector": {vector}}}]}}"#);
         api.send(UPSERT, body)
             .await
             .assert_error(400, &[item, problem]);
@@ -60,114 +60,116 @@ async fn zero_cosine_vector_scores_zero() {
     }
 }
 
+const CREATE: &str = "PUT /collections/other";
+/// Each has a route, a body and a fragment of the expected error.
+const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
+    (
+        CREATE,
+        r#"{"vectors": {"size": 2, "distance": "Manhattan"}}"#,
+        "Manhattan",
+    ),
+    (
+        CREATE,
+        r#"{"vectors": {"size": 4097, "distance": "Dot"}}"#,
+        "4097",
+    ),
+    (
+        CREATE,
+        r#"{"vectors": {"a": {"size": 2, "distance": "Dot", "datatype": "uint8"}}}"#,
+        "a.datatype",
+    ),
+    (
+        CREATE,
+        r#"{"vectors": {}, "sparse_vectors": {"text": {}}}"#,
+        "sparse_vectors",
+    ),
+    (
+        UPSERT,
+        r#"{"points": [{"id": -1, "vector": [1, 1]}]}"#,
+        "points[0].id: found -1",
+    ),
+    (
+        UPSERT,
+        r#"{"points": [{"id": 9, "vector": [1, 1], "payload": [1]}]}"#,
+        "id 9: payload",
+    ),
+    (UPSERT, r#"{"points": [{"id": 9, "vector": {}}]}"#, "id 9"),
+    (
+        UPSERT,
+        r#"{"points": [], "update_filter": {"mustt": []}}"#,
+        "update_filter",
+    ),
+    (
+        UPSERT,
+        r#"{"points": [], "update_mode": "replace_only"}"#,
+        "replace_only",
+    ),
+    (UPSERT, r#"{"points": [], "shard_key": "acme"}"#, "acme"),
+    (
+        UPSERT,
+        r#"{"batch": {"ids": [8, 9], "vectors": [[1, 1]]}}"#,
+        "batch.vectors has 1",
+    ),
+    (UPSERT, r#"{"points": [{"id": 9, "vector": [1, 1]}"#, "EOF"),
+    (
+        "POST /raftvec/collections/c/backfill",
+        r#"{"points": [{"id": 1, "vector": [1, 1]}]}"#,
+        "version is missing",
+    ),
+    (DELETE, "", "points or filter"),
+    (DELETE, r#"{"filter": {"mustt": []}}"#, "mustt"),
+    (
+        DELETE,
+        r#"{"filter": {"must": [{"key": "a", "match": {"text": "b"}}]}}"#,
+        "match.text",
+    ),
+    (
+        DELETE,
+        r#"{"filter": {"must": [{"key": "a", "match": {"value": 1.5}}]}}"#,
+        "1.5",
+    ),
+    (
+        DELETE,
+        r#"{"filter": {"must": [{"key": "a", "range": {"gt": "2024-01-01"}}]}}"#,
+        "2024-01-01",
+    ),
+    (
+        DELETE,
+        r#"{"filter": {"must": [{"nested": {"key": "a", "filter": {}}}]}}"#,
+        "nested",
+    ),
+    (
+        DELETE,
+        r#"{"filter": {"must": [{"has_id": null}]}}"#,
+        "has_id",
+    ),
+    (
+        QUERY,
+        r#"{"query": {"nearest": [1, 1], "mmr": {"diversity": 2}}}"#,
+        "mmr.diversity is 2",
+    ),
+    (QUERY, r#"{"query": {"fusion": "rrf"}}"#, "fusion"),
+    (
+        QUERY,
+        r#"{"query": [1, 1], "prefetch": [{"limit": 1}]}"#,
+        "prefetch",
+    ),
+    (QUERY, r#"{"query": [1, 1], "limit": 1001}"#, "limit 1001"),
+    (QUERY, r#"{"query": [1, 1], "filtre": {}}"#, "filtre"),
+    (SCROLL, r#"{"order_by": "number"}"#, "order_by"),
+    (
+        "POST /collections/c/points/count?timeout=soon",
+        "",
+        "timeout",
+    ),
+];
+
 #[tokio::test]
 async fn invalid_and_unsupported_fields_are_refused_by_name() {
     let api = Api::start_with_collection(build_configuration("Dot")).await;
     api.call(UPSERT, json!({"points": build_points(0..3)}))
         .await;
-    let create = "PUT /collections/other";
-    let cases = [
-        (
-            create,
-            r#"{"vectors": {"size": 2, "distance": "Manhattan"}}"#,
-            "Manhattan",
-        ),
-        (
-            create,
-            r#"{"vectors": {"size": 4097, "distance": "Dot"}}"#,
-            "4097",
-        ),
-        (
-            create,
-            r#"{"vectors": {"a": {"size": 2, "distance": "Dot", "datatype": "uint8"}}}"#,
-            "a.datatype",
-        ),
-        (
-            create,
-            r#"{"vectors": {}, "sparse_vectors": {"text": {}}}"#,
-            "sparse_vectors",
-        ),
-        (
-            UPSERT,
-            r#"{"points": [{"id": -1, "vector": [1, 1]}]}"#,
-            "points[0].id: found -1",
-        ),
-        (
-            UPSERT,
-            r#"{"points": [{"id": 9, "vector": [1, 1], "payload": [1]}]}"#,
-            "id 9: payload",
-        ),
-        (UPSERT, r#"{"points": [{"id": 9, "vector": {}}]}"#, "id 9"),
-        (
-            UPSERT,
-            r#"{"points": [], "update_filter": {"mustt": []}}"#,
-            "update_filter",
-        ),
-        (
-            UPSERT,
-            r#"{"points": [], "update_mode": "replace_only"}"#,
-            "replace_only",
-        ),
-        (UPSERT, r#"{"points": [], "shard_key": "acme"}"#, "acme"),
-        (
-            UPSERT,
-            r#"{"batch": {"ids": [8, 9], "vectors": [[1, 1]]}}"#,
-            "batch.vectors has 1",
-        ),
-        (UPSERT, r#"{"points": [{"id": 9, "vector": [1, 1]}"#, "EOF"),
-        (
-            "POST /raftvec/collections/c/backfill",
-            r#"{"points": [{"id": 1, "vector": [1, 1]}]}"#,
-            "version is missing",
-        ),
-        (DELETE, "", "points or filter"),
-        (DELETE, r#"{"filter": {"mustt": []}}"#, "mustt"),
-        (
-            DELETE,
-            r#"{"filter": {"must": [{"key": "a", "match": {"text": "b"}}]}}"#,
-            "match.text",
-        ),
-        (
-            DELETE,
-            r#"{"filter": {"must": [{"key": "a", "match": {"value": 1.5}}]}}"#,
-            "1.5",
-        ),
-        (
-            DELETE,
-            r#"{"filter": {"must": [{"key": "a", "range": {"gt": "2024-01-01"}}]}}"#,
-            "2024-01-01",
-        ),
-        (
-            DELETE,
-            r#"{"filter": {"must": [{"nested": {"key": "a", "filter": {}}}]}}"#,
-            "nested",
-        ),
-        (
-            DELETE,
-            r#"{"filter": {"must": [{"has_id": null}]}}"#,
-            "has_id",
-        ),
-        (
-            QUERY,
-            r#"{"query": {"nearest": [1, 1], "mmr": {"diversity": 2}}}"#,
-            "mmr.diversity is 2",
-        ),
-        (QUERY, r#"{"query": {"fusion": "rrf"}}"#, "fusion"),
-        (
-            QUERY,
-            r#"{"query": [1, 1], "prefetch": [{"limit": 1}]}"#,
-            "prefetch",
-        ),
-        (QUERY, r#"{"query": [1, 1], "limit": 1001}"#, "limit 1001"),
-        (QUERY, r#"{"query": [1, 1], "filtre": {}}"#, "filtre"),
-        (SCROLL, r#"{"order_by": "number"}"#, "order_by"),
-        (
-            "POST /collections/c/points/count?timeout=soon",
-            "",
-            "timeout",
-        ),
-    ];
-    for (route, body, expected_fragment) in cases {
+    for &(route, body, expected_fragment) in INVALID_REQUESTS {
         api.send(route, body)
             .await
             .assert_error(400, &[expected_fragment]);

@@ -7,7 +7,7 @@ use anyhow::Result;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{ErrorCode, GetNodeStatusRequest};
 use raftvec_client::{Client, GrpcConfig, build_channel};
-use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
+use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use reqwest::StatusCode;
 use serde_json::json;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
@@ -123,8 +123,18 @@ async fn every_port_requires_its_credentials() -> Result<()> {
     assert_command_fails(&plain_command, "https:// exactly if the node has --tls-dir").await;
 
     let ca_certificate = fs::read(directory.join("ca.pem"))?;
+    check_http_port(node, &ca_certificate, api_key).await?;
+    let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca_certificate));
+    check_grpc_port(node, &tls, api_key).await;
+    check_peer_port(node, tls, directory).await?;
+    assert!(!fs::read_to_string(&node.log_path)?.contains(api_key));
+    Ok(())
+}
+
+async fn check_http_port(node: &LocalNode, ca_certificate: &[u8], api_key: &str) -> Result<()> {
+    let url = format!("https://{}", node.http_address);
     let http = reqwest::Client::builder()
-        .tls_certs_only([reqwest::Certificate::from_pem(&ca_certificate)?])
+        .tls_certs_only([reqwest::Certificate::from_pem(ca_certificate)?])
         .build()?;
     let collection = json!({"vectors": {"size": 1, "distance": "Dot"}, "shard_number": 3});
     let points: Vec<_> = (0..30).map(|id| json!({"id": id, "vector": [1]})).collect();
@@ -159,8 +169,10 @@ async fn every_port_requires_its_credentials() -> Result<()> {
             .await
             .is_err()
     );
+    Ok(())
+}
 
-    let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca_certificate));
+async fn check_grpc_port(node: &LocalNode, tls: &ClientTlsConfig, api_key: &str) {
     let count_items = async |api_key: Option<&str>| {
         let config = GrpcConfig {
             tls: Some(tls.clone()),
@@ -179,7 +191,10 @@ async fn every_port_requires_its_credentials() -> Result<()> {
             ErrorCode::Unauthenticated
         );
     }
+}
 
+async fn check_peer_port(node: &LocalNode, tls: ClientTlsConfig, directory: &Path) -> Result<()> {
+    let path = directory.display();
     let host = node.peer_address.ip().to_string();
     run_command(&format!("certs --output-dir {path}/other {host}")).await?;
     for (peer_tls, is_accepted) in [
@@ -203,6 +218,5 @@ async fn every_port_requires_its_credentials() -> Result<()> {
             .await;
         assert_eq!(result.is_ok(), is_accepted, "{result:?}");
     }
-    assert!(!fs::read_to_string(&node.log_path)?.contains(api_key));
     Ok(())
 }

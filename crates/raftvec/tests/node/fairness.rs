@@ -64,9 +64,9 @@ async fn tenant_that_overloads_a_node_is_the_only_one_refused() -> Result<()> {
         .with_timeout(TIMEOUT)
         .with_max_staleness(TIMEOUT)
         .with_read_node(node_id);
-    let (hot, quiet) = (session.with_tenant("hot"), session.with_tenant("quiet"));
+    let (hot, light) = (session.with_tenant("hot"), session.with_tenant("light"));
     upsert_items(&hot, 4_000).await?;
-    upsert_items(&quiet, 10).await?;
+    upsert_items(&light, 10).await?;
 
     for exact in [false, true] {
         let query = Query {
@@ -79,17 +79,17 @@ async fn tenant_that_overloads_a_node_is_the_only_one_refused() -> Result<()> {
         let _hot_callers: JoinSet<()> = (0..HOT_CALLER_COUNT)
             .map(|_| repeat_query(hot.clone(), query.clone(), refusal_count.clone()))
             .collect();
-        let quiet_caller = async {
+        let light_caller = async {
             let mut max_latency = Duration::ZERO;
             while refusal_count.load(Ordering::Relaxed) < HOT_CALLER_COUNT {
                 let start = Instant::now();
-                assert_eq!(quiet.query(query.clone()).await?.hits.len(), 10);
+                assert_eq!(light.query(query.clone()).await?.hits.len(), 10);
                 max_latency = max_latency.max(start.elapsed());
             }
             println!("exact={exact} max_latency={max_latency:?}");
             anyhow::Ok(())
         };
-        timeout(TIMEOUT, quiet_caller).await??;
+        timeout(TIMEOUT, light_caller).await??;
     }
     Ok(())
 }
