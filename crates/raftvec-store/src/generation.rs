@@ -29,6 +29,11 @@ pub(crate) struct VectorRecord {
 impl Record for VectorRecord {
     const MAGIC: [u8; 8] = *b"RVECVECT";
     const MAX_SEGMENT_ROW_COUNT: usize = 1 << 13;
+
+    /// The two numbers are equal in a generation that every upsert has carried.
+    fn predict_record(item_row_number: u64) -> Option<Self> {
+        Some(Self { item_row_number })
+    }
 }
 
 impl Segment<VectorRecord> {
@@ -132,7 +137,7 @@ impl Generation {
     pub fn map_loaded_vectors(&self, items: &ItemTable) -> ParseResult<()> {
         self.vectors.segments.par_iter().try_for_each(|segment| {
             for offset in segment.iter_live_offsets() {
-                let item_row_number = segment.rows.records[offset].item_row_number;
+                let item_row_number = segment.rows.get_record(offset).item_row_number;
                 let item = items.find_live_row(item_row_number).ok_or_else(|| {
                     format!(
                         "a live vector has item_row_number={item_row_number}, which is not live"

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, RandomState};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::partition::{Entry, Partition};
+use self::partition::{Entry, KEY_HASH_BITS, Partition, ROW_NUMBER_MODULUS};
 use crate::item::{Id, ItemRecord, ItemTable, Key};
 use crate::rows::{Location, TableSegment};
 
@@ -55,7 +55,7 @@ impl IdMap {
                 {
                     entries
                         .iter()
-                        .for_each(|entry| partition.prefetch_home_slot(entry.key_hash));
+                        .for_each(|entry| partition.prefetch_home_slot(entry.get_key_hash()));
                     entries
                         .iter()
                         .for_each(|&entry| partition.insert_entry(entry));
@@ -67,7 +67,13 @@ impl IdMap {
 
     pub fn find_item(&self, items: &ItemTable, key: Key<'_>) -> Option<Location> {
         let (partition_index, key_hash) = self.hash_key(key);
-        let (_, location) = find_entry(&self.partitions[partition_index], items, key, key_hash)?;
+        let (_, location) = find_entry(
+            &self.partitions[partition_index],
+            items,
+            key,
+            key_hash,
+            None,
+        )?;
         Some(location)
     }
 
@@ -90,11 +96,9 @@ impl IdMap {
         let (key, row_number) = (items.get_key(location), items.get_row_number(location));
         let (partition_index, key_hash) = self.hash_key(key);
         let partition = &mut self.partitions[partition_index];
-        let Some((index, replaced)) = find_entry(partition, items, key, key_hash) else {
-            partition.insert_entry(Entry {
-                row_number,
-                key_hash,
-            });
+        let Some((index, replaced)) = find_entry(partition, items, key, key_hash, Some(location))
+        else {
+            partition.insert_entry(Entry::new(row_number, key_hash));
             return None;
         };
         partition.set_row_number(index, row_number);
@@ -107,7 +111,7 @@ impl IdMap {
         let partition = &mut self.partitions[partition_index];
         let entry = partition
             .iter_matches(key_hash)
-            .find(|&(_, number)| number == row_number);
+            .find(|&(_, residue)| residue == row_number % ROW_NUMBER_MODULUS);
         if let Some((index, _)) = entry {
             partition.remove_entry(index);
         }
@@ -120,7 +124,10 @@ impl IdMap {
             Id::Number(number) => xxh3_64_with_seed(&number.to_le_bytes(), seed),
             Id::Text(text) => xxh3_64_with_seed(text, seed),
         };
-        ((hash >> 32) as usize % PARTITION_COUNT, hash as u32)
+        (
+            (hash >> 32) as usize % PARTITION_COUNT,
+            hash as u32 % (1 << KEY_HASH_BITS),
+        )
     }
 
     fn partition_entries(&self, segment: &TableSegment<ItemRecord>) -> Vec<Vec<Entry>> {
@@ -129,26 +136,61 @@ impl IdMap {
             Vec::from_iter((0..PARTITION_COUNT).map(|_| Vec::with_capacity(capacity)));
         for offset in segment.iter_live_offsets() {
             let (partition_index, key_hash) = self.hash_key(segment.rows.get_key(offset));
-            entries[partition_index].push(Entry {
-                row_number: segment.rows.row_numbers.get(offset),
-                key_hash,
-            });
+            entries[partition_index]
+                .push(Entry::new(segment.rows.row_numbers.get(offset), key_hash));
         }
         entries
     }
 }
 
 /// Returns the slot index of the entry whose row has `key`, and the location of that row.
+/// `unmapped_row` is a live row that has no entry yet.
 fn find_entry(
     partition: &Partition,
     items: &ItemTable,
     key: Key<'_>,
     key_hash: u32,
+    unmapped_row: Option<Location>,
 ) -> Option<(usize, Location)> {
     partition
         .iter_matches(key_hash)
-        .find_map(|(index, row_number)| {
-            let location = items.find_live_row(row_number)?;
-            (items.get_key(location) == key).then_some((index, location))
+        .find_map(|(index, residue)| {
+            let is_match = |&location: &Location| {
+                Some(location) != unmapped_row && items.get_key(location) == key
+            };
+            Some((index, iter_live_rows(items, residue).find(is_match)?))
         })
+}
+
+/// Returns the live rows whose numbers have `residue`.
+fn iter_live_rows(items: &ItemTable, residue: u64) -> impl Iterator<Item = Location> {
+    let row_numbers = (residue..items.next_row_number).step_by(ROW_NUMBER_MODULUS as usize);
+    row_numbers.filter_map(|row_number| items.find_live_row(row_number))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_with_congruent_numbers_are_distinguished() {
+        let (mut items, mut map) = (ItemTable::new(1), IdMap::new());
+        let create_key = |number| Key {
+            tenant_id: 1,
+            id: Id::Number(number),
+        };
+        let mut locations = [None; 3];
+        for number in [0, 1, 0, 2, 0] {
+            let location = items.append_item(create_key(number), 1, &[]);
+            let replaced = map.insert_item(&items, location);
+            assert_eq!(replaced, locations[number as usize].replace(location));
+            replaced.into_iter().for_each(|row| items.delete_row(row));
+            items.next_row_number += ROW_NUMBER_MODULUS - 1;
+        }
+        for (number, expected) in (0..).zip(locations) {
+            assert_eq!(map.find_item(&items, create_key(number)), expected);
+            map.remove_item(&items, expected.unwrap());
+            assert_eq!(map.find_item(&items, create_key(number)), None);
+        }
+    }
 }

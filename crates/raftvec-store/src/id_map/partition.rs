@@ -11,23 +11,33 @@ const MIN_LOAD_PERCENT: usize = 10;
 /// The load after a resize.
 const RESIZED_LOAD_PERCENT: usize = 60;
 
-/// The key stays in the item table. Its hash is kept so that a resize reads no row.
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-pub(super) struct Entry {
-    pub row_number: u64,
-    pub key_hash: u32,
-}
+/// A key hash is less than 2 to this power.
+pub(super) const KEY_HASH_BITS: u32 = 24;
+/// An entry holds its row number modulo this, so that it fits a word.
+pub(super) const ROW_NUMBER_MODULUS: u64 = 1 << (u64::BITS - 1 - KEY_HASH_BITS);
+
+/// A zero bit, a row number's residue and a key hash. The key stays in the item table. Its hash is
+/// kept so that a resize reads no row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Entry(u64);
 
 impl Entry {
-    /// No table reaches this row number.
-    const VACANT: Self = Self {
-        row_number: u64::MAX,
-        key_hash: 0,
-    };
+    const VACANT: Self = Self(u64::MAX);
+
+    pub fn new(row_number: u64, key_hash: u32) -> Self {
+        Self((row_number % ROW_NUMBER_MODULUS) << KEY_HASH_BITS | u64::from(key_hash))
+    }
+
+    pub fn get_key_hash(self) -> u32 {
+        self.0 as u32 % (1 << KEY_HASH_BITS)
+    }
+
+    fn get_row_residue(self) -> u64 {
+        self.0 >> KEY_HASH_BITS
+    }
 
     fn is_vacant(self) -> bool {
-        self.row_number == Self::VACANT.row_number
+        self == Self::VACANT
     }
 }
 
@@ -50,24 +60,24 @@ impl Partition {
         prefetch_element(&self.slots, self.get_home_index(key_hash));
     }
 
-    /// Returns the slot index and the row number of each entry with `key_hash`.
+    /// Returns the slot index and the row number's residue of each entry with `key_hash`.
     pub fn iter_matches(&self, key_hash: u32) -> impl Iterator<Item = (usize, u64)> {
         self.iter_probes(key_hash)
             .take_while(|(_, entry)| !entry.is_vacant())
-            .filter(move |(_, entry)| entry.key_hash == key_hash)
-            .map(|(index, entry)| (index, entry.row_number))
+            .filter(move |(_, entry)| entry.get_key_hash() == key_hash)
+            .map(|(index, entry)| (index, entry.get_row_residue()))
     }
 
     /// The slot at `index` must have an entry.
     pub fn set_row_number(&mut self, index: usize, row_number: u64) {
-        self.slots[index].row_number = row_number;
+        self.slots[index] = Entry::new(row_number, self.slots[index].get_key_hash());
     }
 
     pub fn insert_entry(&mut self, entry: Entry) {
         if (self.entry_count + 1) * 100 > self.slots.len() * MAX_LOAD_PERCENT {
             self.resize(self.entry_count + 1);
         }
-        let mut index = self.get_home_index(entry.key_hash);
+        let mut index = self.get_home_index(entry.get_key_hash());
         while !self.slots[index].is_vacant() {
             index = self.get_next_index(index);
         }
@@ -79,7 +89,7 @@ impl Partition {
     pub fn remove_entry(&mut self, mut gap_index: usize) {
         let mut index = self.get_next_index(gap_index);
         while !self.slots[index].is_vacant() {
-            let home_index = self.get_home_index(self.slots[index].key_hash);
+            let home_index = self.get_home_index(self.slots[index].get_key_hash());
             // Wrapping at `usize::MAX` orders the distances as wrapping at the length does.
             if index.wrapping_sub(home_index) >= index.wrapping_sub(gap_index) {
                 self.slots[gap_index] = self.slots[index];
@@ -109,7 +119,7 @@ impl Partition {
     }
 
     fn get_home_index(&self, key_hash: u32) -> usize {
-        ((u64::from(key_hash) * self.slots.len() as u64) >> u32::BITS) as usize
+        ((u64::from(key_hash) * self.slots.len() as u64) >> KEY_HASH_BITS) as usize
     }
 
     fn get_next_index(&self, index: usize) -> usize {
@@ -134,7 +144,9 @@ mod tests {
     fn colliding_entries_survive_removals_wraparound_and_resizes() {
         const ROW_COUNT: u64 = 90;
         // Each hash is shared by three rows, and one has the last slot as its home.
-        let hash_row = |row_number: u64| u32::MAX - (row_number / 3) as u32 * (u32::MAX / 31);
+        let hash_row = |row_number: u64| {
+            (u32::MAX - (row_number / 3) as u32 * (u32::MAX / 31)) >> (u32::BITS - KEY_HASH_BITS)
+        };
         let find_slot = |partition: &Partition, row_number| {
             let mut matches = partition.iter_matches(hash_row(row_number));
             matches.find_map(|(index, found)| (found == row_number).then_some(index))
@@ -146,11 +158,7 @@ mod tests {
                 let row_number = random.random_range(0..ROW_COUNT);
                 let is_insert = random.random_bool(insert_probability);
                 if is_insert && expected.insert(row_number) {
-                    let key_hash = hash_row(row_number);
-                    partition.insert_entry(Entry {
-                        row_number,
-                        key_hash,
-                    });
+                    partition.insert_entry(Entry::new(row_number, hash_row(row_number)));
                 } else if !is_insert && expected.remove(&row_number) {
                     partition.remove_entry(find_slot(&partition, row_number).unwrap());
                 }

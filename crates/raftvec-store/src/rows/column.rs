@@ -136,6 +136,15 @@ impl<T: Pod> Column<T> {
         })
     }
 
+    /// Copies the elements to a smaller allocation, if one would hold them.
+    pub fn shrink_to_fit(&mut self) {
+        if self.length < self.capacity {
+            let mut smaller = Self::with_capacity(self.length);
+            smaller.extend_from_slice(self);
+            *self = smaller;
+        }
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         bytemuck::cast_slice(self)
     }

@@ -109,8 +109,14 @@ impl RowNumbers {
         self.count += 1;
     }
 
+    /// Must follow the last push.
+    pub(super) fn seal(&mut self) {
+        self.listed.shrink_to_fit();
+        self.build_rank_words();
+    }
+
     /// Makes [`Self::find_offset`] take constant time, unless that needs over a word for each row.
-    pub(super) fn build_rank_words(&mut self) {
+    fn build_rank_words(&mut self) {
         let Some(last) = self.listed.last() else {
             return;
         };

@@ -20,6 +20,11 @@ pub(crate) trait Record: Pod + Send + Sync {
     /// of compaction copies. Offsets must fit a `u16`.
     const MAX_SEGMENT_ROW_COUNT: usize;
 
+    /// Returns the record that the row with `row_number` usually has, if there is one.
+    fn predict_record(_row_number: u64) -> Option<Self> {
+        None
+    }
+
     /// Returns the value of [`Segment::key_order`] for a segment that is being sealed.
     fn compute_key_order(_segment: &Segment<Self>) -> Vec<u16> {
         Vec::new()
@@ -30,6 +35,7 @@ pub(crate) trait Record: Pod + Send + Sync {
 #[derive(Clone)]
 pub(crate) struct Segment<R> {
     pub row_numbers: RowNumbers,
+    /// Empty while every row has the result of [`Record::predict_record`].
     pub records: Column<R>,
     /// Computed when a row is first appended. Compaction copies it.
     pub(super) checksums: Column<u32>,
@@ -52,7 +58,7 @@ impl<R: Record> Segment<R> {
     pub(super) fn with_capacity(row_count: usize, data: Column<u8>) -> Self {
         Self {
             row_numbers: RowNumbers::new(),
-            records: Column::with_capacity(row_count),
+            records: Column::with_capacity(R::predict_record(0).map_or(row_count, |_| 0)),
             checksums: Column::with_capacity(row_count),
             data: RowData::new(data),
             key_order: Column::with_capacity(0),
@@ -85,6 +91,16 @@ impl<R: Record> Segment<R> {
         self.row_numbers.len()
     }
 
+    #[inline]
+    pub fn get_record(&self, offset: usize) -> R {
+        if self.records.is_empty()
+            && let Some(record) = R::predict_record(self.row_numbers.get(offset))
+        {
+            return record;
+        }
+        self.records[offset]
+    }
+
     pub fn get_data(&self, offset: usize) -> &[u8] {
         self.data.get(offset)
     }
@@ -109,8 +125,7 @@ impl<R: Record> Segment<R> {
         debug_assert!(!self.is_sealed);
         self.file.take();
         self.data.push(offset, data_parts);
-        self.row_numbers.push(row_number);
-        self.records.push(record);
+        self.push_record(row_number, record);
         let data_hash = data_hash.unwrap_or_else(|| hash_row_data(self.get_data(offset)));
         self.checksums
             .push(self.compute_checksum(offset, data_hash));
@@ -124,22 +139,37 @@ impl<R: Record> Segment<R> {
     }
 
     pub(super) fn copy_row_without_data(&mut self, source: &Self, offset: usize) {
-        self.row_numbers.push(source.row_numbers.get(offset));
-        self.records.push(source.records[offset]);
+        self.push_record(source.row_numbers.get(offset), source.get_record(offset));
         self.checksums.push(source.checksums[offset]);
+    }
+
+    #[inline]
+    fn push_record(&mut self, row_number: u64, record: R) {
+        let is_predicted = R::predict_record(row_number)
+            .is_some_and(|predicted| bytemuck::bytes_of(&predicted) == bytemuck::bytes_of(&record));
+        if !is_predicted || !self.records.is_empty() {
+            let omitted = (self.records.len()..self.row_numbers.len())
+                .filter_map(|offset| R::predict_record(self.row_numbers.get(offset)));
+            omitted.for_each(|record| self.records.push(record));
+            self.records.push(record);
+        }
+        self.row_numbers.push(row_number);
     }
 
     pub(super) fn seal(&mut self) {
         let key_order = R::compute_key_order(self);
         self.key_order.extend_from_slice(&key_order);
-        self.row_numbers.build_rank_words();
+        self.key_order.shrink_to_fit();
+        self.records.shrink_to_fit();
+        self.data.ends.shrink_to_fit();
+        self.row_numbers.seal();
         self.is_sealed = true;
         self.file.take();
     }
 
     pub(super) fn compute_checksum(&self, offset: usize, data_hash: u64) -> u32 {
-        let record = bytemuck::bytes_of(&self.records[offset]);
-        let seed = xxh3_64_with_seed(record, self.row_numbers.get(offset));
+        let record = self.get_record(offset);
+        let seed = xxh3_64_with_seed(bytemuck::bytes_of(&record), self.row_numbers.get(offset));
         (seed ^ data_hash) as u32
     }
 }

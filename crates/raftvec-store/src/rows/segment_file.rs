@@ -10,7 +10,7 @@ use super::row_numbers::RowNumbers;
 use super::{ParseResult, Record, Segment, ensure, hash_row_data};
 use crate::snapshot::create_damage_error;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -24,7 +24,7 @@ struct Header {
     data_end_count: u32,
     key_order_count: u32,
     data_bytes: u32,
-    padding: u32,
+    record_count: u32,
 }
 
 impl<R: Record> Segment<R> {
@@ -44,7 +44,7 @@ impl<R: Record> Segment<R> {
             listed_row_number_count: self.row_numbers.as_listed().len() as u32,
             data_end_count: self.data.ends.len() as u32,
             data_bytes: self.data.as_bytes().len() as u32,
-            padding: 0,
+            record_count: self.records.len() as u32,
         };
         let parts = self.list_file_parts(&header);
         self.verify_row_checksums()
@@ -100,12 +100,18 @@ impl<R: Record> Segment<R> {
             (1..=max_row_count).contains(&row_count),
             "row_count={row_count} is not from 1 to {max_row_count}"
         );
+        ensure!(
+            header.record_count == header.row_count
+                || (header.record_count == 0 && R::predict_record(0).is_some()),
+            "record_count={} does not match row_count={row_count}",
+            header.record_count
+        );
         let numbers = take_column(
             &mut remaining,
             "row_numbers",
             header.listed_row_number_count,
         )?;
-        let records = take_column(&mut remaining, "records", header.row_count)?;
+        let records = take_column(&mut remaining, "records", header.record_count)?;
         let checksums = take_column(&mut remaining, "checksums", header.row_count)?;
         let data_ends = take_column(&mut remaining, "data_ends", header.data_end_count)?;
         let key_order = take_column::<u16>(&mut remaining, "key_order", header.key_order_count)?;

@@ -176,8 +176,8 @@ impl<R: Record> Table<R> {
         &self.segments[location.segment_index].rows
     }
 
-    pub fn get_record(&self, location: Location) -> &R {
-        &self.get_segment(location).records[location.offset]
+    pub fn get_record(&self, location: Location) -> R {
+        self.get_segment(location).get_record(location.offset)
     }
 
     pub fn get_row_number(&self, location: Location) -> u64 {
@@ -287,7 +287,7 @@ impl<R: Record> Table<R> {
         let row_numbers = self.segments.par_iter_mut().map(|segment| {
             let mut row_numbers = Vec::new();
             for offset in 0..segment.rows.get_row_count() {
-                if segment.liveness.is_live(offset) && is_match(&segment.rows.records[offset]) {
+                if segment.liveness.is_live(offset) && is_match(&segment.rows.get_record(offset)) {
                     segment.delete_row(offset);
                     row_numbers.push(segment.rows.row_numbers.get(offset));
                 }

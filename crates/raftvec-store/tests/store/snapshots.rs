@@ -170,7 +170,7 @@ fn fixed_log_produces_fixed_files() {
     let state_file = replica.compute_state_files().pop().unwrap();
     assert_eq!(
         format!("{:032x}", state_file.hash),
-        "1c3fa927cbe6a05007a6bc8caae2ab15"
+        "5860d11c58d70d3f0326787804f6753e"
     );
 }
 
