@@ -9,6 +9,9 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::group::{create_closed_tracker, wait_for_value};
 
+/// Without a read index for this long, reads with the default staleness limit fail.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Delays `restore` and `reset` of the state machine, which could otherwise replace the state
 /// between the consistency check and the read. It does not delay `apply`.
 #[derive(Debug)]
@@ -25,11 +28,16 @@ struct GateState {
     applied_index: u64,
     /// When the newest applied read index was requested. The gate is closed while it is absent.
     refreshed_at: Option<Instant>,
-    /// No leader has confirmed a read index for a while. Only reads that accept old state succeed.
-    has_lost_contact: bool,
+    /// Once it has passed, only [`ReadGate::open`] extends it. A deadline, unlike a flag, is also
+    /// correct in the first moment after a pause of the process.
+    contact_deadline: Option<Instant>,
 }
 
 impl GateState {
+    fn has_leader_contact(&self) -> bool {
+        Some(Instant::now()) < self.contact_deadline
+    }
+
     fn is_fresh(&self, max_staleness: Duration) -> bool {
         self.refreshed_at
             .is_some_and(|instant| instant.elapsed() < max_staleness)
@@ -56,13 +64,17 @@ impl ReadGate {
     /// Returns whether the gate is open and the replica follows its leader.
     pub fn is_serving(&self) -> bool {
         let state = self.state.borrow();
-        state.refreshed_at.is_some() && !state.has_lost_contact
+        state.refreshed_at.is_some() && state.has_leader_contact()
     }
 
-    /// The next [`Self::open`] undoes this.
-    pub fn mark_contact_lost(&self) {
-        self.state
-            .send_modify(|state| state.has_lost_contact = true);
+    /// Records that a leader has confirmed a read index, which may not be applied yet.
+    pub fn renew_contact(&self) {
+        self.state.send_if_modified(|state| {
+            if state.has_leader_contact() {
+                state.contact_deadline = Some(Instant::now() + CONTACT_TIMEOUT);
+            }
+            false
+        });
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -100,7 +112,7 @@ impl ReadGate {
         self.state.send_if_modified(|state| {
             if state.epoch == epoch {
                 state.refreshed_at = Some(requested_at);
-                state.has_lost_contact = false;
+                state.contact_deadline = Some(Instant::now() + CONTACT_TIMEOUT);
             }
             // No task waits for `refreshed_at`.
             false

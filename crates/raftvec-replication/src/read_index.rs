@@ -21,8 +21,6 @@ use crate::{NodeId, ReadError, ReadPermit};
 
 /// Interval of the background ReadIndex that lets session reads proceed without one.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
-/// Without a read index for this long, reads with the default staleness limit fail.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_INITIAL_LAG: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// A round costs as much CPU as several queries. After one that this many reads shared, the next
@@ -182,19 +180,25 @@ impl Instance {
         let mut previous_lag = Duration::MAX;
         loop {
             let requested_at = Instant::now();
-            let Ok(read_index) =
-                timeout(CONTACT_TIMEOUT, self.read_rounds.obtain_read_index()).await
-            else {
-                self.group.gate.mark_contact_lost();
-                self.group.record_phase(self.group.get_phase());
-                continue;
-            };
-            self.group.gate.wait_for_applied_index(read_index).await;
+            tokio::select! {
+                biased;
+                () = self.catch_up_with_leader() => {}
+                never = self.check_leader_contact() => match never {},
+            }
             let lag = requested_at.elapsed();
             if self.group.gate.is_serving() || lag <= MAX_INITIAL_LAG || lag > previous_lag / 2 {
                 return requested_at;
             }
             previous_lag = lag;
+        }
+    }
+
+    /// Keeps read rounds running during a catch-up, which tells a slow replica from an isolated one.
+    async fn check_leader_contact(&self) -> Infallible {
+        loop {
+            sleep(REFRESH_INTERVAL).await;
+            self.read_rounds.demand.notify_one();
+            self.group.record_phase(self.group.get_phase());
         }
     }
 
@@ -225,6 +229,7 @@ impl Instance {
         loop {
             let number = self.read_rounds.start_round();
             if let Some(read_index) = self.run_read_round().await {
+                self.group.gate.renew_contact();
                 return self.read_rounds.complete_round(number, read_index);
             }
         }
