@@ -207,3 +207,30 @@ async fn disks_can_be_replaced_in_turn_as_soon_as_each_node_is_ready() {
     }
     cluster.wait_until_healthy().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn rack_with_the_catalog_leader_and_every_join_address_returns_empty() {
+    const RACK_SIZE: usize = 3;
+    let mut cluster = TestCluster::new(3 * RACK_SIZE, RACK_SIZE, 0);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.config.rack = format!("r{}", index / RACK_SIZE);
+    }
+    cluster.initialize().await;
+    let collection = cluster.create_collection("items", 3, 3).await;
+    cluster.write_to_all_shards(&collection).await;
+    while let Some(leader @ RACK_SIZE..) = cluster.find_catalog_leader() {
+        cluster.kill_nodes([leader]).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.start_nodes();
+        cluster.wait_until_healthy().await;
+    }
+    let expected_topology = cluster.get_process(0).get_topology();
+
+    cluster.kill_nodes(0..RACK_SIZE).await;
+    cluster.write_to_all_shards(&collection).await;
+    for node in &mut cluster.nodes[..RACK_SIZE] {
+        node.restart_with_disk(DiskImage::create_empty()).await;
+    }
+    cluster.wait_until_healthy().await;
+    assert_eq!(cluster.get_process(0).get_topology(), expected_topology);
+}
