@@ -14,9 +14,8 @@ use raftvec_replication::NodeId;
 
 use crate::catalog::{CatalogState, Command, Group, NodeRecord};
 use crate::encoding::Protobuf;
-use crate::protocol::{
-    COMMIT_TIMEOUT, LeaderRequest, PEER_TIMEOUT, Request, retry_until, wait_until,
-};
+use crate::protocol::{COMMIT_TIMEOUT, LeaderRequest, PEER_TIMEOUT, Request};
+use crate::retry::{retry_until, wait_until};
 use crate::status::list_moves;
 use crate::{ClusterNode, ShardMachine};
 

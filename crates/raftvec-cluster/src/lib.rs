@@ -5,6 +5,7 @@
 //! Nodes send heartbeats to the catalog leader, which plans repairs from them.
 
 mod admin;
+mod calls;
 mod catalog;
 mod config;
 mod context;
@@ -17,6 +18,7 @@ mod node;
 mod planner;
 mod protocol;
 mod reconciler;
+mod retry;
 mod status;
 
 pub use config::{ClusterConfig, NodeResources, ShardFactory, ShardMachine};

@@ -1,6 +1,6 @@
 //! Opens and deletes this node's replicas to match its copy of the catalog.
 //!
-//! The copy may come from an old disk. Opening a replica on its word is safe, because the rejoin
+//! The copy may come from an old disk. Opening a replica based on it is safe, because the rejoin
 //! rule protects the group. Deleting data and initializing a group are not, so both wait until
 //! the catalog leader has confirmed the copy.
 

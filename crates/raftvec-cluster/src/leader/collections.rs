@@ -11,7 +11,7 @@ use super::CatalogLeader;
 use crate::catalog::{CatalogState, Command, Tombstone};
 use crate::encoding::Protobuf;
 use crate::planner::place_shards;
-use crate::protocol::wait_until;
+use crate::retry::wait_until;
 
 const DEFAULT_REPLICATION_FACTOR: u32 = 3;
 /// Each replica costs memory, file descriptors and Raft heartbeats even when it is idle.

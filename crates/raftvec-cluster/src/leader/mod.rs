@@ -19,7 +19,8 @@ use crate::context::NodeContext;
 use crate::encoding::{decode_result, encode_result};
 use crate::member::CatalogReplica;
 use crate::planner::{HEARTBEAT_TIMEOUT, Observations};
-use crate::protocol::{Heartbeat, LeaderRequest, Registration, wait_until};
+use crate::protocol::{Heartbeat, LeaderRequest, Registration};
+use crate::retry::wait_until;
 pub(crate) use executor::run_executor;
 use tracker::HeartbeatTracker;
 

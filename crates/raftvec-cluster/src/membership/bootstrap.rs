@@ -18,7 +18,8 @@ use super::probe::create_duplicate_name_error;
 use crate::catalog::NodeRecord;
 use crate::context::NodeContext;
 use crate::planner::{HEARTBEAT_TIMEOUT, plan_cluster};
-use crate::protocol::{COMMIT_TIMEOUT, PEER_TIMEOUT, Request, wait_until};
+use crate::protocol::{COMMIT_TIMEOUT, PEER_TIMEOUT, Request};
+use crate::retry::wait_until;
 
 /// A node that has not joined a cluster.
 #[derive(Serialize, Deserialize)]

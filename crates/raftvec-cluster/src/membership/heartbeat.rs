@@ -15,7 +15,8 @@ use crate::catalog::CatalogState;
 use crate::context::Freshness;
 use crate::member::Member;
 use crate::planner::NodeReport;
-use crate::protocol::{Heartbeat, LeaderRequest, PEER_TIMEOUT, is_retryable};
+use crate::protocol::{Heartbeat, LeaderRequest, PEER_TIMEOUT};
+use crate::retry::is_retryable;
 
 /// The interval at which an unchanged heartbeat is repeated.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);

@@ -9,7 +9,8 @@ use tokio::time::timeout;
 use super::{NodeFile, StoredNode};
 use crate::catalog::CatalogState;
 use crate::context::{Freshness, NodeContext};
-use crate::protocol::{LeaderRequest, Registration, is_retryable};
+use crate::protocol::{LeaderRequest, Registration};
+use crate::retry::is_retryable;
 
 /// Pause between the probe rounds of a node that has not joined.
 pub(super) const JOIN_INTERVAL: Duration = Duration::from_millis(250);

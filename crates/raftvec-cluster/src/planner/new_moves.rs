@@ -11,10 +11,13 @@ use crate::catalog::{Command, Group, ReplicaMove};
 
 /// Replicas that one node receives at a time.
 pub(super) const MAX_MOVES_PER_TARGET: usize = 2;
+/// Bounds the share of the nodes that receive a replica at a time.
+const NODES_PER_MOVE: usize = 16;
+const MIN_MOVE_LIMIT: usize = 4;
 
 /// Returns how many moves may run at a time in a cluster of `node_count` nodes.
 pub(super) fn get_move_limit(node_count: usize) -> usize {
-    (node_count / 16).max(4)
+    (node_count / NODES_PER_MOVE).max(MIN_MOVE_LIMIT)
 }
 
 impl Planner<'_> {
