@@ -198,7 +198,7 @@ impl GenerationIndex {
     }
 
     /// Multiplies the calibrated search effort by `factor`, to measure recall against throughput.
-    /// Below 1, the recall promise does not hold.
+    /// Only the `recall_curve` example calls it. Below 1, the recall promise does not hold.
     pub fn set_effort_factor(&self, factor: f32) {
         let effort_factor = &self.context.effort_factor;
         effort_factor.store(factor.to_bits(), Ordering::Relaxed);

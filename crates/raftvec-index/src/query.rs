@@ -1,7 +1,9 @@
 //! Distances that are estimated from codes, and the error bounds of those estimates.
 
 use crate::kernels::{Kernel, Simd, SimdOperation};
+use crate::metric::compute_inner_product;
 use crate::products::{COARSE_STEP, QueryCode, map_block};
+use crate::quantizer::round_to_code;
 use crate::record::{
     HEADER_BIT_COUNT, Record, SCALE_BIT_COUNT, read_center_product, read_scale, read_squared_norm,
 };
@@ -144,6 +146,20 @@ impl EncodedQuery {
         let mut code = vec![0; record.get_code_length()];
         record.copy_code(&mut code);
         let (scale, squared_norm) = (record.get_scale(), record.get_squared_norm());
+        Self::new(code, scale, squared_norm, Objective::EUCLIDEAN)
+    }
+
+    /// Returns the query for the Euclidean neighbors of `record`'s mirror image about this query's
+    /// direction.
+    pub fn reflect_record(&self, record: Record) -> Self {
+        let (axis, mut image) = (self.decode_code(), Self::from_record(record).decode_code());
+        let weight = 2.0 * compute_inner_product(&axis, &image) as f32 / self.squared_norm;
+        for (component, axis_component) in image.iter_mut().zip(axis) {
+            *component = weight * axis_component - *component;
+        }
+        let mut code = vec![0; image.len()];
+        let squared_norm = record.get_squared_norm();
+        let scale = (squared_norm / round_to_code(&image, &mut code).max(1) as f32).sqrt();
         Self::new(code, scale, squared_norm, Objective::EUCLIDEAN)
     }
 
@@ -331,7 +347,7 @@ mod tests {
     use rand_distr::StandardNormal;
 
     use super::*;
-    use crate::metric::{compute_inner_product, compute_squared_distance};
+    use crate::metric::compute_squared_distance;
     use crate::quantizer::Quantizer;
     use crate::{IndexConfig, Metric};
 

@@ -11,14 +11,13 @@ use crate::query::EncodedQuery;
 use crate::shared_state::Counters;
 use crate::table::Table;
 use crate::table_filter::TableFilter;
-use crate::workload::QueryReport;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
 
 const RERANK_PREFETCH_COUNT: usize = 16;
-/// Multiplies the margin while the calibration does not describe the queries.
-const SHIFTED_MARGIN_FACTOR: f32 = 1.5;
-/// A few percent of the calibrated queries have a beam of this many times their `hard_width`.
-const UNUSUAL_WIDTH_RATIO: f32 = 2.0;
+/// A search is continued if its rank turns out to be too low by more than itself divided by this.
+const RANK_TOLERANCE_DIVISOR: usize = 4;
+/// A graph search is abandoned once it costs this many times as much as a scan of the matches.
+const MAX_COST_IN_SCANS: usize = 2;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
 /// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
@@ -42,7 +41,9 @@ struct TableSearch<'a, R> {
     filter: &'a TableFilter<'a, R>,
     calibrations: &'a Calibrations,
     counters: Counters,
-    report: QueryReport,
+    is_filtered: bool,
+    /// The work done so far, in the planner's unit.
+    cost: usize,
 }
 
 impl<R: RowSource> SearchRequest<'_, R> {
@@ -66,11 +67,8 @@ impl<R: RowSource> SearchRequest<'_, R> {
             filter: &filter,
             calibrations: &state.calibrations,
             counters: table.state.get_counters(),
-            report: QueryReport {
-                is_filtered: self.filter.is_some(),
-                is_hard: None,
-                cost: 0,
-            },
+            is_filtered: self.filter.is_some(),
+            cost: 0,
         };
         search
             .collect_rows(unlinked.as_deref())
@@ -78,7 +76,7 @@ impl<R: RowSource> SearchRequest<'_, R> {
         state.is_graph_usable && {
             table.workload.record_query(
                 self.query,
-                &search.report,
+                search.cost,
                 state.calibrations.get_sample_size(),
             );
             let change_count = search.counters.change_count;
@@ -109,13 +107,13 @@ impl<R: RowSource> TableSearch<'_, R> {
             let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
             let accepts = &|slot| filter.accepts_slot(slot) && is_new(slot);
             collector.scan_list(Scan { accepts, ..scan }, unlinked);
-            self.report.cost += unlinked.len();
+            self.cost += unlinked.len();
         } else if let Some(estimate) = filter.candidate_scan {
             filter.scan_candidates(&mut collector, scan);
-            self.report.cost += estimate.cost;
+            self.cost += estimate.cost;
         } else {
             collector.scan_table(scan, self.counters.slot_count);
-            self.report.cost += self.counters.slot_count as usize;
+            self.cost += self.counters.slot_count as usize;
         }
         collector
     }
@@ -126,60 +124,45 @@ impl<R: RowSource> TableSearch<'_, R> {
         candidate_scan.map_or(self.counters.linked_count as usize, |scan| scan.cost)
     }
 
-    /// Returns the effort for the nearest `rank` nodes, unless the query should scan. `distance`
-    /// is that of the nearest rows, if it is known.
-    fn find_effort(&self, rank: usize, distance: Option<f32>) -> Option<SearchEffort> {
-        let context = &*self.table.context;
-        let mut cost_model = context.cost_model;
-        if !self.report.is_filtered || self.filter.candidate_scan.is_some() {
+    fn get_calibrated_effort(&self, rank: usize, distance_ratio: f32) -> Option<SearchEffort> {
+        let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
+        let change_count = self.counters.change_count;
+        let effort = self
+            .calibrations
+            .get_effort(rank, distance_ratio, change_count)?;
+        Some(effort.scale_margin(factor))
+    }
+
+    /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper.
+    fn find_effort(&self, rank: usize) -> Option<SearchEffort> {
+        let mut cost_model = self.table.context.cost_model;
+        if !self.is_filtered || self.filter.candidate_scan.is_some() {
             cost_model = cost_model.without_filter();
         }
-        let change_count = self.counters.change_count;
-        let effort = match distance {
-            Some(distance) => self
-                .calibrations
-                .get_effort_at(distance, rank, change_count)?,
-            None => self.calibrations.get_effort(rank, change_count)?,
-        };
-        let factor = f32::from_bits(context.effort_factor.load(Ordering::Relaxed));
-        // A lower `hard_width` would be reached by beams at their minimum, and look like a shift.
-        let effort = SearchEffort {
-            margin: effort.margin * factor,
-            ..effort.scale_margin(factor.max(1.0))
-        };
+        let effort = self.get_calibrated_effort(rank, 0.0)?;
         cost_model
             .is_graph_cheaper(effort.mean_width, self.get_scan_cost(), rank)
             .then_some(effort)
     }
 
-    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper or the query is
-    /// much farther from the rows than the calibrated ones.
+    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper: first with the least
+    /// margin, and then with that for the distance ratio which it has found.
+    ///
+    /// `RecallCurve::replay_search` must follow the same steps.
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
-        let initial_effort = self.find_effort(rank, None)?;
-        // A query that ends in a scan is hard.
-        self.report.is_hard = Some(true);
-        self.apply_effort(search, rank, initial_effort)?;
-        let effort = self.find_effort(rank, Some(search.compute_nearest_distance()))?;
-        if effort.margin > initial_effort.margin {
+        let least_effort = self.find_effort(rank)?;
+        self.apply_effort(search, rank, least_effort)?;
+        let effort = self.get_calibrated_effort(rank, search.compute_distance_ratio())?;
+        if effort.margin > least_effort.margin {
             self.apply_effort(search, rank, effort)?;
         }
-        self.report.is_hard = Some(search.get_width() as f32 > effort.hard_width.ceil());
-        let is_shifted = self.table.workload.is_shifted(self.report.is_filtered);
-        let is_unusual = search.get_width() as f32 > UNUSUAL_WIDTH_RATIO * effort.hard_width
-            && search.can_sample_regions(self.counters.slot_count);
-        if is_shifted || is_unusual {
-            search.explore_other_regions(self.counters.slot_count);
-            let factor = if is_shifted {
-                SHIFTED_MARGIN_FACTOR
-            } else {
-                1.0
-            };
-            self.apply_effort(search, rank, effort.scale_margin(factor))?;
+        if search.visit_opposite_region() {
+            self.apply_effort(search, rank, effort)?;
         }
         Some(())
     }
 
-    /// Returns `None` if the beam becomes much more expensive than a scan.
+    /// Returns `None` if the beam becomes more expensive than a scan.
     fn apply_effort(
         &mut self,
         search: &mut BeamSearch,
@@ -187,9 +170,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         effort: SearchEffort,
     ) -> Option<()> {
         let cost_model = self.table.context.cost_model;
-        let max_width = 2 * cost_model.get_break_even_width(self.get_scan_cost());
-        let is_complete = search.expand_margin(rank, effort, max_width);
-        self.report.cost = search.get_width() * cost_model.expansion_cost;
+        let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
+        let is_complete =
+            search.expand_margin(rank, effort.margin, max_width.min(effort.max_width));
+        self.cost = search.get_width() * cost_model.expansion_cost;
         is_complete.then_some(())
     }
 
@@ -215,9 +199,9 @@ impl<R: RowSource> TableSearch<'_, R> {
             .map_or(0, |scan| scan.rows_per_candidate);
         if rows_per_match > 1 {
             // The matches may be near the query, so a first beam is tried if it costs little.
-            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO), None)?;
+            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
         }
-        let mut search = BeamSearch::new(self.graph, self.query, None);
+        let mut search = BeamSearch::new(self.graph, self.query, &[]);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;
         loop {
             self.expand_search(&mut search, rank)?;
@@ -227,7 +211,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             let width = search.get_width();
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
             rank = match measure_rank(indexes, self.k) {
-                Ok(actual_rank) if actual_rank <= rank + rank / 4 => {
+                Ok(actual_rank) if actual_rank <= rank + rank / RANK_TOLERANCE_DIVISOR => {
                     let [accepted, mut untested] = search.list_possible_matches();
                     self.filter.remove_excluded_slots(&mut untested);
                     return Some([accepted, untested]);
@@ -235,7 +219,7 @@ impl<R: RowSource> TableSearch<'_, R> {
                 Ok(actual_rank) => actual_rank,
                 Err(match_count) => {
                     let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
-                    self.find_effort(expected_rank, None)?;
+                    self.find_effort(expected_rank)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
                 }
             };

@@ -240,7 +240,6 @@ impl<'a> TableEncoder<'a> {
             change_count: state.change_count,
             checked_change_count: state.checked_change_count,
             calibrations: (*state.calibrations).clone(),
-            shift_scores: self.table.workload.get_shift_scores(),
         }
     }
 }

@@ -217,7 +217,6 @@ impl<'a> LoadedTables<'a> {
         state.change_count = header.change_count;
         state.checked_change_count = header.checked_change_count;
         state.calibrations = header.calibrations.clone().into();
-        table.workload.set_shift_scores(header.shift_scores);
         if header.has_graph {
             table.enable_graph(&mut state);
         }

@@ -29,7 +29,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::IndexConfig;
 use crate::calibration::Calibrations;
-use crate::workload::ShiftScores;
 
 /// The root and every file start with a magic and the format version (little-endian u32).
 const SIGNATURE: &[u8] = b"RVIX\x06\x00\x00\x00";
@@ -133,5 +132,4 @@ struct TableHeader {
     change_count: u64,
     checked_change_count: u64,
     calibrations: Calibrations,
-    shift_scores: ShiftScores,
 }

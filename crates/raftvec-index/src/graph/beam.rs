@@ -1,23 +1,21 @@
 //! Best-first graph search that can be resumed with a wider beam.
 
 mod linking;
+mod margin;
 mod starts;
 
 use std::cell::Cell;
 
 use super::adjacency::iter_targets;
-use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Margin, Neighborhood, Status};
+use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Neighborhood, Status};
 use super::visited_set::VisitedSet;
 use super::{Graph, MAX_DEGREE};
-use crate::calibration::SearchEffort;
 use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 
 /// The coarse plane suffices if its error bound, relative to the distances, is below this over the
 /// square root of the code length. The squared rounding error is then a tenth of those distances.
 const MAX_COARSE_ERROR: f32 = 1.5;
-/// The greatest number of nodes that are added to a beam which consists mostly of duplicates.
-const MAX_DUPLICATE_WIDENING: usize = 256;
 /// A beam of this width also visits the entry points from which the search did not start.
 const ALL_ENTRY_POINTS_WIDTH: usize = 256;
 /// A step expands one node per this many in the beam. More would often be wasted, because the
@@ -25,10 +23,17 @@ const ALL_ENTRY_POINTS_WIDTH: usize = 256;
 const WIDTH_PER_STEP_NODE: usize = 10;
 /// The greatest number of nodes that one step expands.
 const MAX_STEP_NODE_COUNT: usize = BATCH_LENGTH / MAX_DEGREE;
+/// The least width of a beam, in percent of the number of nodes that are searched for.
+const MIN_WIDTH_PERCENT: usize = 160;
+/// A beam shrinks as nearer nodes are found, so it counts as too wide only once its limit divided by
+/// this many nodes are expanded.
+const MAX_WIDTH_PER_EXPANDED_NODE: usize = 4;
 
 /// Returns the narrowest beam for the nearest `rank` nodes.
 pub(crate) fn get_min_beam_width(rank: usize) -> usize {
-    rank.max(MEAN_SAMPLE_COUNT).saturating_mul(8) / 5
+    rank.max(MEAN_SAMPLE_COUNT)
+        .saturating_mul(MIN_WIDTH_PERCENT)
+        / 100
 }
 
 thread_local! {
@@ -45,13 +50,16 @@ pub(crate) struct BeamSearch<'a> {
     frontier: Frontier,
     neighborhood: Option<Neighborhood>,
     has_visited_entry_points: bool,
+    has_visited_opposite_region: bool,
 }
 
 impl<'a> BeamSearch<'a> {
-    /// The search neither returns `excluded_slot` nor follows its edges.
-    pub fn new(graph: &'a Graph, query: &'a EncodedQuery, excluded_slot: Option<u32>) -> Self {
+    /// The search neither returns `excluded_slots` nor follows their edges.
+    pub fn new(graph: &'a Graph, query: &'a EncodedQuery, excluded_slots: &[u32]) -> Self {
         let (visited, mut frontier) = IDLE_BUFFERS.take();
-        (frontier.skips_duplicates, frontier.excluded_slot) = (false, excluded_slot);
+        frontier.clear();
+        frontier.skips_duplicates = false;
+        excluded_slots.clone_into(&mut frontier.excluded_slots);
         Self {
             graph,
             query,
@@ -61,6 +69,7 @@ impl<'a> BeamSearch<'a> {
             frontier,
             neighborhood: None,
             has_visited_entry_points: false,
+            has_visited_opposite_region: false,
         }
     }
 
@@ -98,56 +107,6 @@ impl<'a> BeamSearch<'a> {
             neighborhood = self.start_search(extent);
         }
         self.neighborhood = Some(neighborhood);
-    }
-
-    /// Continues until every visited node that is within `effort.margin` of the mean distance
-    /// of the nearest `rank` is expanded. A hard query has many such nodes, and an easy one few.
-    ///
-    /// Returns false if that needs more than about `max_width` nodes, or all the reachable ones.
-    pub fn expand_margin(&mut self, rank: usize, effort: SearchEffort, max_width: usize) -> bool {
-        if self.neighborhood.is_none() {
-            self.expand_beam(get_min_beam_width(1));
-        }
-        let neighborhood = self.neighborhood.unwrap_or_default();
-        let extent = Extent {
-            min_width: get_min_beam_width(rank).max(effort.min_width as usize),
-            margin: Some(Margin {
-                rank,
-                factor: effort.margin,
-                neighborhood,
-            }),
-        };
-        let is_finite = (neighborhood.distance + neighborhood.error).is_finite();
-        if !is_finite || !self.expand_extent(extent, max_width) {
-            return false;
-        }
-        // The edges among nodes that the codes cannot tell apart are arbitrary, so some of those
-        // nodes are reached only from farther ones.
-        if neighborhood.error > neighborhood.get_margin_unit(neighborhood.distance) {
-            self.expand_beam(2 * self.get_width());
-        }
-        // Copies of one vector explore only one point, and would hide the paths that lead past it.
-        let duplicate_count = self.frontier.count_duplicates();
-        if duplicate_count > self.get_width() / 2 {
-            self.expand_beam(self.get_width() + duplicate_count.min(MAX_DUPLICATE_WIDENING));
-        }
-        !self.frontier.overflow.is_empty()
-    }
-
-    /// Returns the `margin` with which `expand_margin` would end at the current, non-empty beam.
-    pub fn compute_margin(&self, rank: usize) -> f32 {
-        let last = self.frontier.beam[self.get_width() - 1].get_distance();
-        let mean = self.frontier.compute_mean_distance(rank);
-        (last - mean) / self.neighborhood.unwrap_or_default().get_margin_unit(mean)
-    }
-
-    /// Returns how far the query is from the nearest nodes of the non-empty beam, in a unit that is
-    /// the same for all queries.
-    pub fn compute_nearest_distance(&self) -> f32 {
-        let neighborhood = self.neighborhood.unwrap_or_default();
-        let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
-        self.query
-            .normalize_distance(distance.max(neighborhood.error))
     }
 
     fn start_search(&mut self, extent: Extent) -> Neighborhood {
@@ -219,8 +178,9 @@ impl<'a> BeamSearch<'a> {
             }
             self.compare_batch(loaded, &mut estimates);
             std::mem::swap(&mut loading, &mut loaded);
-            // The beam shrinks as nearer nodes are found, so its early width decides nothing.
-            if self.get_width() > max_width && self.frontier.cursor > max_width / 4 {
+            if self.get_width() > max_width
+                && self.frontier.cursor > max_width / MAX_WIDTH_PER_EXPANDED_NODE
+            {
                 return false;
             }
         }

@@ -5,6 +5,9 @@ use crate::record_batch::BATCH_LENGTH;
 
 /// The number of distances that are averaged. The mean of fewer is too noisy for a stopping rule.
 pub(super) const MEAN_SAMPLE_COUNT: usize = 10;
+/// A query that was made from stored rows is much nearer to those than to its other results, which
+/// would end its search early.
+const MAX_OUTLIER_COUNT: usize = 3;
 /// A margin is at least this many error bounds, because the order within those is unreliable.
 const MIN_MARGIN_ERROR_COUNT: f32 = 1.0;
 
@@ -71,7 +74,7 @@ pub(super) struct Extent {
     pub margin: Option<Margin>,
 }
 
-/// A distance beyond the mean of the nearest `rank` entries.
+/// A distance beyond the mean of the nearest `rank` entries, before [`Frontier::compute_decay`].
 #[derive(Clone, Copy)]
 pub(super) struct Margin {
     pub rank: usize,
@@ -103,8 +106,8 @@ pub(super) struct Frontier {
     pub overflow: Vec<Entry>,
     /// Keeps one entry per distance, so that copies of one vector cannot fill the beam.
     pub skips_duplicates: bool,
-    /// Never enters the beam.
-    pub excluded_slot: Option<u32>,
+    /// These never enter the beam.
+    pub excluded_slots: Vec<u32>,
     /// Entries that are about to enter the beam.
     admitted: Vec<Entry>,
     extent: Extent,
@@ -112,6 +115,7 @@ pub(super) struct Frontier {
     limit: Entry,
     /// All beam entries before this index are expanded.
     pub cursor: usize,
+    expansion_count: usize,
 }
 
 impl Frontier {
@@ -119,6 +123,7 @@ impl Frontier {
         self.beam.clear();
         self.overflow.clear();
         self.cursor = 0;
+        self.expansion_count = 0;
     }
 
     /// Moves the entries that `extent` includes to the beam.
@@ -143,7 +148,7 @@ impl Frontier {
         for entry in self.admitted.drain(..) {
             match self.beam.last_mut() {
                 Some(last) if last.get_slot() == entry.get_slot() => *last = entry.max(*last),
-                _ if Some(entry.get_slot()) == self.excluded_slot => {}
+                _ if self.excluded_slots.contains(&entry.get_slot()) => {}
                 _ => self.beam.push(entry),
             }
         }
@@ -198,7 +203,7 @@ impl Frontier {
         self.beam.resize(padded_width, Entry::MAX);
         let keys = bytemuck::must_cast_slice_mut(&mut self.beam);
         for entry in &self.admitted {
-            if Some(entry.get_slot()) != self.excluded_slot {
+            if !self.excluded_slots.contains(&entry.get_slot()) {
                 width += usize::from(simd.insert_sorted(keys, entry.0, identity_mask));
             }
         }
@@ -222,7 +227,7 @@ impl Frontier {
         }) = self.extent.margin
         {
             let mean = self.compute_mean_distance(rank);
-            let margin = factor * neighborhood.get_margin_unit(mean);
+            let margin = factor * self.compute_decay(rank) * neighborhood.get_margin_unit(mean);
             let distance = mean + margin.max(MIN_MARGIN_ERROR_COUNT * neighborhood.error);
             self.limit = last.max(Entry::new(0, distance));
         }
@@ -232,11 +237,23 @@ impl Frontier {
         self.cursor = self.cursor.min(self.beam.len());
     }
 
-    /// Estimates the mean distance of the nearest `rank` entries. The beam must not be empty.
+    /// Returns the factor by which a margin for `rank` has shrunk: the fourth root of the work done.
+    ///
+    /// Where many nodes have similar distances, a small margin already includes enough of them. The
+    /// factor never grows, so no entry of `overflow` is nearer than one of the beam.
+    pub fn compute_decay(&self, rank: usize) -> f32 {
+        let share = rank.max(MEAN_SAMPLE_COUNT) as f32 / self.expansion_count as f32;
+        share.min(1.0).sqrt().sqrt()
+    }
+
+    /// Estimates the mean distance of the nearest `rank` entries, of which the first
+    /// `MAX_OUTLIER_COUNT` count as the next one. The beam must not be empty.
     pub fn compute_mean_distance(&self, rank: usize) -> f32 {
         let rank = rank.max(MEAN_SAMPLE_COUNT).min(self.beam.len());
+        let min_index = MAX_OUTLIER_COUNT.min(rank - 1);
         let distances = (0..MEAN_SAMPLE_COUNT).map(|sample| {
-            self.beam[(2 * sample + 1) * rank / (2 * MEAN_SAMPLE_COUNT)].get_distance()
+            let index = (2 * sample + 1) * rank / (2 * MEAN_SAMPLE_COUNT);
+            self.beam[index.max(min_index)].get_distance()
         });
         distances.sum::<f32>() / MEAN_SAMPLE_COUNT as f32
     }
@@ -258,6 +275,7 @@ impl Frontier {
         let entry = self.beam.get_mut(self.cursor)?;
         entry.set_status(Status::Expanded);
         self.cursor += 1;
+        self.expansion_count += 1;
         Some(entry.get_slot())
     }
 }

@@ -149,7 +149,7 @@ impl Graph<'_> {
         explore: impl FnOnce(&mut BeamSearch) -> Vec<u32>,
     ) -> Vec<Candidate> {
         let query = EncodedQuery::from_record(self.slots.get_record(slot));
-        let mut search = BeamSearch::new(self, &query, Some(slot));
+        let mut search = BeamSearch::new(self, &query, &[slot]);
         search.skip_duplicates();
         search.set_seeds(seeds);
         let mut slots = explore(&mut search);

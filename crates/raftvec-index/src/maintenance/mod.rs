@@ -7,6 +7,8 @@
 mod linking;
 mod measurement;
 mod migration;
+mod probe;
+mod probe_kind;
 mod query_pacer;
 mod reachability;
 mod sweep;
@@ -131,7 +133,7 @@ impl SerialJobs {
         );
         let measurement = run_job(
             &mut self.measurement,
-            || Measurement::start_if_due(table, rows),
+            || Measurement::start_if_due(table),
             |job| job.run_step(table, rows),
         );
         migration.max(reachability_check).max(measurement)

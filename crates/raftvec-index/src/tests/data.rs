@@ -13,12 +13,16 @@ pub struct Generator {
 
 impl Generator {
     pub fn new(dimension: usize, seed: u64) -> Self {
+        Self::with_cluster_count(dimension, seed, CLUSTER_COUNT)
+    }
+
+    pub fn with_cluster_count(dimension: usize, seed: u64, cluster_count: usize) -> Self {
         let mut generator = Self {
             rng: SmallRng::seed_from_u64(seed),
             dimension,
             centers: Vec::new(),
         };
-        generator.centers = generator.sample_gaussian(CLUSTER_COUNT);
+        generator.centers = generator.sample_gaussian(cluster_count);
         generator
     }
 

@@ -161,7 +161,7 @@ impl Fixture {
     pub fn get_beam_width(&self, k: usize) -> Option<f32> {
         let table = self.index.get_tenant(TENANT)?.get_tables().current;
         let calibrations = &table.state.pin_search_state().calibrations;
-        let effort = calibrations.get_effort(k, table.state.get_counters().change_count)?;
+        let effort = calibrations.get_effort(k, 0.0, table.state.get_counters().change_count)?;
         Some(effort.mean_width)
     }
 

@@ -22,6 +22,23 @@ fn sample_ordered_clusters(generator: &mut Generator, separation: f32) -> [Vec<V
     [vectors, queries]
 }
 
+/// Returns 24,000 shuffled rows. Each cluster varies along its own 14 axes.
+fn sample_flat_clusters(
+    generator: &mut Generator,
+    separation: f32,
+    cluster_count: usize,
+) -> Vec<Vec<f32>> {
+    let mut vectors = Vec::new();
+    for (index, center) in (0..).zip(generator.sample_gaussian(cluster_count)) {
+        let noise = generator.sample_gaussian(24_000 / cluster_count);
+        vectors.extend(map_components(noise, |axis, value| {
+            separation * center[axis] + f32::from((axis + index) % DIMENSION < 14) * value
+        }));
+    }
+    vectors.shuffle(&mut generator.rng);
+    vectors
+}
+
 #[test]
 fn recall_holds_for_every_k() {
     let mut generator = Generator::new(DIMENSION, 1);
@@ -64,7 +81,7 @@ fn recall_holds_for_queries_from_another_distribution() {
         });
         fixture.assert_recall(&queries[..300], 10, None);
         fixture.finish_maintenance();
-        assert!(fixture.get_beam_width(10).unwrap() > initial_width);
+        assert!(fixture.get_beam_width(10).unwrap() >= initial_width);
         fixture.assert_recall(&queries[300..], 10, None);
     }
 }
@@ -192,21 +209,7 @@ fn recall_holds_for_a_minority_of_queries_from_other_topics() {
 fn recall_holds_for_queries_between_two_separated_clusters() {
     for (separation, cluster_count) in [(0.5, 60), (1.0, 60), (4.0, 60), (8.0, 1000)] {
         let mut generator = Generator::new(DIMENSION, 14);
-        let mut vectors = Vec::new();
-        for (index, center) in generator
-            .sample_gaussian(cluster_count)
-            .into_iter()
-            .enumerate()
-        {
-            // Each cluster varies along its own 14 axes.
-            vectors.extend(map_components(
-                generator.sample_gaussian(24_000 / cluster_count),
-                |axis, value| {
-                    separation * center[axis] + f32::from((axis + index) % DIMENSION < 14) * value
-                },
-            ));
-        }
-        vectors.shuffle(&mut generator.rng);
+        let mut vectors = sample_flat_clusters(&mut generator, separation, cluster_count);
         let ordinary = vectors.split_off(vectors.len() - 900);
         let midpoints = Vec::from_iter(ordinary[..200].chunks(2).map(|pair| {
             Vec::from_iter((0..DIMENSION).map(|axis| pair[0][axis].midpoint(pair[1][axis])))
@@ -225,6 +228,54 @@ fn recall_holds_for_queries_between_two_separated_clusters() {
         }
         fixture.finish_maintenance();
         fixture.assert_recall(&midpoints, 10, None);
+    }
+}
+
+/// Returns `count` means of `term_count` random `vectors`.
+fn sample_means(vectors: &[Vec<f32>], term_count: usize, count: usize) -> Vec<Vec<f32>> {
+    let mut rng = SmallRng::seed_from_u64(term_count as u64);
+    let sample_mean = |_| {
+        let terms = Vec::from_iter(vectors.sample(&mut rng, term_count));
+        let sum_axis = |axis: usize| terms.iter().map(|term| term[axis]).sum::<f32>();
+        Vec::from_iter((0..terms[0].len()).map(|axis| sum_axis(axis) / term_count as f32))
+    };
+    (0..count).map(sample_mean).collect()
+}
+
+#[test]
+fn recall_holds_for_each_rare_kind_of_query_among_many_topics() {
+    let mut generator = Generator::with_cluster_count(DIMENSION, 15, 100);
+    let vectors = generator.sample_clustered(4 * ROW_COUNT);
+    let fixture = Fixture::build(Metric::Cosine, vectors.clone());
+    let ordinary = generator.sample_clustered(9 * 150);
+    for queries in [
+        Generator::with_cluster_count(DIMENSION, 16, 100).sample_clustered(150),
+        map_components(generator.sample_clustered(150), |_, value| -value),
+        sample_means(&ordinary, 2, 150),
+        sample_means(&ordinary, 20, 150),
+        sample_means(&vectors, 2, 150),
+        sample_means(&vectors, 4, 150),
+    ] {
+        for k in [1, 10, 100] {
+            assert_minority_recall(&fixture, &queries, &ordinary, k);
+        }
+    }
+}
+
+#[test]
+fn easy_queries_do_not_lower_the_recall_of_hard_ones_at_the_same_distance() {
+    let mut generator = Generator::new(DIMENSION, 17);
+    let mut vectors = sample_flat_clusters(&mut generator, 1.5, 60);
+    let ordinary = vectors.split_off(vectors.len() - 900);
+    let fixture = Fixture::build(Metric::Cosine, vectors);
+    // Noise moves a query away from all rows, but leaves one cluster by far the nearest.
+    for (vector, noise) in ordinary.iter().zip(generator.sample_gaussian(300)) {
+        let query = Vec::from_iter(vector.iter().zip(noise).map(|(a, b)| a + 2.0 * b));
+        fixture.search(&query, 10, None);
+    }
+    fixture.finish_maintenance();
+    for k in [1, 10, 100] {
+        fixture.assert_recall(&sample_means(&ordinary, 3, 200), k, None);
     }
 }
 

@@ -2,17 +2,13 @@
 
 use std::hint::select_unpredictable;
 
-use super::{BeamSearch, Entry, Estimates, RecordBatch};
+use super::{BeamSearch, Entry, Estimates, RecordBatch, get_min_beam_width};
 
 /// The number of entry points from which a search starts.
 const START_NODE_COUNT: usize = 16;
 const DESCENT_COUNT: usize = 12;
-const MAX_SAMPLE_DESCENT_LENGTH: usize = 4;
-/// The expected number of sampled nodes in a region that has as many nodes as the beam.
-const SAMPLES_PER_REGION: usize = 8;
-/// Keeps the cost of the sample at about a third of that of the beam.
-const MAX_SAMPLES_PER_BEAM_NODE: usize = 8;
-const CLUSTER_NODES_PER_BEAM_NODE: usize = 4;
+/// A narrower beam has converged too clearly for a search of the opposite region to be worthwhile.
+const MIN_REFLECTING_WIDTH: usize = 28;
 
 impl BeamSearch<'_> {
     /// Adds the nearest of each of `START_NODE_COUNT` interleaved sets of entry points. Unlike the
@@ -48,39 +44,25 @@ impl BeamSearch<'_> {
             .add_entries(&slots[..count], &estimates.distances);
     }
 
-    /// Returns whether `explore_other_regions` is likely to sample a cluster of a few times as many
-    /// nodes as the beam.
-    pub fn can_sample_regions(&self, slot_count: u32) -> bool {
-        let sample_count = MAX_SAMPLES_PER_BEAM_NODE * self.get_width();
-        sample_count * CLUSTER_NODES_PER_BEAM_NODE * self.get_width() >= slot_count as usize
-    }
-
-    /// Descends from the nearest of a sample of the slots below `slot_count`. Another expansion
-    /// must follow.
+    /// Visits the nodes around the mirror image of the nearest node, once the beam is wide enough and
+    /// only once. Returns whether it did, in which case another expansion must follow.
     ///
-    /// A query that is far from all rows can have near rows in several clusters, between which no
-    /// path stays within the beam, and not every cluster has an entry point.
-    pub fn explore_other_regions(&mut self, slot_count: u32) {
-        let (source, width) = (self.graph.slots, self.get_width().max(1));
-        let count = (SAMPLES_PER_REGION * slot_count as usize / width)
-            .min(MAX_SAMPLES_PER_BEAM_NODE * width);
-        // Multiples of the golden ratio are spread evenly, and unlike a stride have no period.
-        let fractions = (0..count as u32).map(|index| u64::from(index.wrapping_mul(0x9E37_79B9)));
-        let slots = fractions.map(|fraction| ((fraction * u64::from(slot_count)) >> 32) as u32);
-        let mut slots = Vec::from_iter(slots);
-        slots.retain(|&slot| source.is_linked(slot));
-        let mut entries = self.compare_entry_points();
-        source.estimate_batches(
-            self.query,
-            self.precision,
-            slots.into_iter(),
-            |slots, estimates| {
-                self.frontier.add_entries(slots, &estimates.distances);
-                entries.extend(iter_entries(slots, estimates));
-            },
-        );
-        entries.retain(|entry| self.frontier.beam.last().is_some_and(|last| entry > last));
-        self.descend_from_nearest(entries, MAX_SAMPLE_DESCENT_LENGTH);
+    /// A query between clusters has near rows in several of them, and no path between those stays
+    /// within the beam. But the others lie on the opposite side of the query from the one found.
+    pub fn visit_opposite_region(&mut self) -> bool {
+        if self.has_visited_opposite_region || self.get_width() < MIN_REFLECTING_WIDTH {
+            return false;
+        }
+        self.has_visited_opposite_region = true;
+        let nearest = self
+            .graph
+            .slots
+            .get_record(self.frontier.beam[0].get_slot());
+        let image = self.query.reflect_record(nearest);
+        let mut search = BeamSearch::new(self.graph, &image, &self.frontier.excluded_slots);
+        search.expand_beam(get_min_beam_width(1));
+        self.visit_slots(&Vec::from_iter(search.iter_slots()));
+        true
     }
 
     /// Descends greedily from each of the nearest `DESCENT_COUNT` `positions`, for at most
@@ -109,7 +91,7 @@ impl BeamSearch<'_> {
             for (position, batch) in std::mem::take(&mut positions).into_iter().zip(&batches) {
                 self.compare_batch(batch, &mut estimates);
                 let is_included =
-                    |entry: &Entry| Some(entry.get_slot()) != self.frontier.excluded_slot;
+                    |entry: &Entry| !self.frontier.excluded_slots.contains(&entry.get_slot());
                 match iter_entries(batch.get_slots(), &estimates)
                     .filter(is_included)
                     .min()

@@ -1,0 +1,210 @@
+//! The search effort that measurements showed to be sufficient. `maintenance::measurement` takes
+//! the measurements.
+//!
+//! The effort comes from probes that are derived from the rows, so it holds from the first query
+//! on and for any mix of queries. Sampled queries can only raise it: easy and hard queries can look
+//! alike, so a period of easy ones says nothing about those that follow.
+
+mod fit;
+mod margin_profile;
+mod recall_curve;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use fit::{fit_margin_factor, fit_profile};
+pub(crate) use margin_profile::MarginProfile;
+use margin_profile::interpolate_geometrically;
+pub(crate) use recall_curve::{Observation, RecallCurve};
+
+use crate::workload::Workload;
+
+/// The values of k that are measured. Others are interpolated.
+pub(crate) const CALIBRATED_KS: [usize; 4] = [1, 10, 100, 1000];
+/// The index of the k at which sampled queries are measured. It is cheap, and less noisy than 1.
+pub(crate) const SAMPLED_K_INDEX: usize = 1;
+const MIN_SAMPLE_SIZE: usize = 200;
+const MAX_SAMPLE_SIZE: usize = 1000;
+/// Keeps the sampled queries at about one byte per row at 128 dimensions.
+const NODES_PER_SAMPLED_QUERY: usize = 400;
+/// Sampled queries are measured again once serving has cost as much as this many scans.
+const SCANS_PER_MEASUREMENT: u64 = 20_000;
+/// A smaller table counts as having this many nodes, because its measurement is mostly searches.
+const MIN_SCAN_COST: u64 = 20_000;
+/// A measurement is repeated once the changes since reach this fraction of its node count.
+const MAX_AGE: f32 = 0.5;
+/// The result for sampled queries is dropped at this age, if no queries have renewed it.
+const EXPIRY_AGE: f32 = 2.0;
+/// The margin grows by this times the squared age: little until a new measurement is due, and fast
+/// if that is late.
+const MARGIN_GROWTH: f32 = 0.3;
+/// A beam's width grows about with this power of its margin.
+const WIDTH_EXPONENT: i32 = 2;
+
+/// Returns the number of queries per measured set. More narrow the confidence interval of the
+/// recall, and therefore the beams.
+pub(crate) fn get_sample_size(node_count: u64) -> usize {
+    (node_count as usize / NODES_PER_SAMPLED_QUERY).clamp(MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE)
+}
+
+/// When a graph search may stop, and what that costs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct SearchEffort {
+    /// See [`BeamSearch::expand_margin`](crate::graph::BeamSearch::expand_margin).
+    pub margin: f32,
+    /// The mean width of the beams of queries that resemble the rows.
+    pub mean_width: f32,
+    /// A search with a wider beam must scan, because the measurement assumed that it does.
+    pub max_width: usize,
+}
+
+impl SearchEffort {
+    pub fn scale_margin(self, factor: f32) -> Self {
+        Self {
+            margin: self.margin * factor,
+            mean_width: self.mean_width * factor.powi(WIDTH_EXPONENT),
+            ..self
+        }
+    }
+}
+
+/// The counters of a table when a measurement started.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct GraphVersion {
+    pub node_count: u64,
+    pub change_count: u64,
+}
+
+impl GraphVersion {
+    /// Returns the changes up to `change_count` as a fraction of the nodes.
+    pub fn get_age(self, change_count: u64) -> f32 {
+        change_count.saturating_sub(self.change_count) as f32 / self.node_count.max(1) as f32
+    }
+}
+
+/// The margins for one k, and their results for stored rows as queries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FittedProfile {
+    pub margins: MarginProfile,
+    pub mean_width: f32,
+    pub recall: f32,
+}
+
+/// The result of measuring probes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ProbeCalibration {
+    /// One per `CALIBRATED_KS`. `None` if a scan is cheaper.
+    pub profiles: [Option<FittedProfile>; CALIBRATED_KS.len()],
+    /// See [`SearchEffort::max_width`].
+    pub max_width: usize,
+    pub version: GraphVersion,
+}
+
+/// The result of measuring sampled queries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct QueryCalibration {
+    /// Multiplies the margins of the probes. At least 1.
+    pub margin_factor: f32,
+    pub recall: f32,
+    pub version: GraphVersion,
+}
+
+/// Where the queries of a measurement come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum QuerySource {
+    Probes,
+    SampledQueries,
+}
+
+/// The latest result for each [`QuerySource`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Calibrations {
+    /// Boxed, because most tenants have none.
+    probes: Option<Box<ProbeCalibration>>,
+    queries: Option<QueryCalibration>,
+}
+
+impl Calibrations {
+    /// Returns the effort for a query with `distance_ratio`, which [`MarginProfile`] defines.
+    /// Returns `None` if the query must scan, as every query does before the first calibration.
+    pub fn get_effort(
+        &self,
+        k: usize,
+        distance_ratio: f32,
+        change_count: u64,
+    ) -> Option<SearchEffort> {
+        let probes = self.probes.as_ref()?;
+        let index = CALIBRATED_KS.iter().rposition(|&lower_k| lower_k <= k)?;
+        let k_ratio = k as f32 / CALIBRATED_KS[index] as f32;
+        let lower = probes.profiles[index]?;
+        let mut effort = SearchEffort {
+            margin: lower.margins.get_margin_with_reserve(distance_ratio),
+            // From k = 10 on, the required margin and the width per result fall as k grows.
+            mean_width: lower.mean_width * k_ratio,
+            max_width: probes.max_width,
+        };
+        match probes.profiles.get(index + 1) {
+            _ if k == CALIBRATED_KS[index] => {}
+            Some(Some(upper)) => {
+                let interpolate = |low, high| interpolate_geometrically(low, high, k_ratio.log10());
+                effort.margin = interpolate(
+                    effort.margin,
+                    upper.margins.get_margin_with_reserve(distance_ratio),
+                );
+                effort.mean_width = interpolate(lower.mean_width, upper.mean_width);
+            }
+            _ if index == 0 => return None,
+            _ => {}
+        }
+        let age = probes.version.get_age(change_count);
+        let query_factor = self.queries.map_or(1.0, |queries| queries.margin_factor);
+        Some(effort.scale_margin(query_factor * (1.0 + MARGIN_GROWTH * age * age)))
+    }
+
+    pub fn get_probe_calibration(&self) -> Option<&ProbeCalibration> {
+        self.probes.as_deref()
+    }
+
+    /// Returns the number of queries to sample for the next measurement.
+    pub fn get_sample_size(&self) -> usize {
+        let probes = self.probes.as_ref();
+        get_sample_size(probes.map_or(0, |probes| probes.version.node_count))
+    }
+
+    /// Returns the lowest mean recall of stored rows and of sampled queries.
+    pub fn get_recall(&self) -> Option<f32> {
+        let profiles = self.probes.as_ref()?.profiles.iter().flatten();
+        let query_recall = self.queries.map_or(1.0, |queries| queries.recall);
+        Some(profiles.fold(query_recall, |recall, profile| recall.min(profile.recall)))
+    }
+
+    /// Returns the source that needs a new measurement, if any.
+    pub fn find_due_source(&self, change_count: u64, workload: &Workload) -> Option<QuerySource> {
+        let is_old = |version: GraphVersion| version.get_age(change_count) >= MAX_AGE;
+        let Some(probes) = self
+            .probes
+            .as_ref()
+            .filter(|probes| !is_old(probes.version))
+        else {
+            return Some(QuerySource::Probes);
+        };
+        let is_due = self.queries.is_none_or(|QueryCalibration { version, .. }| {
+            let scan_count = workload.get_serving_cost() / version.node_count.max(MIN_SCAN_COST);
+            is_old(version) || scan_count >= SCANS_PER_MEASUREMENT
+        });
+        let uses_graph = probes.profiles[SAMPLED_K_INDEX].is_some();
+        (is_due && uses_graph && workload.get_sampled_count() >= self.get_sample_size())
+            .then_some(QuerySource::SampledQueries)
+    }
+
+    pub fn set_probe_calibration(&mut self, calibration: ProbeCalibration) {
+        // The sample is not saved, so a loaded result may have no queries to renew it.
+        let change_count = calibration.version.change_count;
+        self.queries
+            .take_if(|queries| queries.version.get_age(change_count) >= EXPIRY_AGE);
+        self.probes = Some(Box::new(calibration));
+    }
+
+    pub fn set_query_calibration(&mut self, calibration: QueryCalibration) {
+        self.queries = Some(calibration);
+    }
+}

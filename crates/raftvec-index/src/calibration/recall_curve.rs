@@ -1,0 +1,76 @@
+//! One query's recall at every beam width, from which a search with any margins can be replayed.
+
+use super::{MarginProfile, WIDTH_EXPONENT};
+
+/// The state of a search for one k at one beam width.
+#[derive(Clone, Copy)]
+pub(crate) struct Observation {
+    pub width: f32,
+    /// A search with at most this margin stops at `width` or earlier.
+    pub margin: f32,
+    pub recall: f32,
+    /// See [`MarginProfile`].
+    pub distance_ratio: f32,
+}
+
+/// How a replayed search ends.
+#[derive(Clone, Copy)]
+pub(super) struct Outcome {
+    /// The cost, including that of a scan, as a beam width.
+    pub width: f32,
+    pub recall: f32,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct RecallCurve {
+    /// In ascending order of width and margin. The first has the least width for this k.
+    pub(super) observations: Vec<Observation>,
+    /// Whether the observations end because the search has found the nearest rows. Otherwise a
+    /// search that goes beyond them scans.
+    pub is_saturated: bool,
+}
+
+impl RecallCurve {
+    pub fn add_observation(&mut self, mut observation: Observation) {
+        let previous_margin = self.observations.last().map_or(0.0, |last| last.margin);
+        observation.margin = observation.margin.max(previous_margin);
+        self.observations.push(observation);
+    }
+
+    /// Returns the margin of the narrowest beam. The lower it is, the harder the query.
+    pub(super) fn get_initial_margin(&self) -> f32 {
+        self.observations.first().map_or(0.0, |first| first.margin)
+    }
+
+    /// Follows the steps of a real search, which scans once its beam exceeds `max_width`.
+    pub(super) fn replay_search(&self, margins: MarginProfile, max_width: f32) -> Outcome {
+        let points = &self.observations;
+        let find_end = |margin| points.partition_point(|point| point.margin < margin);
+        let scan = Outcome {
+            width: max_width + points.last().map_or(0.0, |last| last.width),
+            recall: 1.0,
+        };
+        let Some(first_end) = points.get(find_end(margins.near_margin)).or(points.last()) else {
+            return scan;
+        };
+        let margin = margins.get_margin(first_end.distance_ratio);
+        let index = find_end(margin);
+        let before = points[index.saturating_sub(1)];
+        match points.get(index) {
+            Some(after) => {
+                // At the first observation the quotient is negative or NaN, which `max` ignores.
+                let weight = ((margin - before.margin) / (after.margin - before.margin)).max(0.0);
+                Outcome {
+                    width: before.width + weight * (after.width - before.width),
+                    recall: before.recall + weight * (after.recall - before.recall),
+                }
+            }
+            None if self.is_saturated => Outcome {
+                width: (before.width * (margin / before.margin).powi(WIDTH_EXPONENT))
+                    .min(scan.width),
+                recall: before.recall,
+            },
+            None => scan,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The stopping rule of a query's search, and what the search observes about its own difficulty.
+
+use super::{BeamSearch, Extent, get_min_beam_width};
+use crate::graph::Edge;
+use crate::graph::frontier::Margin;
+use crate::query::{EncodedQuery, Estimates};
+use crate::record_batch::RecordBatch;
+
+/// The greatest number of nodes that are added to a beam which consists mostly of duplicates.
+const MAX_DUPLICATE_WIDENING: usize = 256;
+/// The number of nearest nodes whose radii are averaged.
+const RADIUS_NODE_COUNT: usize = 4;
+/// A node's radius is the mean length of this many of its shortest edges.
+const RADIUS_EDGE_COUNT: usize = 8;
+
+impl BeamSearch<'_> {
+    /// Continues until every visited node that is within `margin` of the mean distance of the
+    /// nearest `rank` is expanded. A hard query has many such nodes, and an easy one few.
+    ///
+    /// Returns false if that needs more than `max_width` nodes, or all the reachable ones.
+    pub fn expand_margin(&mut self, rank: usize, margin: f32, max_width: usize) -> bool {
+        if self.neighborhood.is_none() {
+            self.expand_beam(get_min_beam_width(1));
+        }
+        let neighborhood = self.neighborhood.unwrap_or_default();
+        let extent = Extent {
+            min_width: get_min_beam_width(rank),
+            margin: Some(Margin {
+                rank,
+                factor: margin,
+                neighborhood,
+            }),
+        };
+        let is_finite = (neighborhood.distance + neighborhood.error).is_finite();
+        if !is_finite || !self.expand_extent(extent, max_width) {
+            return false;
+        }
+        // The edges among nodes that the codes cannot tell apart are arbitrary, so some of those
+        // nodes are reached only from farther ones.
+        if neighborhood.error > neighborhood.get_margin_unit(neighborhood.distance) {
+            self.expand_beam(2 * self.get_width());
+        }
+        // Copies of one vector explore only one point, and would hide the paths that lead past it.
+        let duplicate_count = self.frontier.count_duplicates();
+        if duplicate_count > self.get_width() / 2 {
+            self.expand_beam(self.get_width() + duplicate_count.min(MAX_DUPLICATE_WIDENING));
+        }
+        !self.frontier.overflow.is_empty()
+    }
+
+    /// Returns the `margin` with which `expand_margin` would end at the current, non-empty beam.
+    pub fn compute_margin(&self, rank: usize) -> f32 {
+        let last = self.frontier.beam[self.get_width() - 1].get_distance();
+        let mean = self.frontier.compute_mean_distance(rank);
+        let unit = self.neighborhood.unwrap_or_default().get_margin_unit(mean);
+        (last - mean) / (unit * self.frontier.compute_decay(rank))
+    }
+
+    /// Returns the query's distance from the nearest nodes of the non-empty beam, over the geometric
+    /// mean of their radii. It is finite. See [`MarginProfile`](crate::calibration::MarginProfile).
+    pub fn compute_distance_ratio(&self) -> f32 {
+        let neighborhood = self.neighborhood.unwrap_or_default();
+        let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
+        let distance = self
+            .query
+            .normalize_distance(distance.max(neighborhood.error));
+        let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
+        let mut product = 1.0;
+        for slot in self.iter_slots().take(RADIUS_NODE_COUNT) {
+            let targets = self.graph.adjacency.iter_edges(slot).map(Edge::get_target);
+            batch.load_slots(self.graph.slots, self.precision, targets);
+            EncodedQuery::from_record(self.graph.slots.get_record(slot)).estimate_distances(
+                self.precision,
+                &batch,
+                &mut estimates,
+            );
+            product *= distance / compute_radius(&mut estimates.distances[..batch.count]);
+        }
+        // This also replaces NaN.
+        product
+            .powf((RADIUS_NODE_COUNT as f32).recip())
+            .min(f32::MAX)
+    }
+}
+
+fn compute_radius(mut edge_lengths: &mut [f32]) -> f32 {
+    if edge_lengths.len() > RADIUS_EDGE_COUNT {
+        edge_lengths = edge_lengths
+            .select_nth_unstable_by(RADIUS_EDGE_COUNT, f32::total_cmp)
+            .0;
+    }
+    (edge_lengths.iter().sum::<f32>() / edge_lengths.len() as f32).max(0.0)
+}

@@ -1,0 +1,199 @@
+//! Finds the nearest rows of some queries by a scan, and measures when a graph search finds them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+
+use super::STEP_BUDGET;
+use crate::calibration::{CALIBRATED_KS, Observation, RecallCurve};
+use crate::collector::{Collector, Scan};
+use crate::graph::{BeamSearch, get_min_beam_width};
+use crate::query::EncodedQuery;
+use crate::search::rerank_rows;
+use crate::shared_scan::SharedScan;
+use crate::slots::Slots;
+use crate::table::Table;
+use crate::{Neighbor, RowSource};
+
+/// A query that reaches this recall is not measured with wider beams.
+const SATURATED_RECALL: f32 = 0.99;
+/// The shared scan compares this many pairs per unit of `STEP_BUDGET`.
+const DISTANCES_PER_COST_UNIT: usize = 16;
+/// The number of slots whose codes stay in the cache while all queries are compared with them.
+const SCAN_BLOCK_LENGTH: usize = 256;
+/// Between observations, a beam grows by its width divided by this.
+const WIDTH_STEP_DIVISOR: usize = 3;
+
+pub(super) struct ProbeQuery {
+    pub vector: Arc<[f32]>,
+    /// Slots that count as absent.
+    pub excluded_slots: Vec<u32>,
+}
+
+/// A query, and its nearest rows among the slots scanned so far.
+pub(super) struct Probe {
+    query: ProbeQuery,
+    encoded_query: EncodedQuery,
+    /// The number of `CALIBRATED_KS` that are measured. Positive.
+    k_count: usize,
+    nearest: Collector,
+}
+
+impl Probe {
+    pub fn new(table: &Table, query: ProbeQuery, k_count: usize) -> Self {
+        Self {
+            encoded_query: table.quantizer.encode_query(&query.vector),
+            query,
+            k_count,
+            nearest: Collector::new(CALIBRATED_KS[k_count - 1]),
+        }
+    }
+
+    /// Widens one search until it has found the nearest rows or has `max_width`. Returns a curve
+    /// for each measured k.
+    pub fn measure_curves(
+        &self,
+        table: &Table,
+        rows: &impl RowSource,
+        max_width: usize,
+    ) -> Vec<RecallCurve> {
+        let (metric, mut candidates) = (table.context.config.metric, Vec::new());
+        self.nearest.append_rows(&mut candidates);
+        let nearest = rerank_rows(metric, &self.query.vector, usize::MAX, candidates, rows);
+        let (graph, counters) = (table.pin_graph(), table.state.get_counters());
+        let mut recorder = CurveRecorder {
+            slots: graph.slots,
+            ranks: rank_rows(&nearest),
+            live_share: counters.live_share,
+            curves: vec![RecallCurve::default(); self.k_count],
+        };
+        let mut search = BeamSearch::new(&graph, &self.encoded_query, &self.query.excluded_slots);
+        while search.get_width() < max_width
+            && let Some(width) = recorder.find_next_width(search.get_width())
+        {
+            search.expand_beam(width.min(max_width));
+            if search.get_width() < width.min(max_width) {
+                break;
+            }
+            recorder.observe_search(&search);
+            if !recorder.is_saturated() {
+                search.visit_opposite_region();
+            }
+        }
+        recorder.curves
+    }
+}
+
+/// Compares the beams of one search with the nearest rows.
+struct CurveRecorder<'a> {
+    slots: &'a Slots,
+    /// The result of `rank_rows`.
+    ranks: HashMap<u64, usize>,
+    live_share: f32,
+    /// For the first `CALIBRATED_KS`.
+    curves: Vec<RecallCurve>,
+}
+
+impl CurveRecorder<'_> {
+    fn is_saturated(&self) -> bool {
+        self.curves.iter().all(|curve| curve.is_saturated)
+    }
+
+    /// Returns the next width after `width` at which a curve needs an observation.
+    fn find_next_width(&self, width: usize) -> Option<usize> {
+        let pairs = self.curves.iter().zip(CALIBRATED_KS);
+        let widths = pairs
+            .filter(|(curve, _)| !curve.is_saturated)
+            .map(|(_, k)| match get_min_beam_width(k) {
+                min_width if width < min_width => min_width,
+                _ => width + width / WIDTH_STEP_DIVISOR,
+            });
+        widths.min()
+    }
+
+    fn observe_search(&mut self, search: &BeamSearch) {
+        let found_rows = search.iter_slots().map(|slot| self.slots.get_row(slot));
+        let found_ranks =
+            Vec::from_iter(found_rows.filter_map(|row| self.ranks.get(&row).copied()));
+        let (width, distance_ratio) = (search.get_width(), search.compute_distance_ratio());
+        for (curve, k) in self.curves.iter_mut().zip(CALIBRATED_KS) {
+            if width < get_min_beam_width(k) {
+                break;
+            }
+            // Fewer than `k` remain if some were deleted after the scan.
+            let expected_count = k.min(self.ranks.len()).max(1);
+            let found_count = found_ranks.iter().filter(|&&rank| rank < k).count();
+            let recall = found_count.min(expected_count) as f32 / expected_count as f32;
+            curve.add_observation(Observation {
+                width: width as f32,
+                margin: search.compute_margin((k as f32 / self.live_share) as usize),
+                recall,
+                distance_ratio,
+            });
+            curve.is_saturated = recall >= SATURATED_RECALL;
+        }
+    }
+}
+
+/// Probes that share one scan of the table.
+#[derive(Default)]
+pub(super) struct ProbeBatch {
+    pub probes: Vec<Probe>,
+    scan: SharedScan,
+    unscanned_slots: Range<u32>,
+}
+
+impl ProbeBatch {
+    pub fn new(probes: Vec<Probe>, slot_count: u32) -> Self {
+        Self {
+            scan: SharedScan::new(probes.iter().map(|probe| &probe.encoded_query)),
+            probes,
+            unscanned_slots: 0..slot_count,
+        }
+    }
+
+    pub fn is_scanned(&self) -> bool {
+        self.unscanned_slots.is_empty() || self.probes.is_empty()
+    }
+
+    /// Does one step of the scan, which must not be finished.
+    pub fn scan_next_slots(&mut self, table: &Table, rows: &impl RowSource) {
+        let graph = table.pin_graph();
+        let source = graph.slots;
+        let pair_count = SCAN_BLOCK_LENGTH * self.probes.len();
+        for _ in 0..(STEP_BUDGET * DISTANCES_PER_COST_UNIT).div_ceil(pair_count) {
+            let slots = self.unscanned_slots.by_ref().take(SCAN_BLOCK_LENGTH);
+            let slots = Vec::from_iter(slots.filter(|&slot| source.is_linked(slot)));
+            if slots.is_empty() {
+                continue;
+            }
+            let selections = self.scan.select_slots(source, &slots, |index, limits| {
+                let probe = &self.probes[index];
+                let threshold = probe.nearest.get_threshold();
+                probe.encoded_query.bound_code_distance(threshold, limits)
+            });
+            for (probe, slots) in self.probes.iter_mut().zip(selections) {
+                let scan = Scan {
+                    source,
+                    query: &probe.encoded_query,
+                    accepts: &|slot| {
+                        !probe.query.excluded_slots.contains(&slot)
+                            && rows.is_live(source.get_row(slot))
+                    },
+                };
+                probe.nearest.scan_list(scan, &slots);
+            }
+        }
+    }
+}
+
+/// Maps each row to the number of rows that are strictly nearer, so that ties are interchangeable.
+fn rank_rows(neighbors: &[Neighbor]) -> HashMap<u64, usize> {
+    let mut ranks = HashMap::with_capacity(neighbors.len());
+    for ties in neighbors.chunk_by(|a, b| a.score == b.score) {
+        let rank = ranks.len();
+        ranks.extend(ties.iter().map(|neighbor| (neighbor.row, rank)));
+    }
+    ranks
+}

@@ -1,0 +1,82 @@
+//! The queries that a calibration derives from the rows. Each kind is hard in another way.
+
+use rand::rngs::SmallRng;
+
+use super::probe::ProbeQuery;
+use crate::table::Table;
+use crate::{Metric, RowSource, normalize_vector};
+
+/// Queries that are weighted sums of random rows.
+pub(super) struct ProbeKind {
+    /// Their sum is 1, so the queries keep any offset that the rows share.
+    weights: &'static [f32],
+    /// Whether the summed rows count as absent, as they would be for a query made of new vectors.
+    excludes_rows: bool,
+    /// Divides the sample size. A kind whose recall varies little between queries needs fewer.
+    pub sample_divisor: usize,
+}
+
+/// The stored rows come first.
+pub(super) const PROBE_KINDS: [ProbeKind; 6] = [
+    ProbeKind {
+        weights: &[1.0],
+        excludes_rows: true,
+        sample_divisor: 1,
+    },
+    // The nearest rows of these are in two or three regions, of which a search may enter only one.
+    ProbeKind {
+        weights: &[0.5; 2],
+        excludes_rows: false,
+        sample_divisor: 2,
+    },
+    ProbeKind {
+        weights: &[1.0 / 3.0; 3],
+        excludes_rows: false,
+        sample_divisor: 2,
+    },
+    ProbeKind {
+        weights: &[1.0 / 3.0; 3],
+        excludes_rows: true,
+        sample_divisor: 2,
+    },
+    // Near the center of the data, many rows of many regions have almost the same distance.
+    ProbeKind {
+        weights: &[0.125; 8],
+        excludes_rows: true,
+        sample_divisor: 2,
+    },
+    // The squared weights also sum to 1. The queries thus have the mean and the covariance of the
+    // rows but belong to none of their clusters, like queries on another topic.
+    ProbeKind {
+        weights: &[0.456, 0.456, 0.456, 0.456, -0.206, -0.206, -0.206, -0.206],
+        excludes_rows: true,
+        sample_divisor: 2,
+    },
+];
+
+impl ProbeKind {
+    /// Returns `None` if live rows are too rare.
+    pub fn sample_query(
+        &self,
+        table: &Table,
+        rows: &impl RowSource,
+        rng: &mut SmallRng,
+    ) -> Option<ProbeQuery> {
+        let config = table.context.config;
+        let (mut vector, mut excluded_slots) = (vec![0.0; config.dimension], Vec::new());
+        for weight in self.weights {
+            let (slot, row_vector) = table.sample_row(rows, rng)?;
+            excluded_slots.extend(self.excludes_rows.then_some(slot));
+            for (sum, component) in vector.iter_mut().zip(row_vector) {
+                *sum = (*sum + weight * component).clamp(f32::MIN, f32::MAX);
+            }
+        }
+        if config.metric == Metric::Cosine {
+            normalize_vector(&mut vector);
+        }
+        Some(ProbeQuery {
+            vector: vector.into(),
+            excluded_slots,
+        })
+    }
+}
