@@ -94,18 +94,17 @@ impl Vector {
 
     /// Serializes an item's vectors: as an array for the unnamed generation, and otherwise as a
     /// map with an array for each generation.
-    pub fn serialize_by_generation<S: Serializer>(
-        vectors: &[Self],
+    pub fn serialize_by_generation<'a, S: Serializer, A: serde::Serialize>(
+        vectors: &'a [Self],
+        to_array: impl Fn(&'a Self) -> A,
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
         match vectors {
-            [vector] if vector.generation.is_empty() => {
-                serializer.collect_seq(vector.iter_floats())
-            }
+            [vector] if vector.generation.is_empty() => to_array(vector).serialize(serializer),
             _ => serializer.collect_map(
                 vectors
                     .iter()
-                    .map(|vector| (&vector.generation, vector.to_floats())),
+                    .map(|vector| (&vector.generation, to_array(vector))),
             ),
         }
     }

@@ -174,7 +174,7 @@ struct JsonVectors<T>(T);
 
 impl Serialize for JsonVectors<&[Vector]> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vector::serialize_by_generation(self.0, serializer)
+        Vector::serialize_by_generation(self.0, Vector::to_floats, serializer)
     }
 }
 

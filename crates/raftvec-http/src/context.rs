@@ -4,10 +4,9 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
@@ -21,6 +20,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::error::{HttpError, HttpResult};
 use crate::json::ShardKey;
 use crate::json::body::JsonBody;
+use crate::json::output::write_json;
 use crate::offload::run_by_size;
 
 const SESSION_HEADER: &str = "x-raftvec-session";
@@ -206,7 +206,14 @@ fn format_envelope(result: impl Serialize, start_time: Instant) -> Response {
         status: "ok",
         time: start_time.elapsed().as_secs_f64(),
     };
-    Json(envelope).into_response()
+    let mut body = Vec::new();
+    match write_json(&mut body, &envelope) {
+        Ok(()) => ([(header::CONTENT_TYPE, "application/json")], body).into_response(),
+        Err(error) => HttpError(Error::outcome_unknown(format!(
+            "cannot format the result: {error}"
+        )))
+        .into_response(),
+    }
 }
 
 fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {

@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 
 use super::PointId;
 use super::bounded::Bounded;
+use super::output::PackedVector;
 
 pub type WithPayload = Option<Bounded<PayloadSelector>>;
 pub type WithVector = Option<Bounded<VectorSelector>>;
@@ -214,7 +215,7 @@ struct ItemVectors(Vec<Vector>);
 
 impl Serialize for ItemVectors {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vector::serialize_by_generation(&self.0, serializer)
+        Vector::serialize_by_generation(&self.0, PackedVector, serializer)
     }
 }
 
