@@ -6,7 +6,6 @@ use ordered_float::OrderedFloat;
 
 use crate::kernels::visit_values_within;
 use crate::query::{EncodedQuery, Estimates};
-use crate::shortlist::Shortlist;
 use crate::slots::Slots;
 
 /// The number of slots that a scan of a table lists at a time.
@@ -72,31 +71,6 @@ impl Collector {
     /// Returns the greatest lower bound of a row that can still be kept.
     pub fn get_threshold(&self) -> f32 {
         self.threshold
-    }
-
-    /// Scans the searchable ones of `slots`, most of which are expected to be accepted. The collector
-    /// must be empty.
-    pub fn scan_likely_matches(&mut self, scan: Scan, mut slots: Vec<u32>) {
-        scan.source.retain_searchable(&mut slots);
-        let mut shortlist = Shortlist::new(self.k);
-        scan.source.estimate_near_distances(
-            scan.query,
-            &slots,
-            f32::INFINITY,
-            |slots, estimates| {
-                shortlist.offer_slots(slots, estimates);
-                shortlist.cutoff
-            },
-        );
-        let (nearest_slots, cutoff) = shortlist.into_slots();
-        nearest_slots
-            .iter()
-            .for_each(|&slot| scan.source.prefetch_row(slot));
-        self.scan_list(scan, &nearest_slots);
-        if self.threshold > cutoff {
-            *self = Self::new(self.k);
-            self.scan_list(scan, &slots);
-        }
     }
 
     #[inline(always)]

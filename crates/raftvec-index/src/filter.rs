@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::BlockBitmap;
 use crate::table::Table;
 
 /// Slots in each [`SlotBlock`] of a table but the last. An offset in a block fits a `u16`.
@@ -33,29 +34,14 @@ pub trait SlotFilter {
     /// Returns `None` if only [`SearchFilter::matches_row`] can decide.
     fn test_slot(&self, slot: u32) -> Option<bool>;
 
-    /// Estimates the work of [`Self::list_candidates`].
-    fn estimate_candidates(&self) -> CandidateEstimate;
+    /// Estimates the number of slots for which [`Self::test_slot`] is not false.
+    fn estimate_candidate_count(&self) -> f32;
 
-    /// Lists once each slot for which [`Self::test_slot`] is not false.
-    fn list_candidates(&self) -> Candidates;
-}
+    /// Sets `bitmap` to those of these slots that are in a block and that indexes cover.
+    fn select_indexed_slots(&self, block_index: usize, bitmap: &mut BlockBitmap);
 
-/// The slots that may match a [`SlotFilter`].
-#[derive(Default)]
-pub struct Candidates {
-    /// Those that indexes select.
-    pub indexed_slots: Vec<u32>,
-    /// Those that no index covers.
-    pub unindexed_slots: Vec<u32>,
-}
-
-/// The expected work of [`SlotFilter::list_candidates`].
-#[derive(Clone, Copy, Debug)]
-pub struct CandidateEstimate {
-    /// Entries of payload indexes that it reads.
-    pub visited_count: f32,
-    /// Slots that it returns.
-    pub candidate_count: f32,
+    /// Lists the others once each.
+    fn list_unindexed_slots(&self) -> Vec<u32>;
 }
 
 /// Consecutive slots of one table.

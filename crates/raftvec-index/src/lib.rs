@@ -5,6 +5,7 @@
 //! vectors. The caller's [`RowSource`] alone decides which rows are visible. `docs/index.md`
 //! describes the algorithms.
 
+mod block_bitmap;
 mod bulk;
 mod calibration;
 mod chunk_pool;
@@ -28,6 +29,7 @@ mod record_batch;
 mod reuse_log;
 mod rotation;
 mod search;
+mod searchable_set;
 mod shared_scan;
 mod shared_state;
 mod shortlist;
@@ -40,10 +42,9 @@ mod tests;
 mod unlinked_set;
 mod workload;
 
+pub use block_bitmap::BlockBitmap;
 pub use file::{FileId, FileStore, IndexCapture, LoadError, SavedIndex};
-pub use filter::{
-    CandidateEstimate, Candidates, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter,
-};
+pub use filter::{SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
 pub use generation::{GenerationIndex, IndexStatistics};
 pub use metric::{Metric, Neighbor, normalize_vector, search_exact};
 

@@ -108,8 +108,10 @@ impl<R: RowSource> TableSearch<'_, R> {
             let accepts = &|slot| filter.accepts_slot(slot) && is_new(slot);
             collector.scan_list(Scan { accepts, ..scan }, unlinked);
             self.cost += unlinked.len();
-        } else if let Some(estimate) = filter.candidate_scan {
-            filter.scan_candidates(&mut collector, scan);
+        } else if let Some(estimate) = filter.candidate_scan
+            && let Some(scanned) = filter.scan_candidates(self.k, scan)
+        {
+            collector = scanned;
             self.cost += estimate.cost;
         } else {
             collector.scan_table(scan, self.counters.slot_count);
@@ -177,15 +179,6 @@ impl<R: RowSource> TableSearch<'_, R> {
         is_complete.then_some(())
     }
 
-    /// Prefetches what testing and collecting `slots` reads.
-    fn prefetch_slots(&self, slots: &[u32]) {
-        let source = self.graph.slots;
-        slots.iter().for_each(|&slot| source.prefetch_row(slot));
-        source.prefetch_records(slots);
-        let rows = Vec::from_iter(slots.iter().map(|&slot| source.get_row(slot)));
-        self.filter.rows.prefetch_rows(&rows);
-    }
-
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
     /// is estimated to be cheaper.
     ///
@@ -206,7 +199,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         loop {
             self.expand_search(&mut search, rank)?;
             if rows_per_match <= 1 {
-                self.prefetch_slots(&Vec::from_iter(search.iter_slots().take(rank + self.k / 2)));
+                self.filter.prefetch_slots(
+                    self.graph.slots,
+                    &Vec::from_iter(search.iter_slots().take(rank + self.k / 2)),
+                );
             }
             let width = search.get_width();
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));

@@ -17,6 +17,7 @@ use crate::kernels::{prefetch_slice, visit_values_within};
 use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record::{Record, find_max_magnitude};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
+use crate::searchable_set::SearchableSet;
 
 /// The life cycle of a slot. The values are part of the file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, bytemuck::NoUninit)]
@@ -52,6 +53,7 @@ impl SlotState {
 #[derive(Clone)]
 pub(crate) struct Slots {
     pub states: Arc<Column<AtomicU8>>,
+    pub searchable: Arc<SearchableSet>,
     pub rows: Arc<Column<AtomicU64>>,
     pub records: Arc<Column<AtomicU32>>,
     saved_records: Option<Arc<SavedBlocks<SavedRecords>>>,
@@ -61,6 +63,7 @@ impl Slots {
     pub fn new(record_word_count: usize) -> Self {
         Self {
             states: Column::new(1).into(),
+            searchable: SearchableSet::new().into(),
             rows: Column::new(1).into(),
             records: Column::new(record_word_count).into(),
             saved_records: None,
@@ -77,6 +80,7 @@ impl Slots {
 
     pub fn reserve(&self, slot_count: u32) {
         self.states.reserve(slot_count);
+        self.searchable.reserve(slot_count);
         self.rows.reserve(slot_count);
         self.records.reserve(slot_count);
     }
@@ -106,21 +110,6 @@ impl Slots {
         SlotState::load(&self.states.get(slot)[0])
     }
 
-    pub fn retain_searchable(&self, slots: &mut Vec<u32>) {
-        let states = self.states.get_view();
-        let (slice, mut kept_count) = (slots.as_mut_slice(), 0);
-        // A branch on the state would wait for each cache miss that it mispredicts.
-        for index in 0..slice.len() {
-            let slot = slice[index];
-            if let Some(&later_slot) = slice.get(index + BATCH_LENGTH) {
-                prefetch_slice(states.get(later_slot));
-            }
-            slice[kept_count] = slot;
-            kept_count += usize::from(SlotState::load(&states.get(slot)[0]).is_searchable());
-        }
-        slots.truncate(kept_count);
-    }
-
     pub fn copy_states(&self, slot_count: u32) -> Vec<SlotState> {
         let mut copy = Vec::with_capacity(slot_count as usize);
         for (_, states) in self.states.iter_chunks(0..slot_count) {
@@ -147,6 +136,7 @@ impl Slots {
 
     pub fn set_state(&self, slot: u32, state: SlotState) {
         self.states.get(slot)[0].store(state as u8, Ordering::Release);
+        self.searchable.set_slot(slot, state.is_searchable());
     }
 
     /// Returns false if the sweep deleted the slot while it was being linked.

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use crate::collector::{Collector, Scan};
+use crate::shortlist::Shortlist;
+use crate::slots::Slots;
 use crate::table::Table;
-use crate::{RowFilter, RowSource, SlotBlock, SlotFilter};
+use crate::{BlockBitmap, RowFilter, RowSource, SLOTS_PER_BLOCK, SlotBlock, SlotFilter};
 
-/// Cost of reading one entry of a payload index, in the planner's unit at 128 dimensions.
-const VISITED_ENTRY_COST: f32 = 0.25;
+/// Cost of evaluating payload indexes, for each slot, in the planner's unit at 128 dimensions.
+const SELECTION_COST: f32 = 0.01;
 /// Cost of scanning one row at a scattered address.
-const CANDIDATE_COST: f32 = 2.0;
+const CANDIDATE_COST: f32 = 1.25;
 
 /// An estimate for [`TableFilter::scan_candidates`].
 #[derive(Clone, Copy)]
@@ -21,9 +23,11 @@ pub(crate) struct CandidateScan {
 
 pub(crate) struct TableFilter<'a, R> {
     table: &'a Table,
-    pub rows: &'a R,
+    rows: &'a R,
     filter: Option<RowFilter<'a>>,
     slot_filter: Option<Box<dyn SlotFilter + 'a>>,
+    /// The number of blocks that `slot_filter` covers.
+    block_count: usize,
     /// A slot that is reused after `slot_filter` was created normally gets a row that `rows` lacks.
     /// Only a migration can give it a live row, which `slot_filter` would mistake for the old one.
     is_migrating: bool,
@@ -38,9 +42,11 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         filter: Option<RowFilter<'a>>,
         is_migrating: bool,
     ) -> Self {
-        let slot_filter =
-            filter.and_then(|filter| filter.bind_table(SlotBlock::split_table(table)));
+        let blocks = filter.map_or_else(Vec::new, |_| SlotBlock::split_table(table));
+        let block_count = blocks.len();
+        let slot_filter = filter.and_then(|filter| filter.bind_table(blocks));
         Self {
+            block_count,
             candidate_scan: slot_filter
                 .as_deref()
                 .and_then(|filter| estimate_candidate_scan(table, filter)),
@@ -74,28 +80,68 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         }
     }
 
-    /// Scans the slots that may be accepted, with an empty `collector`.
-    pub fn scan_candidates(&self, collector: &mut Collector, scan: Scan) {
-        let candidates = self
-            .slot_filter
-            .as_ref()
-            .map(|filter| filter.list_candidates());
-        let mut candidates = candidates.unwrap_or_default();
-        collector.scan_likely_matches(scan, candidates.indexed_slots);
+    /// Scans the slots that may be accepted, if the filter has payload indexes.
+    pub fn scan_candidates(&self, k: usize, scan: Scan) -> Option<Collector> {
+        let filter = self.slot_filter.as_ref()?;
+        let (mut bitmap, mut slots) = (BlockBitmap::EMPTY, Vec::new());
+        for (block_index, first_slot) in
+            (0..self.block_count).zip((0..).step_by(SLOTS_PER_BLOCK as usize))
+        {
+            filter.select_indexed_slots(block_index, &mut bitmap);
+            scan.source
+                .searchable
+                .intersect_words(first_slot, &mut bitmap.0);
+            bitmap.append_offsets(first_slot, &mut slots);
+        }
+        let (mut collector, _) = self.scan_likely_matches(k, scan, &slots);
         // These have slow tests, which only those nearer than the results so far need.
-        scan.source
-            .retain_searchable(&mut candidates.unindexed_slots);
-        collector.scan_list(scan, &candidates.unindexed_slots);
+        let mut unindexed_slots = filter.list_unindexed_slots();
+        unindexed_slots.retain(|&slot| scan.source.get_state(slot).is_searchable());
+        collector.scan_list(scan, &unindexed_slots);
+        Some(collector)
+    }
+
+    /// Scans `slots`, most of which are expected to be accepted. Also returns the nearest of them.
+    pub fn scan_likely_matches(
+        &self,
+        k: usize,
+        scan: Scan,
+        slots: &[u32],
+    ) -> (Collector, Vec<u32>) {
+        let (source, mut shortlist) = (scan.source, Shortlist::new(k));
+        source.estimate_near_distances(scan.query, slots, f32::INFINITY, |slots, estimates| {
+            shortlist.offer_slots(slots, estimates);
+            shortlist.cutoff
+        });
+        let (mut nearest_slots, cutoff) = shortlist.into_slots();
+        // This overlaps the cache misses in the payload indexes.
+        self.remove_excluded_slots(&mut nearest_slots);
+        self.prefetch_slots(source, &nearest_slots);
+        let mut collector = Collector::new(k);
+        collector.scan_list(scan, &nearest_slots);
+        if collector.get_threshold() > cutoff {
+            collector = Collector::new(k);
+            collector.scan_list(scan, slots);
+        }
+        (collector, nearest_slots)
+    }
+
+    /// Prefetches what testing and collecting `slots` reads.
+    pub fn prefetch_slots(&self, source: &Slots, slots: &[u32]) {
+        slots.iter().for_each(|&slot| source.prefetch_row(slot));
+        source.prefetch_records(slots);
+        let rows = Vec::from_iter(slots.iter().map(|&slot| source.get_row(slot)));
+        self.rows.prefetch_rows(&rows);
     }
 }
 
 fn estimate_candidate_scan(table: &Table, filter: &dyn SlotFilter) -> Option<CandidateScan> {
-    let estimate = filter.estimate_candidates();
-    let entry_cost = VISITED_ENTRY_COST * 128.0 / table.context.config.dimension.max(128) as f32;
-    let cost = entry_cost * estimate.visited_count + CANDIDATE_COST * estimate.candidate_count;
+    let candidate_count = filter.estimate_candidate_count();
     let slot_count = table.state.get_counters().slot_count as f32;
+    let selection_cost = SELECTION_COST * 128.0 / table.context.config.dimension.max(128) as f32;
+    let cost = selection_cost * slot_count + CANDIDATE_COST * candidate_count;
     (cost < slot_count).then_some(CandidateScan {
         cost: cost as usize,
-        rows_per_candidate: (slot_count / estimate.candidate_count.max(1.0)) as usize,
+        rows_per_candidate: (slot_count / candidate_count.max(1.0)).round() as usize,
     })
 }

@@ -203,6 +203,7 @@ impl<'a> LoadedTables<'a> {
             .collect();
         let mut state = table.state.lock();
         state.deleted_count = dead_slots.len();
+        slots.searchable.fill_slots(header.slot_count);
         // Free slots become deleted too. They are then reused only after a sweep, so the reuse
         // invariant holds whatever edges the files contain.
         dead_slots.retain(|&slot| {

@@ -1,16 +1,15 @@
 //! Evaluates a filter on the indexes of one block, in three-valued logic: `None` means that only the
 //! item itself can decide.
 
-use std::ops::Range;
+use std::ops::{BitAnd, BitOr, Range};
 
 use raftvec_api::{Condition, PayloadPath, ValueTest};
+use raftvec_index::BlockBitmap;
 
 use super::dictionary::{CodeSet, is_indexable};
 use super::value_index::ValueIndex;
 use crate::tenant::Tenant;
 use crate::view::View;
-
-const MAX_UNION_VISITS_PER_ROW: f32 = 8.0;
 
 /// A [`Condition`] whose keys are resolved to fields, with negations moved to the leaves.
 pub(super) enum IndexedCondition {
@@ -73,44 +72,22 @@ impl IndexedCondition {
     }
 }
 
-/// Fractions of a block's indexed rows.
-#[derive(Clone, Copy)]
-struct Estimate {
-    /// The rows that [`Node::list_candidates`] visits.
-    visited: f32,
-    /// The rows that it returns, if conditions are independent.
-    selected: f32,
-}
-
 /// An [`IndexedCondition`] whose values are resolved to the codes of one block.
 enum Node<'a> {
-    /// In ascending order of [`Estimate::visited`].
-    All(Vec<(Self, Estimate)>),
-    Any(Vec<(Self, Estimate)>),
+    All(Vec<Self>),
+    Any(Vec<Self>),
     HasAnyCode(&'a ValueIndex, CodeSet),
     HasNoCode(&'a ValueIndex, CodeSet),
     Unknown,
 }
 
 impl<'a> Node<'a> {
-    fn new(
-        condition: &IndexedCondition,
-        indexes: &[Option<&'a ValueIndex>],
-        row_count: usize,
-    ) -> (Self, Estimate) {
+    fn new(condition: &IndexedCondition, indexes: &[Option<&'a ValueIndex>]) -> Self {
         let convert_all = |operands: &[IndexedCondition]| {
-            Vec::from_iter(
-                operands
-                    .iter()
-                    .map(|inner| Self::new(inner, indexes, row_count)),
-            )
+            Vec::from_iter(operands.iter().map(|inner| Self::new(inner, indexes)))
         };
-        let node = match condition {
-            IndexedCondition::All(operands) => {
-                let mut operands = convert_all(operands);
-                operands.sort_by(|left, right| left.1.visited.total_cmp(&right.1.visited));
-                Self::All(operands)
-            }
+        match condition {
+            IndexedCondition::All(operands) => Self::All(convert_all(operands)),
             IndexedCondition::Any(operands) => Self::Any(convert_all(operands)),
             IndexedCondition::Values {
                 field_index,
@@ -120,9 +97,7 @@ impl<'a> Node<'a> {
                 Self::from_test(index, test, *is_negated)
             }),
             IndexedCondition::Unknown => Self::Unknown,
-        };
-        let estimate = node.compute_estimate(row_count);
-        (node, estimate)
+        }
     }
 
     fn from_test(index: &'a ValueIndex, test: &ValueTest, is_negated: bool) -> Self {
@@ -136,34 +111,26 @@ impl<'a> Node<'a> {
         }
     }
 
-    fn compute_estimate(&self, row_count: usize) -> Estimate {
+    /// Estimates the fraction of `row_count` rows that [`Self::select_rows`] selects, if conditions
+    /// are independent.
+    fn estimate_selectivity(&self, row_count: usize) -> f32 {
+        let estimate_operand = |operand: &Self| operand.estimate_selectivity(row_count);
         let compute_fraction = |index: &ValueIndex, codes| {
-            index.iter_postings(codes).map(<[_]>::len).sum::<usize>() as f32 / row_count as f32
+            index.count_postings(codes) as f32 / row_count.max(1) as f32
         };
-        let (visited, selected) = match self {
-            Self::All(operands) => (
-                operands.first().map_or(1.0, |(_, first)| first.visited),
-                operands.iter().map(|(_, inner)| inner.selected).product(),
-            ),
-            Self::Any(operands) => (
-                operands.iter().map(|(_, inner)| inner.visited).sum(),
-                operands.iter().map(|(_, inner)| inner.selected).sum(),
-            ),
-            Self::HasAnyCode(index, codes) => [compute_fraction(index, codes); 2].into(),
-            Self::HasNoCode(index, codes) => (1.0, 1.0 - compute_fraction(index, codes)),
-            Self::Unknown => (1.0, 1.0),
+        let selectivity = match self {
+            Self::All(operands) => operands.iter().map(estimate_operand).product(),
+            Self::Any(operands) => operands.iter().map(estimate_operand).sum(),
+            Self::HasAnyCode(index, codes) => compute_fraction(index, codes),
+            Self::HasNoCode(index, codes) => 1.0 - compute_fraction(index, codes),
+            Self::Unknown => 1.0,
         };
-        Estimate {
-            visited,
-            selected: f32::clamp(selected, 0.0, 1.0),
-        }
+        selectivity.clamp(0.0, 1.0)
     }
 
     fn is_exact(&self) -> bool {
         match self {
-            Self::All(operands) | Self::Any(operands) => {
-                operands.iter().all(|(operand, _)| operand.is_exact())
-            }
+            Self::All(operands) | Self::Any(operands) => operands.iter().all(Self::is_exact),
             Self::HasAnyCode(..) | Self::HasNoCode(..) => true,
             Self::Unknown => false,
         }
@@ -180,15 +147,11 @@ impl<'a> Node<'a> {
         }
     }
 
-    fn test_operands(
-        operands: &[(Self, Estimate)],
-        offset: u16,
-        decisive_value: bool,
-    ) -> Option<bool> {
-        let mut result = Some(!decisive_value);
-        for (operand, _) in operands {
+    fn test_operands(operands: &[Self], offset: u16, short_circuit_value: bool) -> Option<bool> {
+        let mut result = Some(!short_circuit_value);
+        for operand in operands {
             match operand.test_row(offset) {
-                Some(value) if value == decisive_value => return Some(value),
+                Some(value) if value == short_circuit_value => return Some(value),
                 Some(_) => {}
                 None => result = None,
             }
@@ -196,61 +159,41 @@ impl<'a> Node<'a> {
         result
     }
 
-    /// Lists once each offset below `row_count` for which [`Self::test_row`] is not false.
-    fn list_candidates(&self, row_count: usize) -> Vec<u16> {
+    /// Sets `bitmap` to the indexed rows for which [`Self::test_row`] is not false. The bits of
+    /// other offsets are arbitrary.
+    fn select_rows(&self, bitmap: &mut BlockBitmap) {
         match self {
-            Self::All(operands) if !operands.is_empty() => {
-                let mut offsets = operands[0].0.list_candidates(row_count);
-                operands[1..]
-                    .iter()
-                    .for_each(|(operand, _)| operand.retain_candidates(&mut offsets));
-                offsets
+            Self::All(operands) => Self::combine_operands(operands, bitmap, u64::MAX, u64::bitand),
+            Self::Any(operands) => Self::combine_operands(operands, bitmap, 0, u64::bitor),
+            Self::HasAnyCode(index, codes) => index.select_rows(codes, bitmap),
+            Self::HasNoCode(index, codes) => {
+                index.select_rows(codes, bitmap);
+                bitmap.0.iter_mut().for_each(|word| *word = !*word);
             }
-            // With much overlap, testing each row until an operand holds is faster.
-            Self::Any(operands)
-                if self.compute_estimate(row_count).visited <= MAX_UNION_VISITS_PER_ROW =>
-            {
-                let lists = operands
-                    .iter()
-                    .map(|(operand, _)| operand.list_candidates(row_count));
-                list_distinct_offsets(lists.flatten())
-            }
-            Self::HasAnyCode(index, codes) => {
-                let mut offsets = Vec::from_iter(index.iter_postings(codes)).concat();
-                // The index of another operand may cover fewer rows.
-                if index.get_row_count() > row_count {
-                    offsets.retain(|&offset| usize::from(offset) < row_count);
-                }
-                if index.is_single_valued() {
-                    return offsets;
-                }
-                list_distinct_offsets(offsets.into_iter())
-            }
-            Self::All(_) | Self::Any(_) | Self::HasNoCode(..) | Self::Unknown => {
-                let mut offsets = Vec::from_iter((0..row_count).map(|offset| offset as u16));
-                self.retain_candidates(&mut offsets);
-                offsets
-            }
+            Self::Unknown => bitmap.0.fill(u64::MAX),
         }
     }
 
-    fn retain_candidates(&self, offsets: &mut Vec<u16>) {
-        match self {
-            Self::HasAnyCode(index, codes) => index.retain_offsets(offsets, codes),
-            Self::Unknown => {}
-            _ => offsets.retain(|&offset| self.test_row(offset) != Some(false)),
+    fn combine_operands(
+        operands: &[Self],
+        bitmap: &mut BlockBitmap,
+        neutral_word: u64,
+        combine: impl Fn(u64, u64) -> u64,
+    ) {
+        let Some((first, others)) = operands.split_first() else {
+            return bitmap.0.fill(neutral_word);
+        };
+        first.select_rows(bitmap);
+        let mut other_bitmap = BlockBitmap::EMPTY;
+        for operand in others {
+            operand.select_rows(&mut other_bitmap);
+            bitmap.combine_words(&other_bitmap.0, &combine);
         }
     }
-}
-
-fn list_distinct_offsets(offsets: impl Iterator<Item = u16>) -> Vec<u16> {
-    let mut seen = fixedbitset::FixedBitSet::with_capacity(1 << u16::BITS);
-    offsets.filter(|&offset| !seen.put(offset.into())).collect()
 }
 
 pub(super) struct BlockFilter<'a> {
     root: Node<'a>,
-    estimate: Estimate,
     /// Ascending offsets before `appended_offsets` that some index is not current for.
     stale_offsets: Vec<u16>,
     /// The block's last rows, which some index lacks.
@@ -269,10 +212,8 @@ impl<'a> BlockFilter<'a> {
         // Slots are reused in ascending runs, which the stable sort merges in linear time.
         stale_offsets.sort();
         stale_offsets.dedup();
-        let (root, estimate) = Node::new(condition, indexes, appended_offsets.start);
         Self {
-            root,
-            estimate,
+            root: Node::new(condition, indexes),
             stale_offsets,
             appended_offsets,
         }
@@ -285,16 +226,14 @@ impl<'a> BlockFilter<'a> {
             .then(|| self.root.test_row(offset))?
     }
 
-    /// Lists once each indexed row for which [`Self::test_row`] is not false.
-    pub fn list_indexed_candidates(&self) -> Vec<u16> {
-        let mut offsets = self.root.list_candidates(self.appended_offsets.start);
-        if !self.stale_offsets.is_empty() {
-            offsets.retain(|&offset| self.is_indexed(offset));
-        }
-        offsets
+    /// Sets `bitmap` to the indexed rows for which [`Self::test_row`] is not false.
+    pub fn select_indexed_rows(&self, bitmap: &mut BlockBitmap) {
+        self.root.select_rows(bitmap);
+        bitmap.truncate(self.appended_offsets.start);
+        bitmap.combine_offsets(&self.stale_offsets, |word, bit| word & !bit);
     }
 
-    /// Returns whether every live row of [`Self::list_indexed_candidates`] matches.
+    /// Returns whether every live row of [`Self::select_indexed_rows`] matches.
     pub fn is_exact(&self) -> bool {
         self.root.is_exact()
     }
@@ -305,21 +244,12 @@ impl<'a> BlockFilter<'a> {
         self.stale_offsets.iter().copied().chain(appended_offsets)
     }
 
-    /// Estimates the number of rows that listing all candidates visits.
-    pub fn estimate_visited_count(&self) -> f32 {
-        self.convert_to_row_count(self.estimate.visited)
-    }
-
+    /// Estimates the number of rows for which [`Self::test_row`] is not false.
     pub fn estimate_candidate_count(&self) -> f32 {
-        self.convert_to_row_count(self.estimate.selected)
-    }
-
-    fn convert_to_row_count(&self, indexed_fraction: f32) -> f32 {
-        indexed_fraction * self.appended_offsets.start as f32 + self.count_unindexed_rows() as f32
-    }
-
-    fn count_unindexed_rows(&self) -> usize {
-        self.stale_offsets.len() + self.appended_offsets.len()
+        let indexed_count = self.appended_offsets.start;
+        let unindexed_count = self.stale_offsets.len() + self.appended_offsets.len();
+        self.root.estimate_selectivity(indexed_count) * indexed_count as f32
+            + unindexed_count as f32
     }
 
     #[inline]

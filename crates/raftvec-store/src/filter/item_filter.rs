@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::rc::Rc;
 
 use raftvec_api::Predicate;
+use raftvec_index::BlockBitmap;
 use rayon::prelude::*;
 
 use super::block::Space;
@@ -64,8 +65,6 @@ impl<'a> ItemFilter<'a> {
         let list_matches = |(index, filter)| {
             let mut matches = Vec::from_iter(self.list_segment_matches(index, filter));
             matches.sort_unstable_by_key(|location| location.offset);
-            // A load does not check that a stored index lists each row once.
-            matches.dedup();
             matches
         };
         if self.estimate_candidate_count(&filters) < MIN_PARALLEL_ROW_COUNT {
@@ -154,12 +153,12 @@ impl<'a> ItemFilter<'a> {
         };
         let mut offsets;
         if let Some(candidates) =
-            self.select_by_key(&segment.rows, filter.estimate_visited_count() as usize)
+            self.select_by_key(&segment.rows, filter.estimate_candidate_count() as usize)
         {
             offsets = candidates;
             offsets.retain(is_match);
         } else {
-            offsets = filter.list_indexed_candidates();
+            offsets = list_indexed_candidates(filter);
             if filter.is_exact() {
                 offsets.retain(is_visible);
             } else {
@@ -202,4 +201,11 @@ impl<'a> ItemFilter<'a> {
         let offsets = ids.flat_map(|id| segment.find_id_range(tenant_offsets, id));
         Some(offsets.copied().collect())
     }
+}
+
+fn list_indexed_candidates(filter: &BlockFilter<'_>) -> Vec<u16> {
+    let (mut bitmap, mut offsets) = (BlockBitmap::EMPTY, Vec::new());
+    filter.select_indexed_rows(&mut bitmap);
+    bitmap.append_offsets(0, &mut offsets);
+    offsets.iter().map(|&offset| offset as u16).collect()
 }

@@ -11,6 +11,7 @@ mod field;
 mod file;
 mod item_filter;
 mod maintenance;
+mod prefix_bitmaps;
 mod registry;
 mod value_index;
 mod vector_filter;

@@ -1,13 +1,16 @@
 //! The immutable index of one payload key in one block: each row's values, and each value's rows.
 
 use std::hash::BuildHasher;
+use std::ops::{BitOr, Range};
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use raftvec_api::{PayloadPath, PayloadValue};
+use raftvec_index::BlockBitmap;
 
 use super::dictionary::{CodeSet, Dictionary, to_stored_value};
+use super::prefix_bitmaps::PrefixBitmaps;
 use crate::rows::{Column, ParseResult, check_signature, ensure, pad_columns, take_column};
 
 /// Limit on the codes and texts of one row, which keeps the positions in a block within a `u32`.
@@ -31,7 +34,7 @@ struct Header {
 
 /// The codes of each row. A row without a value has the one code that follows the dictionary's.
 enum RowCodes {
-    Single(Column<u16>),
+    Single(Column<u16>, PrefixBitmaps),
     Multiple {
         starts: Column<u32>,
         codes: Column<u32>,
@@ -60,17 +63,18 @@ impl ValueIndex {
         )?;
         let entries = take_column(bytes, "values", header.value_count)?;
         let texts = take_column(bytes, "texts", header.text_bytes)?;
+        let code_count = header.value_count.saturating_add(1);
+        let posting_starts = take_starts(bytes, "posting_starts", code_count, posting_count)?;
+        let postings = take_column(bytes, "postings", posting_count)?;
         let row_codes = if posting_count == row_count {
-            RowCodes::Single(take_column(bytes, "codes", row_count)?)
+            let bitmaps = PrefixBitmaps::parse(bytes, &posting_starts, row_count)?;
+            RowCodes::Single(take_column(bytes, "codes", row_count)?, bitmaps)
         } else {
             RowCodes::Multiple {
                 starts: take_starts(bytes, "code_starts", row_count, posting_count)?,
                 codes: take_column(bytes, "codes", posting_count)?,
             }
         };
-        let code_count = header.value_count.saturating_add(1);
-        let posting_starts = take_starts(bytes, "posting_starts", code_count, posting_count)?;
-        let postings = take_column(bytes, "postings", posting_count)?;
         let last_offset = postings.iter().copied().fold(0, u16::max);
         ensure!(
             u32::from(last_offset) < row_count,
@@ -94,18 +98,18 @@ impl ValueIndex {
             value_count: self.dictionary.len(),
             text_bytes: texts.len() as u32,
         };
-        let [code_starts, codes] = match &self.row_codes {
-            RowCodes::Single(codes) => [&[], codes.as_bytes()],
+        let [bitmaps_or_starts, codes] = match &self.row_codes {
+            RowCodes::Single(codes, bitmaps) => [bitmaps.as_bytes(), codes.as_bytes()],
             RowCodes::Multiple { starts, codes } => [starts.as_bytes(), codes.as_bytes()],
         };
         for part in pad_columns(&[
             bytemuck::bytes_of(&header),
             entries,
             texts,
-            code_starts,
-            codes,
             self.posting_starts.as_bytes(),
             self.postings.as_bytes(),
+            bitmaps_or_starts,
+            codes,
         ]) {
             output.extend_from_slice(part);
         }
@@ -113,14 +117,14 @@ impl ValueIndex {
 
     pub fn get_row_count(&self) -> usize {
         match &self.row_codes {
-            RowCodes::Single(codes) => codes.len(),
+            RowCodes::Single(codes, _) => codes.len(),
             RowCodes::Multiple { starts, .. } => starts.len() - 1,
         }
     }
 
     /// Returns whether no row has several values.
-    pub fn is_single_valued(&self) -> bool {
-        matches!(self.row_codes, RowCodes::Single(_))
+    fn is_single_valued(&self) -> bool {
+        matches!(self.row_codes, RowCodes::Single(..))
     }
 
     /// Returns codes that exactly the rows without any of `codes` have, if there are such codes.
@@ -141,33 +145,35 @@ impl ValueIndex {
         is_found
     }
 
-    /// Keeps the `offsets` for which [`Self::has_any_code`] holds.
-    pub fn retain_offsets(&self, offsets: &mut Vec<u16>, expected: &CodeSet) {
-        let (RowCodes::Single(codes), [range]) = (&self.row_codes, expected.as_ranges()) else {
-            return offsets.retain(|&offset| self.has_any_code(offset, expected));
-        };
-        // The outcomes are unpredictable, so this loop has no branch on them.
-        let (first_code, code_count) = (range.start, range.end - range.start);
-        let (slice, mut kept_count) = (offsets.as_mut_slice(), 0);
-        for index in 0..slice.len() {
-            let offset = slice[index];
-            slice[kept_count] = offset;
-            let code = u32::from(codes[usize::from(offset)]);
-            kept_count += usize::from(code.wrapping_sub(first_code) < code_count);
+    /// Sets `bitmap` to the rows for which [`Self::has_any_code`] holds.
+    pub fn select_rows(&self, codes: &CodeSet, bitmap: &mut BlockBitmap) {
+        bitmap.0.fill(0);
+        for range in self.iter_posting_ranges(codes) {
+            match &self.row_codes {
+                RowCodes::Single(_, bitmaps) => bitmaps.toggle_rows(&self.postings, range, bitmap),
+                RowCodes::Multiple { .. } => {
+                    bitmap.combine_offsets(&self.postings[range], u64::bitor)
+                }
+            }
         }
-        offsets.truncate(kept_count);
     }
 
-    /// Iterates over the offsets of the rows with `codes`. A row occurs once for each such code.
-    pub fn iter_postings(&self, codes: &CodeSet) -> impl Iterator<Item = &[u16]> {
+    /// Counts each row once for each of `codes` that it has.
+    pub fn count_postings(&self, codes: &CodeSet) -> usize {
+        self.iter_posting_ranges(codes)
+            .map(|range| range.len())
+            .sum()
+    }
+
+    fn iter_posting_ranges(&self, codes: &CodeSet) -> impl Iterator<Item = Range<usize>> {
         let get_start = |code: u32| self.posting_starts[code as usize] as usize;
         let ranges = codes.as_ranges().iter();
-        ranges.map(move |range| &self.postings[get_start(range.start)..get_start(range.end)])
+        ranges.map(move |range| get_start(range.start)..get_start(range.end))
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         let code_bytes = match &self.row_codes {
-            RowCodes::Single(codes) => size_of_val(&**codes),
+            RowCodes::Single(codes, bitmaps) => size_of_val(&**codes) + bitmaps.as_bytes().len(),
             RowCodes::Multiple { starts, codes } => size_of_val(&**starts) + size_of_val(&**codes),
         };
         self.dictionary.get_memory_bytes()
@@ -180,7 +186,7 @@ impl ValueIndex {
     fn visit_codes(&self, offset: u16, mut visit: impl FnMut(u32)) {
         let offset = usize::from(offset);
         match &self.row_codes {
-            RowCodes::Single(codes) => visit(codes[offset].into()),
+            RowCodes::Single(codes, _) => visit(codes[offset].into()),
             RowCodes::Multiple { starts, codes } => {
                 let row_codes = &codes[starts[offset] as usize..starts[offset + 1] as usize];
                 row_codes.iter().copied().for_each(visit);
@@ -277,7 +283,10 @@ impl<'a> ValueIndexBuilder<'a> {
         let row_codes = if codes.len() == row_count {
             // Every code in use has a row of its own, so it fits a `u16` as the offsets do.
             let codes = Vec::from_iter(codes.into_iter().map(|code| code as u16));
-            RowCodes::Single(Column::from_slice(&codes))
+            RowCodes::Single(
+                Column::from_slice(&codes),
+                PrefixBitmaps::build(&posting_starts, &postings),
+            )
         } else {
             RowCodes::Multiple {
                 starts: Column::from_slice(&starts),

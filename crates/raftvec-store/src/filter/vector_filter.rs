@@ -3,9 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use raftvec_api::{Condition, Filter, Predicate, Result};
-use raftvec_index::{
-    CandidateEstimate, Candidates, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter,
-};
+use raftvec_index::{BlockBitmap, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
 
 use super::block::{Block, Space};
 use super::block_filter::BlockFilter;
@@ -122,32 +120,23 @@ impl SlotFilter for TableFilter<'_> {
         block.test_row((slot % SLOTS_PER_BLOCK) as u16)
     }
 
-    fn estimate_candidates(&self) -> CandidateEstimate {
-        CandidateEstimate {
-            visited_count: self.0.iter().map(BlockFilter::estimate_visited_count).sum(),
-            candidate_count: self
-                .0
-                .iter()
-                .map(BlockFilter::estimate_candidate_count)
-                .sum(),
-        }
+    fn estimate_candidate_count(&self) -> f32 {
+        self.0
+            .iter()
+            .map(BlockFilter::estimate_candidate_count)
+            .sum()
     }
 
-    fn list_candidates(&self) -> Candidates {
-        let mut candidates = Candidates::default();
-        candidates
-            .indexed_slots
-            .reserve(self.estimate_candidates().candidate_count as usize);
+    fn select_indexed_slots(&self, block_index: usize, bitmap: &mut BlockBitmap) {
+        self.0[block_index].select_indexed_rows(bitmap);
+    }
+
+    fn list_unindexed_slots(&self) -> Vec<u32> {
+        let mut slots = Vec::new();
         for (block, first_slot) in self.0.iter().zip((0..).step_by(SLOTS_PER_BLOCK as usize)) {
-            let to_slot = |offset| first_slot + u32::from(offset);
-            let indexed_offsets = block.list_indexed_candidates();
-            candidates
-                .indexed_slots
-                .extend(indexed_offsets.into_iter().map(to_slot));
-            candidates
-                .unindexed_slots
-                .extend(block.iter_unindexed_offsets().map(to_slot));
+            let offsets = block.iter_unindexed_offsets();
+            slots.extend(offsets.map(|offset| first_slot + u32::from(offset)));
         }
-        candidates
+        slots
     }
 }
