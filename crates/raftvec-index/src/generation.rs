@@ -157,6 +157,8 @@ impl GenerationIndex {
         let old_tenants = self.tenants.rcu(|tenants| tenants.without(&tenant));
         if let Some(tenant) = old_tenants.get(&tenant) {
             tenant.mark_removed();
+            // Freeing a large tenant takes tens of milliseconds, and writes wait for this call.
+            rayon::spawn(|| drop(old_tenants));
         }
     }
 

@@ -10,6 +10,7 @@ mod apply;
 mod collections;
 mod config;
 mod deduplication;
+mod describe;
 mod filter;
 mod generation;
 mod id_map;

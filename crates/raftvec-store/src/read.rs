@@ -4,8 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    Describe, Description, Error, Filter, GenerationStatus, Hit, Item, ItemPage, PayloadIndexSpec,
-    Projection, Query, QueryResult, Result, Scroll, TenantStatus, Vector,
+    Error, Filter, Hit, Item, ItemPage, Projection, Query, QueryResult, Result, Scroll, Vector,
 };
 use raftvec_index::{Neighbor, search_exact};
 
@@ -14,7 +13,7 @@ use crate::generation::Generation;
 use crate::generation::decode_vector;
 use crate::item::Id;
 use crate::rows::Location;
-use crate::tenant::{Declaration, Tenant};
+use crate::tenant::Tenant;
 use crate::view::{View, check_complete, require_field};
 
 /// Size of a response's repeated elements. The rest of a message is for its other fields.
@@ -26,12 +25,12 @@ const SCROLL_PAGE_BYTES: usize = 8 << 20;
 
 /// Stops a response from growing past the message size limit.
 #[derive(Default)]
-struct ResponseSize {
+pub(crate) struct ResponseSize {
     bytes: usize,
 }
 
 impl ResponseSize {
-    fn add_element<M: Message>(&mut self, element: M) -> Result<M> {
+    pub fn add_element<M: Message>(&mut self, element: M) -> Result<M> {
         self.bytes += element.encoded_len() + ELEMENT_FRAMING_BYTES;
         if self.bytes > MAX_RESPONSE_BYTES {
             return Err(Error::invalid_argument(format!(
@@ -124,76 +123,11 @@ impl View {
     }
 
     /// Returns whether a query that has a filter takes about a millisecond at most.
-    pub fn is_filtered_query_quick(&self, tenant_name: &str, query: &Query) -> Result<bool> {
+    pub fn has_bounded_cost(&self, tenant_name: &str, query: &Query) -> Result<bool> {
         let vector = require_field("query vector", query.vector.as_ref())?;
         let generation = &self.generations[self.find_generation(&vector.generation)?];
         let filter = require_field("filter", query.filter.as_ref())?;
-        VectorFilter::is_quick(self, &self.get_tenant(tenant_name), generation, filter)
-    }
-
-    /// Describes one tenant, or all if `tenant_name` is empty.
-    pub fn describe_tenants(&self, tenant_name: &str, describe: &Describe) -> Result<Description> {
-        // For an empty name this is the state of a future tenant, or the implicit tenant.
-        let named_tenant = self.get_tenant(tenant_name);
-        let mut description = Description {
-            item_count: named_tenant.item_count,
-            generations: self.describe_generations(&named_tenant),
-            payload_indexes: Vec::from_iter(self.indexed_keys.iter().map(|(key, &field_type)| {
-                PayloadIndexSpec {
-                    key: key.clone(),
-                    field_type,
-                }
-            })),
-            ..Description::default()
-        };
-        let mut size = ResponseSize::default();
-        for (name, tenant) in self.select_named_tenants(tenant_name) {
-            let status = TenantStatus {
-                name: name.to_owned(),
-                item_count: tenant.item_count,
-                generations: self.describe_generations(tenant),
-            };
-            if tenant_name.is_empty() {
-                add_to_totals(&mut description, &status);
-            }
-            if let Some(declaration) = &tenant.declaration {
-                add_declared_items(&mut description, declaration);
-            }
-            if describe.list_tenants {
-                description.tenants.push(size.add_element(status)?);
-            }
-        }
-        for (status, generation) in description.generations.iter_mut().zip(&self.generations) {
-            status.unlinked_count = generation.index.get_unlinked_count();
-        }
-        Ok(description)
-    }
-
-    fn select_named_tenants<'a>(&'a self, tenant_name: &'a str) -> Vec<(&'a str, &'a Tenant)> {
-        if tenant_name.is_empty() {
-            return self
-                .tenants
-                .iter()
-                .filter(|(name, _)| !name.is_empty())
-                .collect();
-        }
-        Vec::from_iter(
-            self.tenants
-                .get(tenant_name)
-                .map(|tenant| (tenant_name, tenant)),
-        )
-    }
-
-    fn describe_generations(&self, tenant: &Tenant) -> Vec<GenerationStatus> {
-        let generations = self.generations.iter().enumerate();
-        generations
-            .map(|(generation_index, generation)| GenerationStatus {
-                spec: Some(generation.metadata.spec.clone()),
-                active: tenant.coverages[generation_index].is_active,
-                missing_count: tenant.get_missing_count(generation_index),
-                unlinked_count: 0,
-            })
-            .collect()
+        VectorFilter::has_bounded_cost(self, &self.get_tenant(tenant_name), generation, filter)
     }
 
     fn find_neighbors(
@@ -250,24 +184,5 @@ impl View {
                 }));
         }
         item
-    }
-}
-
-fn add_to_totals(description: &mut Description, tenant: &TenantStatus) {
-    description.item_count += tenant.item_count;
-    for (total, status) in description.generations.iter_mut().zip(&tenant.generations) {
-        total.active &= status.active;
-        total.missing_count += status.missing_count;
-    }
-}
-
-fn add_declared_items(description: &mut Description, declaration: &Declaration) {
-    let shard_count = declaration.shard_indexes.len() as u64;
-    for &shard_index in &declaration.shard_indexes {
-        let total = description
-            .declared_item_counts
-            .entry(shard_index)
-            .or_default();
-        *total = total.saturating_add(declaration.expected_item_count.div_ceil(shard_count));
     }
 }

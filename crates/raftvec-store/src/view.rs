@@ -91,6 +91,13 @@ impl View {
         )
     }
 
+    /// Returns the size of the item and vector rows, including dead ones.
+    pub fn get_row_bytes(&self) -> usize {
+        let generations = self.generations.iter();
+        let vector_bytes = generations.map(|generation| generation.vectors.total_bytes);
+        self.items.total_bytes + vector_bytes.sum::<usize>()
+    }
+
     /// Returns a hash of all live rows, in time proportional to the number of generations.
     pub fn compute_digest(&self) -> u64 {
         let mut words = vec![self.items.live.checksum_sum];
@@ -124,6 +131,12 @@ impl View {
                     }
                 })
             })
+    }
+
+    pub fn find_generation_by_id(&self, id: u64) -> Option<&Generation> {
+        self.generations
+            .iter()
+            .find(|generation| generation.metadata.id == id)
     }
 
     /// Returns the index of the generation of `vector`, after checking the dimension.

@@ -1,39 +1,54 @@
 //! Deletes by filter and of whole tenants, which may affect any number of rows in one log entry.
 //!
-//! Every later write to the shard waits for them. A large one therefore marks only the items, and
-//! then repairs everything that refers to them in parallel passes over the shard.
+//! Every later write to the shard waits for them. A large one therefore only marks its rows as dead.
+//! The id map and the vector indexes check the liveness of a row, so they are cleaned up later.
 
 use raftvec_api::{Filter, Result};
+use rayon::prelude::*;
 
 use super::items::ItemWriter;
-use crate::id_map::IdMap;
-use crate::index_removal::IndexRemoval;
+use crate::generation::Generation;
+use crate::index_removal::{BulkRemoval, IndexRemoval};
+use crate::item::ItemTable;
+use crate::rows::Location;
 
-/// The passes take as long as deleting one item in this many by itself.
-const ITEMS_PER_DELETED_ITEM: usize = 16;
+/// A pass over the shard takes as long as deleting one item in this many by itself.
+const ITEMS_PER_DELETED_ITEM: usize = 32;
+/// Deleting this many items one by one takes a few milliseconds.
+const MAX_SINGLY_DELETED_COUNT: usize = 16_384;
 
 impl ItemWriter<'_> {
     pub fn delete_matches(&mut self, filter: &Filter) -> Result<usize> {
         let locations = self.find_matches(filter)?;
-        if !self.is_large_deletion(locations.len()) {
+        if locations.len() <= MAX_SINGLY_DELETED_COUNT && !self.is_pass_cheaper(locations.len()) {
             return Ok(self.delete_items(&locations));
         }
         if locations.len() as u64 == self.tenant.item_count {
             return Ok(self.delete_tenant());
         }
-        for &location in &locations {
-            self.view.items.delete_row(location);
-        }
-        let tenant_id = self.tenant.id;
-        for (generation_id, row_numbers) in self.remove_dead_references(locations.len()) {
-            let create_removal = |row_number| IndexRemoval::Row {
-                generation_id,
-                tenant_id,
-                row_number,
-            };
-            self.index_removals
-                .extend(row_numbers.into_iter().flatten().map(create_removal));
-        }
+        let (items, tenant_id) = (&self.view.items, self.tenant.id);
+        let generations = self.view.generations.par_iter_mut();
+        let removals =
+            generations
+                .zip(&mut self.tenant.coverages[..])
+                .map(|(generation, coverage)| {
+                    let row_numbers = delete_vectors(generation, items, &locations);
+                    coverage.vector_count = coverage
+                        .vector_count
+                        .saturating_sub(row_numbers.len() as u64);
+                    BulkRemoval {
+                        generation_id: generation.metadata.id,
+                        tenant_id,
+                        row_numbers,
+                    }
+                });
+        self.index_removals.bulk.par_extend(removals);
+        self.view.items.delete_rows(&locations);
+        self.tenant.item_count = self
+            .tenant
+            .item_count
+            .saturating_sub(locations.len() as u64);
+        self.id_map.start_cleanup(&self.view.items);
         Ok(locations.len())
     }
 
@@ -43,44 +58,59 @@ impl ItemWriter<'_> {
             // The record is not stored and so keeps its id, which the indexes must then keep too.
             return 0;
         }
-        if self.is_large_deletion(item_count) {
-            self.view
-                .items
-                .delete_rows_where(|record| record.tenant_id == tenant_id);
-            self.remove_dead_references(item_count);
+        if self.is_pass_cheaper(item_count) {
+            self.delete_tenant_in_passes();
         } else {
-            let earlier_removal_count = self.index_removals.len();
+            let earlier_removal_count = self.index_removals.immediate.len();
             self.delete_items(&Vec::from_iter(self.view.items.scan_tenant(tenant_id)));
-            self.index_removals.truncate(earlier_removal_count);
+            self.index_removals
+                .immediate
+                .truncate(earlier_removal_count);
         }
         // Dropping the tenant's graphs whole avoids repairing them row by row.
-        self.index_removals.push(IndexRemoval::Tenant { tenant_id });
+        self.index_removals
+            .immediate
+            .push(IndexRemoval::Tenant { tenant_id });
         self.tenant.release_id();
         item_count
     }
 
-    fn is_large_deletion(&self, item_count: usize) -> bool {
-        item_count * ITEMS_PER_DELETED_ITEM > self.view.items.live.row_count
+    fn is_pass_cheaper(&self, deleted_count: usize) -> bool {
+        deleted_count * ITEMS_PER_DELETED_ITEM > self.view.items.live.row_count
     }
 
-    /// Updates the id map, the vectors and the counts after `item_count` of the tenant's item rows
-    /// were marked as dead. Returns each generation's id and its deleted row numbers by segment.
-    fn remove_dead_references(&mut self, item_count: usize) -> Vec<(u64, Vec<Vec<u64>>)> {
-        let items = &self.view.items;
-        *self.id_map = IdMap::from_items(items);
-        self.tenant.item_count = self.tenant.item_count.saturating_sub(item_count as u64);
-        let generations = self
-            .view
-            .generations
-            .iter_mut()
-            .zip(&mut self.tenant.coverages);
-        Vec::from_iter(generations.map(|(generation, coverage)| {
-            let row_numbers = generation
+    fn delete_tenant_in_passes(&mut self) {
+        let (items, tenant) = (&mut self.view.items, &mut self.tenant);
+        items.delete_rows_where(|record| record.tenant_id == tenant.id);
+        tenant.item_count = 0;
+        for (generation, coverage) in self.view.generations.iter_mut().zip(&mut tenant.coverages) {
+            generation
                 .vectors
                 .delete_rows_where(|record| items.find_live_row(record.item_row_number).is_none());
-            let vector_count: usize = row_numbers.iter().map(Vec::len).sum();
-            coverage.vector_count = coverage.vector_count.saturating_sub(vector_count as u64);
-            (generation.metadata.id, row_numbers)
-        }))
+            coverage.vector_count = 0;
+        }
+        self.id_map.start_cleanup(items);
     }
+}
+
+/// Deletes the vectors of the items at `locations`, and returns their row numbers.
+fn delete_vectors(
+    generation: &mut Generation,
+    items: &ItemTable,
+    locations: &[Location],
+) -> Vec<u64> {
+    let mut row_numbers = Vec::with_capacity(locations.len());
+    for run in locations.chunk_by(|left, right| left.segment_index == right.segment_index) {
+        let vectors = Vec::from_iter(
+            run.iter()
+                .filter_map(|&item| generation.find_vector(items, item)),
+        );
+        row_numbers.extend(
+            vectors
+                .iter()
+                .map(|&vector| generation.vectors.get_row_number(vector)),
+        );
+        generation.vectors.delete_rows(&vectors);
+    }
+    row_numbers
 }

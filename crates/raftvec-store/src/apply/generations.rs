@@ -79,7 +79,7 @@ impl View {
         let generation = &mut self.generations[generation_index];
         if is_active {
             let item_count = self.items.live.row_count;
-            let missing_count = item_count - generation.vectors.live.row_count;
+            let missing_count = item_count.saturating_sub(generation.vectors.live.row_count);
             check_complete(name, missing_count as u64, item_count as u64)?;
         }
         generation.metadata.is_active_by_default = is_active;

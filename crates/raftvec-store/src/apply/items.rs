@@ -7,7 +7,7 @@ use super::{PreparedVectors, State};
 use crate::generation::StoredVector;
 use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
-use crate::index_removal::IndexRemoval;
+use crate::index_removal::{IndexRemoval, IndexRemovals};
 use crate::item::{Id, Key};
 use crate::rows::Location;
 use crate::tenant::Tenant;
@@ -44,7 +44,7 @@ pub(super) struct ItemWriter<'a> {
     pub view: &'a mut View,
     pub id_map: &'a mut IdMap,
     index_appends: &'a mut IndexAppends,
-    pub index_removals: &'a mut Vec<IndexRemoval>,
+    pub index_removals: &'a mut IndexRemovals,
     prepared_vectors: &'a mut PreparedVectors,
 }
 
@@ -291,7 +291,7 @@ impl ItemWriter<'_> {
             if let Some(vector) = generation.find_vector(&self.view.items, item) {
                 generation.vectors.delete_row(vector);
                 coverage.vector_count = coverage.vector_count.saturating_sub(1);
-                self.index_removals.push(IndexRemoval::Row {
+                self.index_removals.immediate.push(IndexRemoval::Row {
                     generation_id: generation.metadata.id,
                     tenant_id: self.tenant.id,
                     row_number: generation.vectors.get_row_number(vector),

@@ -26,7 +26,7 @@ use crate::ShardConfig;
 use crate::deduplication::{Admission, DeduplicationTable};
 use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
-use crate::index_removal::IndexRemoval;
+use crate::index_removal::IndexRemovals;
 use crate::snapshot::SavedState;
 use crate::view::{Scope, View, require_field};
 
@@ -39,7 +39,7 @@ pub(crate) struct State {
     pub prepared_vectors: PreparedVectors,
     pub index_appends: IndexAppends,
     /// Rows that died since the view was last published.
-    pub index_removals: Vec<IndexRemoval>,
+    pub index_removals: IndexRemovals,
     /// What the last snapshot stored. The next one stores the difference, and replaces this.
     pub saved_state: Arc<Mutex<Option<SavedState>>>,
 }
@@ -52,7 +52,7 @@ impl State {
             deduplication: DeduplicationTable::default(),
             prepared_vectors: PreparedVectors::default(),
             index_appends: IndexAppends::default(),
-            index_removals: Vec::new(),
+            index_removals: IndexRemovals::default(),
             saved_state: Arc::default(),
         }
     }

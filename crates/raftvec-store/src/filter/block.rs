@@ -40,8 +40,7 @@ impl Space {
             let indexes = 0..view.items.segments.len();
             return Vec::from_iter(indexes.map(|index| Block::from_segment(view, index)));
         };
-        let mut generations = view.generations.iter();
-        let Some(generation) = generations.find(|other| other.metadata.id == generation_id) else {
+        let Some(generation) = view.find_generation_by_id(generation_id) else {
             return Vec::new();
         };
         let blocks = generation.index.list_slot_blocks(tenant_id).into_iter();

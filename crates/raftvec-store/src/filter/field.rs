@@ -20,8 +20,8 @@ pub(super) struct Field {
     pub indexes: ArcSwap<BlockIndexes>,
     /// What the last save wrote or reused, or what a load read.
     pub saved_indexes: Mutex<BTreeMap<BlockId, SavedIndex>>,
-    /// Reviews of the registry since a read used the field.
-    pub idle_review_count: AtomicU32,
+    /// Refreshes of the registry since a read used the field.
+    pub idle_refresh_count: AtomicU32,
     /// The unindexed rows that the latest read met.
     pub unindexed_count: AtomicUsize,
     /// By priority, whether the field is in that maintenance queue.
@@ -37,7 +37,7 @@ impl Field {
             path,
             indexes: ArcSwap::default(),
             saved_indexes: Mutex::default(),
-            idle_review_count: AtomicU32::new(0),
+            idle_refresh_count: AtomicU32::new(0),
             unindexed_count: AtomicUsize::new(usize::MAX),
             is_scheduled: Default::default(),
             claimed_blocks: Mutex::default(),

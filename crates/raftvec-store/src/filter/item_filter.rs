@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::block::Space;
 use super::block_filter::BlockFilter;
-use super::registry::IndexedFilter;
+use super::indexed_filter::IndexedFilter;
 use crate::item::{Id, ItemRecord, Key};
 use crate::rows::{Location, Segment};
 use crate::tenant::Tenant;
@@ -117,7 +117,7 @@ impl<'a> ItemFilter<'a> {
 
     fn bind_segments(&self) -> Vec<BlockFilter<'_>> {
         self.indexed
-            .bind_blocks(self.view, &Space::Items.list_blocks(self.view))
+            .bind_blocks(&Space::Items.list_blocks(self.view))
     }
 
     fn estimate_candidate_count(&self, filters: &[BlockFilter<'_>]) -> f32 {

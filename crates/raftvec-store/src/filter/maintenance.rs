@@ -11,45 +11,45 @@ use super::block::Space;
 use super::registry::{PayloadIndexes, Priority};
 use crate::view::{IndexedKeys, View};
 
-const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
-/// Keeps reviews to about a hundredth of a core on a shard with very many tenants.
-const REVIEW_INTERVAL_PER_TENANT: Duration = Duration::from_micros(200);
-/// An undeclared field is dropped after this many reviews without a read: an hour or more.
-const MAX_IDLE_REVIEW_COUNT: u32 = 3_600;
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps refreshes to about a hundredth of a core on a shard with very many tenants.
+const REFRESH_INTERVAL_PER_TENANT: Duration = Duration::from_micros(200);
+/// An undeclared field is dropped after this many refreshes without a read: an hour or more.
+const MAX_IDLE_REFRESH_COUNT: u32 = 3_600;
 /// A smaller tenant's slots are indexed only once a query needs them.
 const MIN_EAGER_ITEM_COUNT: u64 = 256;
 
 /// The last pass over all fields.
-pub(super) struct Review {
+pub(super) struct Refresh {
     time: Instant,
     applied_index: u64,
     indexed_keys: IndexedKeys,
 }
 
 impl PayloadIndexes {
-    /// If a review is due, adds the declared fields, drops the obsolete ones, and schedules the rest.
-    pub fn review_fields(&self, view: &View) {
-        let Some(mut last_review) = self.last_review.try_lock() else {
+    /// If a refresh is due, adds the declared fields, drops the obsolete ones, and schedules the rest.
+    pub fn refresh_fields(&self, view: &View) {
+        let Some(mut last_refresh) = self.last_refresh.try_lock() else {
             return;
         };
         let interval =
-            MIN_REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_TENANT * view.tenants.len() as u32);
-        if last_review.as_ref().is_some_and(|review| {
-            review.time.elapsed() < interval
-                && Arc::ptr_eq(&review.indexed_keys, &view.indexed_keys)
+            MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_TENANT * view.tenants.len() as u32);
+        if last_refresh.as_ref().is_some_and(|refresh| {
+            refresh.time.elapsed() < interval
+                && Arc::ptr_eq(&refresh.indexed_keys, &view.indexed_keys)
         }) {
             return;
         }
-        let previous = last_review.replace(Review {
+        let previous = last_refresh.replace(Refresh {
             time: Instant::now(),
             applied_index: view.applied_index,
             indexed_keys: view.indexed_keys.clone(),
         });
         let previous_paths = previous
             .as_ref()
-            .map(|review| parse_keys(&review.indexed_keys));
+            .map(|refresh| parse_keys(&refresh.indexed_keys));
         self.update_fields(view, &previous_paths.unwrap_or_default());
-        if previous.is_none_or(|review| review.applied_index != view.applied_index) {
+        if previous.is_none_or(|refresh| refresh.applied_index != view.applied_index) {
             for field in self.fields.read().values().flatten() {
                 self.schedule_field(field, Priority::Background);
             }
@@ -83,7 +83,7 @@ impl PayloadIndexes {
             fields.retain(|field| {
                 paths.contains(&field.path)
                     || !previous_paths.contains(&field.path)
-                        && field.idle_review_count.fetch_add(1, Relaxed) < MAX_IDLE_REVIEW_COUNT
+                        && field.idle_refresh_count.fetch_add(1, Relaxed) < MAX_IDLE_REFRESH_COUNT
             });
             spaces.contains_key(space) && !fields.is_empty()
         });

@@ -9,6 +9,7 @@ mod block_filter;
 mod dictionary;
 mod field;
 mod file;
+mod indexed_filter;
 mod item_filter;
 mod maintenance;
 mod prefix_bitmaps;

@@ -17,7 +17,7 @@ use crate::rows::{Column, ParseResult, check_signature, ensure, pad_columns, tak
 const MAX_ROW_BYTES: usize = 16 << 10;
 
 const MAGIC: [u8; 8] = *b"RVECPIDX";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Precedes the columns of a stored index.
 #[derive(Clone, Copy, Pod, Zeroable)]

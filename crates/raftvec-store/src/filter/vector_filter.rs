@@ -8,15 +8,15 @@ use raftvec_index::{BlockBitmap, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotF
 use super::block::{Block, Space};
 use super::block_filter::BlockFilter;
 use super::dictionary::is_indexable;
-use super::registry::IndexedFilter;
+use super::indexed_filter::IndexedFilter;
 use crate::generation::Generation;
 use crate::tenant::Tenant;
 use crate::view::View;
 
 /// Payloads that are parsed in about half a millisecond.
-const MAX_QUICKLY_PARSED_COUNT: usize = 2_048;
+const MAX_BOUNDED_PARSED_COUNT: usize = 2_048;
 /// Vector values whose codes are scanned in about a millisecond.
-const MAX_QUICKLY_SCANNED_VALUE_COUNT: u64 = 16 << 20;
+const MAX_BOUNDED_SCANNED_VALUE_COUNT: u64 = 16 << 20;
 
 pub(crate) struct VectorFilter<'a> {
     view: &'a View,
@@ -47,21 +47,21 @@ impl<'a> VectorFilter<'a> {
     }
 
     /// Returns whether a search with `filter` takes about a millisecond at most, whatever it matches.
-    pub fn is_quick(
+    pub fn has_bounded_cost(
         view: &View,
         tenant: &Tenant,
         generation: &Generation,
         filter: &Filter,
     ) -> Result<bool> {
         let value_count = tenant.item_count * u64::from(generation.metadata.spec.dimension);
-        if value_count > MAX_QUICKLY_SCANNED_VALUE_COUNT {
+        if value_count > MAX_BOUNDED_SCANNED_VALUE_COUNT {
             return Ok(false);
         }
         let space = get_space(tenant, generation);
         let root = Predicate::compile(filter)?;
         Ok(
             count_parsed_payloads(view, space, root.get_root(), tenant.item_count as usize)
-                <= MAX_QUICKLY_PARSED_COUNT,
+                <= MAX_BOUNDED_PARSED_COUNT,
         )
     }
 }
@@ -105,9 +105,7 @@ impl SearchFilter for VectorFilter<'_> {
     fn bind_table(&self, blocks: Vec<SlotBlock>) -> Option<Box<dyn SlotFilter + '_>> {
         let convert_block = |slots| Block::from_slots(self.view, self.generation, slots);
         let blocks = Vec::from_iter(blocks.into_iter().map(convert_block));
-        Some(Box::new(TableFilter(
-            self.indexed.bind_blocks(self.view, &blocks),
-        )))
+        Some(Box::new(TableFilter(self.indexed.bind_blocks(&blocks))))
     }
 }
 

@@ -15,6 +15,8 @@ use crate::rows::{Location, TableSegment};
 const PARTITION_COUNT: usize = 256;
 /// Segments whose entries a restore buffers at a time. New memory is the main cost of a restore.
 const BUFFERED_SEGMENT_COUNT: usize = 8;
+/// A map of this many rows is built in about a millisecond.
+const MAX_REBUILT_ROW_COUNT: usize = 1 << 16;
 
 /// Returns the mean size of a partition plus three standard deviations.
 fn estimate_partition_size(row_count: usize) -> usize {
@@ -22,11 +24,14 @@ fn estimate_partition_size(row_count: usize) -> usize {
     mean + 3 * mean.isqrt()
 }
 
-/// Has one entry for each live row of the item table. It is never iterated, so its random seed does
-/// not affect the shard's state.
+/// Has one entry for each live row of the item table, and ignores entries of dead rows. Its random
+/// seed does not affect the shard's state.
 pub(crate) struct IdMap {
     seed: u64,
     partitions: Vec<Partition>,
+    /// The partition that the next step of a cleanup visits.
+    cleanup_index: usize,
+    remaining_cleanup_count: usize,
 }
 
 impl IdMap {
@@ -34,6 +39,8 @@ impl IdMap {
         Self {
             seed: RandomState::new().hash_one(()),
             partitions: vec![Partition::with_capacity(0); PARTITION_COUNT],
+            cleanup_index: 0,
+            remaining_cleanup_count: 0,
         }
     }
 
@@ -114,6 +121,24 @@ impl IdMap {
             .find(|&(_, residue)| residue == row_number % ROW_NUMBER_MODULUS);
         if let Some((index, _)) = entry {
             partition.remove_entry(index);
+        }
+    }
+
+    /// Must follow the deletion of rows without [`Self::remove_item`], to free their entries.
+    pub fn start_cleanup(&mut self, items: &ItemTable) {
+        self.remaining_cleanup_count = PARTITION_COUNT;
+        if items.live.row_count <= MAX_REBUILT_ROW_COUNT {
+            *self = Self::from_items(items);
+        }
+    }
+
+    /// Frees the entries of dead rows in one partition, unless the cleanup has finished.
+    pub fn continue_cleanup(&mut self, items: &ItemTable) {
+        if self.remaining_cleanup_count > 0 {
+            self.partitions[self.cleanup_index]
+                .retain_rows(|residue| iter_live_rows(items, residue).next().is_some());
+            self.cleanup_index = (self.cleanup_index + 1) % PARTITION_COUNT;
+            self.remaining_cleanup_count -= 1;
         }
     }
 

@@ -104,6 +104,16 @@ impl Partition {
         }
     }
 
+    pub fn retain_rows(&mut self, is_kept: impl Fn(u64) -> bool) {
+        for entry in &mut self.slots {
+            if !entry.is_vacant() && !is_kept(entry.get_row_residue()) {
+                *entry = Entry::VACANT;
+                self.entry_count -= 1;
+            }
+        }
+        self.resize(self.entry_count);
+    }
+
     #[cold]
     fn resize(&mut self, entry_count: usize) {
         let previous = std::mem::replace(self, Self::with_capacity(entry_count));

@@ -19,7 +19,7 @@ impl Liveness {
         word.is_none_or(|word| word & (1 << (offset % 64)) == 0)
     }
 
-    /// Starts loading what [`Self::mark_dead`] uses: the bit, and the reference count before the words.
+    /// Starts loading what [`Self::mark_dead_rows`] uses: the bit, and the reference count before the words.
     #[inline]
     pub fn prefetch_bit(&self, offset: usize) {
         prefetch_element(&self.dead_words, 0);
@@ -45,13 +45,17 @@ impl Liveness {
         (size_of_val(&*offsets) <= size_of_val(&*self.dead_words)).then_some(offsets)
     }
 
-    pub fn mark_dead(&mut self, offset: usize) {
-        let word_index = offset / 64;
-        if word_index >= self.dead_words.len() {
+    #[inline]
+    pub fn mark_dead_rows(&mut self, offsets: impl Iterator<Item = usize> + Clone) {
+        let Some(last_offset) = offsets.clone().max() else {
+            return;
+        };
+        if last_offset / 64 >= self.dead_words.len() {
             let mut words = self.dead_words.to_vec();
-            words.resize((word_index + 1).next_power_of_two(), 0);
+            words.resize((last_offset / 64 + 1).next_power_of_two(), 0);
             self.dead_words = words.into();
         }
-        Arc::make_mut(&mut self.dead_words)[word_index] |= 1 << (offset % 64);
+        let words = Arc::make_mut(&mut self.dead_words);
+        offsets.for_each(|offset| words[offset / 64] |= 1 << (offset % 64));
     }
 }

@@ -93,12 +93,14 @@ impl<R: Record> TableSegment<R> {
         prefetch_element(&self.rows.data.ends, offset);
     }
 
-    /// Returns the totals of the row, which must be live.
+    /// Returns the totals of the rows, which must be live and distinct.
     #[inline]
-    fn delete_row(&mut self, offset: usize) -> RowTotals {
-        debug_assert!(self.liveness.is_live(offset));
-        self.liveness.mark_dead(offset);
-        let totals = RowTotals::from_row(&self.rows, offset);
+    fn delete_rows(&mut self, offsets: impl Iterator<Item = usize> + Clone) -> RowTotals {
+        debug_assert!(offsets.clone().all(|offset| self.liveness.is_live(offset)));
+        self.liveness.mark_dead_rows(offsets.clone());
+        let totals = offsets
+            .map(|offset| RowTotals::from_row(&self.rows, offset))
+            .sum();
         self.live -= totals;
         totals
     }
@@ -278,25 +280,28 @@ impl<R: Record> Table<R> {
 
     /// The row at `location` must be live.
     pub fn delete_row(&mut self, location: Location) {
-        self.live -= self.segments[location.segment_index].delete_row(location.offset);
+        self.delete_rows(&[location]);
     }
 
-    /// Deletes the live rows whose records satisfy `is_match`, on all cores. Returns their numbers
-    /// by segment.
-    pub fn delete_rows_where(&mut self, is_match: impl Fn(&R) -> bool + Sync) -> Vec<Vec<u64>> {
-        let row_numbers = self.segments.par_iter_mut().map(|segment| {
-            let mut row_numbers = Vec::new();
-            for offset in 0..segment.rows.get_row_count() {
-                if segment.liveness.is_live(offset) && is_match(&segment.rows.get_record(offset)) {
-                    segment.delete_row(offset);
-                    row_numbers.push(segment.rows.row_numbers.get(offset));
-                }
-            }
-            row_numbers
+    /// The rows at `locations` must be live and distinct.
+    #[inline]
+    pub fn delete_rows(&mut self, locations: &[Location]) {
+        for run in locations.chunk_by(|left, right| left.segment_index == right.segment_index) {
+            let offsets = run.iter().map(|location| location.offset);
+            self.live -= self.segments[run[0].segment_index].delete_rows(offsets);
+        }
+    }
+
+    /// Deletes the live rows whose records satisfy `is_match`, on all cores.
+    pub fn delete_rows_where(&mut self, is_match: impl Fn(&R) -> bool + Sync) {
+        let totals = self.segments.par_iter_mut().map(|segment| {
+            let offsets = segment.iter_live_offsets();
+            let offsets = Vec::from_iter(
+                offsets.filter(|&offset| is_match(&segment.rows.get_record(offset))),
+            );
+            segment.delete_rows(offsets.iter().copied())
         });
-        let row_numbers = row_numbers.collect();
-        self.live = self.segments.iter().map(|segment| segment.live).sum();
-        row_numbers
+        self.live -= totals.sum();
     }
 
     /// The first segment grows by doubling, so a small table stays small. Later ones expect to

@@ -115,9 +115,7 @@ impl TableDelta {
             } => {
                 let (rows, mut liveness) = (previous_segments.get(previous_index).cloned())
                     .ok_or_else(|| format!("no segment has previous_index={previous_index}"))?;
-                for offset in newly_dead_offsets {
-                    liveness.mark_dead(offset.into());
-                }
+                liveness.mark_dead_rows(newly_dead_offsets.iter().copied().map(usize::from));
                 Ok((rows, liveness))
             }
         });

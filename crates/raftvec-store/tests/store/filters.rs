@@ -187,6 +187,32 @@ fn scan_of_matches_is_exact_when_the_nearest_are_deleted() {
 }
 
 #[test]
+fn ids_are_reused_during_and_after_the_cleanup_of_a_large_deletion() {
+    let mut replica = Replica::from_config(ShardConfig {
+        segment_bytes: 1 << 20,
+        ..create_config(&["a"])
+    });
+    replica.write(upsert_ids(0..100_000, &["a"]));
+    let filter = Filter::match_any("group", [1_i64]);
+    assert_eq!(replica.write(Write::DeleteByFilter(filter.clone())), 25_000);
+    for id in (1..1_200).step_by(4) {
+        assert_eq!(replica.get_items([id]), Ok(Vec::new()));
+        replica.write(upsert_ids([id, id + 1], &["a"]));
+        assert_eq!(
+            replica.query_ids(create_query(create_vector("a", id)))[0],
+            id
+        );
+    }
+    assert_eq!(replica.count_items(Some(filter)), Ok(300));
+    let expected_ids = Vec::from_iter((0..100_000).filter(|id| id % 4 != 1 || *id < 1_200));
+    for replica in [replica.save_and_restore(), replica] {
+        let items = replica.get_items(0..100_000).unwrap();
+        assert_eq!(Vec::from_iter(items.iter().map(get_number)), expected_ids);
+        assert_eq!(replica.list_ids(), expected_ids);
+    }
+}
+
+#[test]
 fn number_of_declared_indexes_is_limited() {
     let mut replica = Replica::new(&["a"]);
     for number in (0..limits::MAX_PAYLOAD_INDEX_COUNT).chain([0]) {

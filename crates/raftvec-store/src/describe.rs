@@ -1,0 +1,95 @@
+//! Describes the tenants, generations and payload indexes of one view.
+
+use raftvec_api::{
+    Describe, Description, GenerationStatus, PayloadIndexSpec, Result, TenantStatus,
+};
+
+use crate::read::ResponseSize;
+use crate::tenant::{Declaration, Tenant};
+use crate::view::View;
+
+impl View {
+    /// Describes one tenant, or all if `tenant_name` is empty.
+    pub fn describe_tenants(&self, tenant_name: &str, describe: &Describe) -> Result<Description> {
+        // For an empty name this is the state of a future tenant, or the implicit tenant.
+        let named_tenant = self.get_tenant(tenant_name);
+        let mut description = Description {
+            item_count: named_tenant.item_count,
+            generations: self.describe_generations(&named_tenant),
+            payload_indexes: Vec::from_iter(self.indexed_keys.iter().map(|(key, &field_type)| {
+                PayloadIndexSpec {
+                    key: key.clone(),
+                    field_type,
+                }
+            })),
+            ..Description::default()
+        };
+        let mut size = ResponseSize::default();
+        for (name, tenant) in self.select_named_tenants(tenant_name) {
+            let status = TenantStatus {
+                name: name.to_owned(),
+                item_count: tenant.item_count,
+                generations: self.describe_generations(tenant),
+            };
+            if tenant_name.is_empty() {
+                add_to_totals(&mut description, &status);
+            }
+            if let Some(declaration) = &tenant.declaration {
+                add_declared_items(&mut description, declaration);
+            }
+            if describe.list_tenants {
+                description.tenants.push(size.add_element(status)?);
+            }
+        }
+        for (status, generation) in description.generations.iter_mut().zip(&self.generations) {
+            status.unlinked_count = generation.index.get_unlinked_count();
+        }
+        Ok(description)
+    }
+
+    fn select_named_tenants<'a>(&'a self, tenant_name: &'a str) -> Vec<(&'a str, &'a Tenant)> {
+        if tenant_name.is_empty() {
+            return self
+                .tenants
+                .iter()
+                .filter(|(name, _)| !name.is_empty())
+                .collect();
+        }
+        Vec::from_iter(
+            self.tenants
+                .get(tenant_name)
+                .map(|tenant| (tenant_name, tenant)),
+        )
+    }
+
+    fn describe_generations(&self, tenant: &Tenant) -> Vec<GenerationStatus> {
+        let generations = self.generations.iter().enumerate();
+        generations
+            .map(|(generation_index, generation)| GenerationStatus {
+                spec: Some(generation.metadata.spec.clone()),
+                active: tenant.coverages[generation_index].is_active,
+                missing_count: tenant.get_missing_count(generation_index),
+                unlinked_count: 0,
+            })
+            .collect()
+    }
+}
+
+fn add_to_totals(description: &mut Description, tenant: &TenantStatus) {
+    description.item_count += tenant.item_count;
+    for (total, status) in description.generations.iter_mut().zip(&tenant.generations) {
+        total.active &= status.active;
+        total.missing_count += status.missing_count;
+    }
+}
+
+fn add_declared_items(description: &mut Description, declaration: &Declaration) {
+    let shard_count = declaration.shard_indexes.len() as u64;
+    for &shard_index in &declaration.shard_indexes {
+        let total = description
+            .declared_item_counts
+            .entry(shard_index)
+            .or_default();
+        *total = total.saturating_add(declaration.expected_item_count.div_ceil(shard_count));
+    }
+}

@@ -1,0 +1,101 @@
+//! A read's references to the indexes of the keys that its filter names.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use raftvec_api::{PayloadPath, Predicate};
+use smallvec::SmallVec;
+
+use super::block::{Block, Space};
+use super::block_filter::{BlockFilter, IndexedCondition};
+use super::field::{BlockIndexes, Field};
+use super::registry::Priority;
+use crate::tenant::Tenant;
+use crate::view::View;
+
+/// Fields that reads may add to a space, besides the declared ones.
+const MAX_AUTOMATIC_FIELD_COUNT: usize = 16;
+
+/// A filter, and the indexes that its keys had in one space when the read started.
+pub(super) struct IndexedFilter {
+    condition: IndexedCondition,
+    fields: Vec<(Arc<Field>, Arc<BlockIndexes>)>,
+}
+
+impl IndexedFilter {
+    /// With `adds_fields`, keys that have no index get one for later reads.
+    pub fn new(
+        view: &View,
+        tenant: &Tenant,
+        predicate: &Predicate,
+        space: Space,
+        adds_fields: bool,
+    ) -> Self {
+        let max_field_count =
+            usize::from(adds_fields) * (view.indexed_keys.len() + MAX_AUTOMATIC_FIELD_COUNT);
+        let mut fields = Vec::<(Arc<Field>, _)>::new();
+        let mut resolve_path = |path: &PayloadPath| {
+            fields
+                .iter()
+                .position(|(field, _)| field.path == *path)
+                .or_else(|| {
+                    let field =
+                        view.payload_indexes
+                            .find_or_add_field(space, path, max_field_count)?;
+                    field.idle_refresh_count.store(0, Relaxed);
+                    let indexes = field.indexes.load_full();
+                    fields.push((field, indexes));
+                    Some(fields.len() - 1)
+                })
+        };
+        let condition =
+            IndexedCondition::new(predicate.get_root(), view, tenant, &mut resolve_path);
+        Self { condition, fields }
+    }
+
+    /// Returns the filter for each of `blocks`, and requests the indexes that are missing or stale.
+    pub fn bind_blocks(&self, blocks: &[Block<'_>]) -> Vec<BlockFilter<'_>> {
+        let mut unindexed_counts = vec![0; self.fields.len()];
+        let filters = blocks
+            .iter()
+            .map(|block| self.bind_block(block, &mut unindexed_counts));
+        let filters = Vec::from_iter(filters);
+        for ((field, _), count) in self.fields.iter().zip(unindexed_counts) {
+            field.unindexed_count.store(count, Relaxed);
+        }
+        filters
+    }
+
+    /// Adds each field's unindexed rows in `block` to its element of `unindexed_counts`.
+    fn bind_block(&self, block: &Block<'_>, unindexed_counts: &mut [usize]) -> BlockFilter<'_> {
+        let (mut indexed_count, mut stale_offsets) = (block.row_count, Vec::new());
+        let mut value_indexes = SmallVec::<[_; 4]>::new();
+        for ((field, indexes), total) in self.fields.iter().zip(unindexed_counts) {
+            let (mut values, mut unindexed_count, mut is_update_due) =
+                (None, block.row_count, true);
+            if let Some(index) = indexes.get(&block.id)
+                && let Some(offsets) = index.rows.list_stale_offsets(block)
+            {
+                values = Some(&index.values);
+                unindexed_count = block.row_count - index.rows.row_count + offsets.len();
+                is_update_due = unindexed_count > 0 && index.record_read(unindexed_count);
+                indexed_count = indexed_count.min(index.rows.row_count);
+                stale_offsets.extend(offsets);
+            }
+            if is_update_due {
+                block
+                    .view
+                    .payload_indexes
+                    .schedule_field(field, Priority::Requested);
+            }
+            *total += unindexed_count;
+            value_indexes.push(values);
+        }
+        BlockFilter::new(
+            &self.condition,
+            &value_indexes,
+            stale_offsets,
+            indexed_count..block.row_count,
+        )
+    }
+}

@@ -1,0 +1,221 @@
+//! The public state machine, which publishes the views that the writer produces to readers.
+
+mod pipeline;
+mod statistics;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::{Mutex, RwLock};
+use raftvec_api::read_request::Operation;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::{Get, ReadRequest, ReadResponse, Result, Target};
+use raftvec_snapshot::{Manifest, Repository};
+
+pub use self::statistics::ShardStatistics;
+use crate::apply::State;
+use crate::filter::Priority;
+use crate::index_removal::RemovalQueue;
+use crate::item::{Id, Key};
+use crate::rows::Location;
+use crate::snapshot::restore_state;
+use crate::view::{Scope, View, require_field};
+use crate::{CapturedSnapshot, ShardConfig};
+
+/// One replica's copy of a shard.
+///
+/// The caller runs [`apply`](Self::apply), [`capture_snapshot`](Self::capture_snapshot),
+/// [`restore`](Self::restore) and [`reset`](Self::reset) one at a time. The other methods may run
+/// concurrently with them and with each other.
+pub struct Shard {
+    config: Arc<ShardConfig>,
+    // Locks are taken in the order of these fields.
+    state: RwLock<State>,
+    removal_queue: Mutex<RemovalQueue>,
+    digests: Mutex<VecDeque<(u64, u64)>>,
+    /// Equal to the view in `state` whenever that is not locked for writing. It is replaced only
+    /// while `removal_queue` is locked.
+    published_view: ArcSwap<View>,
+    client_count: AtomicUsize,
+}
+
+impl Shard {
+    /// Creates an empty shard. `config.spec` must be valid.
+    pub fn new(config: ShardConfig) -> Self {
+        let config = Arc::new(config);
+        let state = State::new(config.clone());
+        Self {
+            config,
+            published_view: ArcSwap::from_pointee(state.view.clone()),
+            state: RwLock::new(state),
+            removal_queue: Mutex::default(),
+            digests: Mutex::default(),
+            client_count: AtomicUsize::new(0),
+        }
+    }
+
+    /// Evaluates a validated read at the last applied position, which the response's token names.
+    ///
+    /// Only a get can wait for [`apply`](Self::apply), and only while it looks up its ids.
+    pub fn read(&self, request: &ReadRequest) -> Result<ReadResponse> {
+        let target = request.target.as_ref();
+        let operation = require_field("operation", request.operation.as_ref())?;
+        let scope = match operation {
+            Operation::Describe(_) => Scope::Generations,
+            _ => Scope::Items,
+        };
+        let mut view = self.published_view.load();
+        let tenant = view.check_target(target, scope)?;
+        let result = match operation {
+            Operation::Query(query) => ReadResult::Query(view.query_items(tenant, query)?),
+            Operation::Get(get) => {
+                let locations;
+                (view, locations) = self.locate_items(target, get)?;
+                ReadResult::Page(view.get_items(&locations, get.projection)?)
+            }
+            Operation::Scroll(scroll) => ReadResult::Page(view.scroll_items(tenant, scroll)?),
+            Operation::Count(count) => {
+                ReadResult::Count(view.count_items(tenant, count.filter.as_ref())?)
+            }
+            Operation::Describe(describe) => {
+                ReadResult::Description(view.describe_tenants(tenant, describe)?)
+            }
+        };
+        Ok(ReadResponse {
+            token: Some(view.create_token()),
+            result: Some(result),
+        })
+    }
+
+    /// Like [`read`](Self::read) for each of `requests`, in order.
+    pub fn read_batch(&self, requests: &[&ReadRequest]) -> Vec<Result<ReadResponse>> {
+        requests.iter().map(|request| self.read(request)).collect()
+    }
+
+    /// Returns whether the time of a read may grow with its tenant's size to many milliseconds.
+    pub fn may_scan(&self, request: &ReadRequest) -> bool {
+        let tenant = request.target.as_ref().map_or("", |target| &target.tenant);
+        let has_bounded_cost = |query| self.published_view.load().has_bounded_cost(tenant, query);
+        match &request.operation {
+            Some(Operation::Query(query)) => {
+                query.exact || query.filter.is_some() && has_bounded_cost(query) == Ok(false)
+            }
+            Some(Operation::Count(count)) => count.filter.is_some(),
+            Some(Operation::Scroll(_)) => true,
+            Some(Operation::Get(_) | Operation::Describe(_)) | None => false,
+        }
+    }
+
+    /// Returns whether the tenant has been declared or written on this shard. From then on, its
+    /// layout never changes. The empty name is always known.
+    pub fn has_tenant(&self, name: &str) -> bool {
+        name.is_empty() || self.published_view.load().tenants.get(name).is_some()
+    }
+
+    /// Captures the state at the last applied position without copying rows.
+    pub fn capture_snapshot(&self) -> CapturedSnapshot {
+        let state = self.state.read();
+        // An index must not be captured during a removal, which maintenance threads also run.
+        let _queue = self.removal_queue.lock();
+        CapturedSnapshot::new(&state)
+    }
+
+    /// Replaces all state with that of a snapshot. After an error the state is unchanged.
+    ///
+    /// An index file that is missing, damaged or not the expected one is no error: its rows are
+    /// searchable at once and are linked again by maintenance.
+    pub fn restore(
+        &self,
+        repository: &Repository,
+        manifest: &Manifest,
+    ) -> raftvec_snapshot::Result<()> {
+        self.replace_state(restore_state(&self.config, repository, manifest)?);
+        Ok(())
+    }
+
+    /// Returns to the empty state.
+    pub fn reset(&self) {
+        self.replace_state(State::new(self.config.clone()));
+    }
+
+    /// Does a few milliseconds of index work for each generation, and returns whether there was
+    /// any. Queries create work too, so call it periodically even without writes.
+    pub fn run_index_maintenance(&self) -> bool {
+        // A sweep that starts now would miss the remaining rows of a large deletion.
+        if let Some(mut queue) = self.removal_queue.try_lock()
+            && queue.remove_unreachable_rows(&self.published_view.load())
+        {
+            return true;
+        }
+        // A clone, unlike the published view, does not delay removals while this low-priority
+        // thread waits for a core.
+        let generations = self.published_view.load().generations.clone();
+        let outcomes = generations
+            .iter()
+            .map(|generation| generation.index.run_maintenance(generation));
+        let did_vector_work =
+            outcomes.fold(false, |did_any_work, did_work| did_any_work | did_work);
+
+        let payload_indexes = self.published_view.load().payload_indexes.clone();
+        payload_indexes.refresh_fields(&self.published_view.load());
+        let lowest_priority = if did_vector_work {
+            Priority::Requested
+        } else {
+            Priority::Background
+        };
+        let clone_view = || View::clone(&self.published_view.load());
+        payload_indexes.index_next_block(lowest_priority, clone_view) || did_vector_work
+    }
+
+    /// Returns whether the last entry left compaction unfinished. Any further entry continues it.
+    pub fn has_pending_compaction(&self) -> bool {
+        let view = self.published_view.load();
+        view.items.needs_compaction()
+            || view
+                .generations
+                .iter()
+                .any(|generation| generation.vectors.needs_compaction())
+    }
+
+    /// Returns the newest view and the locations in it of the live items among the ids of `get`.
+    /// The id map exists only at the newest position, so this excludes the writer.
+    fn locate_items(
+        &self,
+        target: Option<&Target>,
+        get: &Get,
+    ) -> Result<(Guard<Arc<View>>, Vec<Location>)> {
+        let state = self.state.read();
+        let tenant_id = state
+            .view
+            .get_tenant(state.view.check_target(target, Scope::Items)?)
+            .id;
+        let mut locations = Vec::new();
+        for id in &get.ids {
+            let id = Id::from_message(Some(id))?;
+            locations.extend(
+                state
+                    .id_map
+                    .find_item(&state.view.items, Key { tenant_id, id }),
+            );
+        }
+        Ok((self.published_view.load(), locations))
+    }
+
+    /// Returns the view that was published before.
+    fn publish_view(&self, state: &State) -> Arc<View> {
+        self.client_count
+            .store(state.deduplication.get_client_count(), Ordering::Relaxed);
+        self.published_view.swap(Arc::new(state.view.clone()))
+    }
+
+    fn replace_state(&self, new_state: State) {
+        let mut state = self.state.write();
+        let mut queue = self.removal_queue.lock();
+        *state = new_state;
+        *queue = RemovalQueue::default();
+        self.digests.lock().clear();
+        self.publish_view(&state);
+    }
+}

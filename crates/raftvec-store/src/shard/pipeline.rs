@@ -1,0 +1,118 @@
+//! Applies batches of entries, on several threads if they are large, and publishes their views.
+
+use bytes::Bytes;
+use parking_lot::RwLockWriteGuard;
+use raftvec_api::GenerationSpec;
+
+use super::Shard;
+use crate::apply::{DecodedEntry, State, decode_entries};
+use crate::worker::Worker;
+
+/// A view is published at least this often, which bounds the wait of a get and the memory that
+/// the previous view keeps alive.
+const MAX_ENTRIES_PER_VIEW: usize = 1024;
+/// Entries pass between the threads of the pipeline in groups, which amortizes waking them.
+const ENTRIES_PER_GROUP: usize = 32;
+/// Quantizing a vector and touching its slot takes longer than applying its row.
+const INDEXER_COUNT: usize = 2;
+/// A smaller batch applies in about the time that it takes to start the threads.
+const MIN_PIPELINED_BYTES: usize = 256 << 10;
+/// Freeing this much memory takes a few milliseconds.
+const MIN_DEFERRED_DROP_BYTES: usize = 64 << 20;
+
+impl Shard {
+    /// Applies consecutive entries, each a log index and an encoded `ShardCommand`, or `None` for
+    /// an entry of Raft itself.
+    ///
+    /// Returns an encoded `ShardCommandResult` for each command, and no bytes for the others.
+    pub fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Vec<Bytes> {
+        let commands = entries.iter().flat_map(|(_, command)| command);
+        let is_pipelined = entries.len() > ENTRIES_PER_GROUP
+            && commands.map(Bytes::len).sum::<usize>() >= MIN_PIPELINED_BYTES;
+        let generations = if is_pipelined {
+            self.list_generation_specs()
+        } else {
+            Vec::new()
+        };
+        let results = std::thread::scope(|scope| {
+            let decoder = Worker::new(scope, "apply-decoder", is_pipelined);
+            let indexers =
+                std::array::from_fn(|_| Worker::new(scope, "apply-indexer", is_pipelined));
+            let mut groups = decoder.map_ahead(entries.chunks(ENTRIES_PER_GROUP), |group| {
+                decode_entries(group, &generations)
+            });
+            let mut results = Vec::with_capacity(entries.len());
+            while results.len() < entries.len() {
+                let view_groups = groups
+                    .by_ref()
+                    .take(MAX_ENTRIES_PER_VIEW / ENTRIES_PER_GROUP);
+                self.apply_groups(view_groups, &indexers, &mut results);
+            }
+            results
+        });
+        // A pipeline leaves these to the next batch or to maintenance, so that it has no serial tail.
+        if !is_pipelined {
+            self.remove_unreachable_rows();
+        }
+        results
+    }
+
+    fn list_generation_specs(&self) -> Vec<GenerationSpec> {
+        let view = self.published_view.load();
+        view.generations
+            .iter()
+            .map(|generation| generation.metadata.spec.clone())
+            .collect()
+    }
+
+    /// Applies `groups` and publishes one view. Only the calling thread changes the rows, so the
+    /// pipeline does not affect the result.
+    fn apply_groups<'scope>(
+        &'scope self,
+        groups: impl Iterator<Item = Vec<DecodedEntry>>,
+        indexers: &[Worker<'scope>; INDEXER_COUNT],
+        results: &mut Vec<Bytes>,
+    ) {
+        indexers[INDEXER_COUNT - 1].submit_task(|| self.remove_unreachable_rows());
+        let mut state = self.state.write();
+        for (mut group, indexer) in groups.zip(indexers.iter().cycle()) {
+            results.extend(
+                group
+                    .iter_mut()
+                    .map(|entry| self.apply_entry(&mut state, entry)),
+            );
+            let appends = std::mem::take(&mut state.index_appends);
+            indexer.submit_task(|| {
+                appends.apply_to_indexes();
+                drop(group);
+            });
+        }
+        let State { id_map, view, .. } = &mut *state;
+        id_map.continue_cleanup(&view.items);
+        for indexer in indexers {
+            indexer.submit_task(|| ()).wait_for_value();
+        }
+        self.publish_and_retire_view(&mut state);
+        RwLockWriteGuard::unlock_fair(state);
+    }
+
+    fn remove_unreachable_rows(&self) {
+        let mut queue = self.removal_queue.lock();
+        queue.remove_unreachable_rows(&self.published_view.load());
+    }
+
+    fn apply_entry(&self, state: &mut State, entry: &mut DecodedEntry) -> Bytes {
+        let result = state.apply_entry(entry);
+        self.record_digest_if_due(&state.view);
+        result
+    }
+
+    fn publish_and_retire_view(&self, state: &mut State) {
+        let mut queue = self.removal_queue.lock();
+        let replaced_view = self.publish_view(state);
+        queue.retire_view(&replaced_view, std::mem::take(&mut state.index_removals));
+        if replaced_view.get_row_bytes() >= state.view.get_row_bytes() + MIN_DEFERRED_DROP_BYTES {
+            rayon::spawn(|| drop(replaced_view));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The counters and digests of a shard.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use super::Shard;
+use crate::view::View;
+
+/// A digest is kept at each log index that is a multiple of this, so that replicas at different
+/// positions have indexes in common.
+const DIGEST_INTERVAL: u64 = 256;
+const DIGEST_HISTORY_LENGTH: usize = 32;
+/// Approximate CPU time to link one row into a graph.
+const LINK_DURATION: Duration = Duration::from_micros(100);
+/// The dimension above which the time to link a row grows in proportion.
+const LINK_REFERENCE_DIMENSION: f64 = 128.0;
+
+/// Counters of a [`Shard`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShardStatistics {
+    /// Log index of the last applied entry.
+    pub applied_index: u64,
+    /// Live items.
+    pub item_count: u64,
+    /// Tenant records.
+    pub tenant_count: u64,
+    /// Vectors that wait to be linked into a graph.
+    pub unlinked_count: u64,
+    /// The lowest recall that calibration measured, if any index is calibrated.
+    pub measured_recall: Option<f32>,
+    /// Size of the item and vector rows, including dead ones.
+    pub row_bytes: u64,
+    /// Approximate size of the indexes in memory.
+    pub index_bytes: u64,
+}
+
+impl Shard {
+    /// Returns the counters, in time proportional to the number of tenants.
+    pub fn get_statistics(&self) -> ShardStatistics {
+        let view = self.published_view.load();
+        let mut statistics = ShardStatistics {
+            applied_index: view.applied_index,
+            item_count: view.items.live.row_count as u64,
+            tenant_count: view.tenants.len() as u64,
+            row_bytes: view.get_row_bytes() as u64,
+            index_bytes: view.payload_indexes.get_memory_bytes(),
+            ..ShardStatistics::default()
+        };
+        for generation in &view.generations {
+            let index = generation.index.get_statistics();
+            statistics.unlinked_count += index.unlinked_count;
+            let recalls = [statistics.measured_recall, index.measured_recall];
+            statistics.measured_recall = recalls.into_iter().flatten().reduce(f32::min);
+            statistics.index_bytes += index.memory_bytes;
+        }
+        statistics
+    }
+
+    /// Estimates the CPU time to repeat the linking and payload indexing that no snapshot holds. It
+    /// takes constant time and no lock.
+    pub fn estimate_unsaved_link_duration(&self) -> Duration {
+        let view = self.published_view.load();
+        let durations = view.generations.iter().map(|generation| {
+            let cost_factor =
+                (f64::from(generation.metadata.spec.dimension) / LINK_REFERENCE_DIMENSION).max(1.0);
+            LINK_DURATION.mul_f64(generation.index.get_unsaved_link_count() as f64 * cost_factor)
+        });
+        view.payload_indexes.estimate_unsaved_duration() + durations.sum()
+    }
+
+    /// Returns [`ShardStatistics::unlinked_count`] in constant time.
+    pub fn get_unlinked_count(&self) -> u64 {
+        let view = self.published_view.load();
+        view.generations
+            .iter()
+            .map(|generation| generation.index.get_unlinked_count())
+            .sum()
+    }
+
+    /// Returns the unlinked vectors plus the dead index slots that are overdue, in constant time.
+    pub fn get_index_backlog_count(&self) -> u64 {
+        let view = self.published_view.load();
+        let generations = view.generations.iter();
+        generations
+            .map(|generation| generation.index.get_backlog_count())
+            .sum()
+    }
+
+    /// Returns the dimension of each generation.
+    pub fn list_dimensions(&self) -> Vec<u32> {
+        let generations = &self.published_view.load().generations;
+        Vec::from_iter(
+            generations
+                .iter()
+                .map(|generation| generation.metadata.spec.dimension),
+        )
+    }
+
+    /// Returns the log index of the last applied entry.
+    pub fn get_applied_index(&self) -> u64 {
+        self.published_view.load().applied_index
+    }
+
+    /// Returns the number of clients that have deduplication records.
+    pub fn get_client_count(&self) -> u64 {
+        self.client_count.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns recent log indexes in ascending order, ending with the last applied one, each with
+    /// the digest of the rows that were live there. Replicas that differ at an index have diverged.
+    pub fn get_digests(&self) -> Vec<(u64, u64)> {
+        let view = self.published_view.load();
+        let mut digests = Vec::from(self.digests.lock().clone());
+        digests.retain(|&(log_index, _)| log_index < view.applied_index);
+        digests.push((view.applied_index, view.compute_digest()));
+        digests
+    }
+
+    pub(super) fn record_digest_if_due(&self, view: &View) {
+        if !view.applied_index.is_multiple_of(DIGEST_INTERVAL) {
+            return;
+        }
+        let mut digests = self.digests.lock();
+        if digests.len() == DIGEST_HISTORY_LENGTH {
+            digests.pop_front();
+        }
+        digests.push_back((view.applied_index, view.compute_digest()));
+    }
+}
