@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::SLOTS_PER_BLOCK;
+use crate::kernels::Kernel;
 
 const WORD_COUNT: usize = (SLOTS_PER_BLOCK / u64::BITS) as usize;
 /// The bits of a word are listed in groups, so that few branches depend on their number.
@@ -44,6 +45,14 @@ impl BlockBitmap {
 
     /// Appends `base` plus each offset to `output`, in ascending order.
     pub fn append_offsets(&self, base: u32, output: &mut Vec<u32>) {
+        Kernel::get_fastest().run_vectorized(
+            #[inline(always)]
+            || self.append_offsets_inlined(base, output),
+        );
+    }
+
+    #[inline(always)]
+    fn append_offsets_inlined(&self, base: u32, output: &mut Vec<u32>) {
         let (mut word_indexes, mut word_count) = ([0u16; WORD_COUNT], 0);
         for (index, &word) in (0..).zip(&self.0) {
             word_indexes[word_count % WORD_COUNT] = index;
@@ -55,13 +64,15 @@ impl BlockBitmap {
                 output.extend(&buffer[..std::mem::take(&mut count)]);
             }
             let (mut word, first) = (self.0[usize::from(index)], base + 64 * u32::from(index));
-            while word != 0 {
+            let end = count + word.count_ones() as usize;
+            while count < end {
                 for value in &mut buffer[count..][..GROUP_BIT_COUNT] {
                     *value = first + word.trailing_zeros();
-                    count += usize::from(word != 0);
                     word &= word.wrapping_sub(1);
                 }
+                count += GROUP_BIT_COUNT;
             }
+            count = end;
         }
         output.extend(&buffer[..count]);
     }

@@ -34,6 +34,9 @@ pub trait SlotFilter {
     /// Returns `None` if only [`SearchFilter::matches_row`] can decide.
     fn test_slot(&self, slot: u32) -> Option<bool>;
 
+    /// Starts loading what [`Self::test_slot`] reads.
+    fn prefetch_slot(&self, _slot: u32) {}
+
     /// Estimates the number of slots for which [`Self::test_slot`] is not false.
     fn estimate_candidate_count(&self) -> f32;
 

@@ -204,6 +204,8 @@ impl<R: RowSource> TableSearch<'_, R> {
                     &Vec::from_iter(search.iter_slots().take(rank + self.k / 2)),
                 );
             }
+            self.filter
+                .prefetch_tests(search.iter_slots().take(rank + rank / 2));
             let width = search.get_width();
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
             rank = match measure_rank(indexes, self.k) {

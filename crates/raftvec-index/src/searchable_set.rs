@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::column::Column;
+use crate::kernels::prefetch_line;
 
 /// The words in one element of the column.
 const GROUP_WORD_COUNT: usize = 8;
@@ -42,6 +43,9 @@ impl SearchableSet {
     pub fn intersect_words(&self, first_slot: u32, words: &mut [u64]) {
         let group_indexes = first_slot / GROUP_SLOT_COUNT..self.0.get_reserved_count();
         let groups = self.0.get_view();
+        for index in group_indexes.clone().take(words.len() / GROUP_WORD_COUNT) {
+            prefetch_line(groups.get(index).as_ptr().cast());
+        }
         for (index, words) in group_indexes.zip(words.as_chunks_mut::<GROUP_WORD_COUNT>().0) {
             for (word, mask) in words.iter_mut().zip(&groups.get(index)[..GROUP_WORD_COUNT]) {
                 *word &= mask.load(Ordering::Acquire);

@@ -12,6 +12,10 @@ use crate::{BlockBitmap, RowFilter, RowSource, SLOTS_PER_BLOCK, SlotBlock, SlotF
 const SELECTION_COST: f32 = 0.01;
 /// Cost of scanning one row at a scattered address.
 const CANDIDATE_COST: f32 = 1.25;
+/// Enough slots to amortize the start of a scan's prefetching.
+const MIN_LIST_LENGTH: usize = 1024;
+
+type SlotConsumer<'a> = &'a mut dyn FnMut(&[u32]);
 
 /// An estimate for [`TableFilter::scan_candidates`].
 #[derive(Clone, Copy)]
@@ -26,8 +30,8 @@ pub(crate) struct TableFilter<'a, R> {
     rows: &'a R,
     filter: Option<RowFilter<'a>>,
     slot_filter: Option<Box<dyn SlotFilter + 'a>>,
-    /// The number of blocks that `slot_filter` covers.
-    block_count: usize,
+    /// The number of slots that `slot_filter` covers.
+    pub slot_count: u32,
     /// A slot that is reused after `slot_filter` was created normally gets a row that `rows` lacks.
     /// Only a migration can give it a live row, which `slot_filter` would mistake for the old one.
     is_migrating: bool,
@@ -43,10 +47,10 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         is_migrating: bool,
     ) -> Self {
         let blocks = filter.map_or_else(Vec::new, |_| SlotBlock::split_table(table));
-        let block_count = blocks.len();
+        let slot_count = blocks.last().map_or(0, |block| block.get_slots().end);
         let slot_filter = filter.and_then(|filter| filter.bind_table(blocks));
         Self {
-            block_count,
+            slot_count,
             candidate_scan: slot_filter
                 .as_deref()
                 .and_then(|filter| estimate_candidate_scan(table, filter)),
@@ -83,17 +87,9 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
     /// Scans the slots that may be accepted, if the filter has payload indexes.
     pub fn scan_candidates(&self, k: usize, scan: Scan) -> Option<Collector> {
         let filter = self.slot_filter.as_ref()?;
-        let (mut bitmap, mut slots) = (BlockBitmap::EMPTY, Vec::new());
-        for (block_index, first_slot) in
-            (0..self.block_count).zip((0..).step_by(SLOTS_PER_BLOCK as usize))
-        {
-            filter.select_indexed_slots(block_index, &mut bitmap);
-            scan.source
-                .searchable
-                .intersect_words(first_slot, &mut bitmap.0);
-            bitmap.append_offsets(first_slot, &mut slots);
-        }
-        let (mut collector, _) = self.scan_likely_matches(k, scan, &slots);
+        let (mut collector, _) = self.scan_likely_matches(k, scan, |consume| {
+            self.visit_indexed_slots(&**filter, consume);
+        });
         // These have slow tests, which only those nearer than the results so far need.
         let mut unindexed_slots = filter.list_unindexed_slots();
         unindexed_slots.retain(|&slot| scan.source.get_state(slot).is_searchable());
@@ -101,32 +97,67 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         Some(collector)
     }
 
-    /// Scans `slots`, most of which are expected to be accepted. Also returns the nearest of them.
+    /// Passes the searchable slots that the indexes select to `consume`, in lists that fit the cache.
+    fn visit_indexed_slots(&self, filter: &dyn SlotFilter, consume: SlotConsumer) {
+        let (mut bitmap, mut slots) = (BlockBitmap::EMPTY, Vec::with_capacity(2 * MIN_LIST_LENGTH));
+        for (block_index, first_slot) in (0..self.slot_count)
+            .step_by(SLOTS_PER_BLOCK as usize)
+            .enumerate()
+        {
+            if slots.len() >= MIN_LIST_LENGTH {
+                consume(&slots);
+                slots.clear();
+            }
+            filter.select_indexed_slots(block_index, &mut bitmap);
+            self.table
+                .slots
+                .searchable
+                .intersect_words(first_slot, &mut bitmap.0);
+            bitmap.append_offsets(first_slot, &mut slots);
+        }
+        consume(&slots);
+    }
+
+    /// Scans the slots that `visit_slots` passes on, most of which are expected to be accepted. Also
+    /// returns the nearest of them.
     pub fn scan_likely_matches(
         &self,
         k: usize,
         scan: Scan,
-        slots: &[u32],
+        visit_slots: impl Fn(SlotConsumer),
     ) -> (Collector, Vec<u32>) {
         let (source, mut shortlist) = (scan.source, Shortlist::new(k));
-        source.estimate_near_distances(scan.query, slots, f32::INFINITY, |slots, estimates| {
-            shortlist.offer_slots(slots, estimates);
-            shortlist.cutoff
+        visit_slots(&mut |slots| {
+            source.estimate_near_distances(
+                scan.query,
+                slots,
+                shortlist.cutoff,
+                |slots, estimates| {
+                    shortlist.offer_slots(slots, estimates);
+                    shortlist.cutoff
+                },
+            );
         });
-        let (mut nearest_slots, cutoff) = shortlist.into_slots();
-        // This overlaps the cache misses in the payload indexes.
-        self.remove_excluded_slots(&mut nearest_slots);
+        let (nearest_slots, cutoff) = shortlist.into_slots();
+        self.prefetch_tests(nearest_slots.iter().copied());
         self.prefetch_slots(source, &nearest_slots);
         let mut collector = Collector::new(k);
         collector.scan_list(scan, &nearest_slots);
         if collector.get_threshold() > cutoff {
             collector = Collector::new(k);
-            collector.scan_list(scan, slots);
+            visit_slots(&mut |slots| collector.scan_list(scan, slots));
         }
         (collector, nearest_slots)
     }
 
-    /// Prefetches what testing and collecting `slots` reads.
+    /// Prefetches what testing `slots` reads from the payload indexes.
+    pub fn prefetch_tests(&self, slots: impl Iterator<Item = u32>) {
+        if let Some(filter) = &self.slot_filter {
+            slots.for_each(|slot| filter.prefetch_slot(slot));
+        }
+    }
+
+    /// Prefetches the rest of what testing and collecting `slots` reads.
     pub fn prefetch_slots(&self, source: &Slots, slots: &[u32]) {
         slots.iter().for_each(|&slot| source.prefetch_row(slot));
         source.prefetch_records(slots);

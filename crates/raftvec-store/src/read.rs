@@ -1,6 +1,6 @@
 //! Evaluates reads on one view.
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
@@ -22,6 +22,7 @@ const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 const ELEMENT_FRAMING_BYTES: usize = 16;
 /// Size at which a scroll page ends before its limit.
 const SCROLL_PAGE_BYTES: usize = 8 << 20;
+const PAYLOAD_BUFFER_BYTES: usize = 4 << 10;
 
 /// Stops a response from growing past the message size limit.
 #[derive(Default)]
@@ -54,25 +55,20 @@ impl View {
         let generation = &self.generations[generation_index];
         let values = decode_vector(vector, generation.metadata.spec.metric());
 
-        let mut size = ResponseSize::default();
         let neighbors = self.find_neighbors(&tenant, generation, &values, query)?;
         generation.prefetch_items(&self.items, neighbors.iter().map(|neighbor| neighbor.row));
-        let hits = neighbors
-            .into_iter()
-            .filter_map(|Neighbor { row, score }| {
-                Some((generation.find_item(&self.items, row)?, score))
-            })
-            .map(|(location, score)| {
-                let item = size.add_element(self.project_item(location, query.projection))?;
-                Ok(Hit {
-                    item: Some(item),
-                    score,
-                })
-            });
+        let find_item =
+            |&Neighbor { row, score }| Some((generation.find_item(&self.items, row)?, score));
+        let (locations, scores): (Vec<_>, Vec<_>) = neighbors.iter().filter_map(find_item).unzip();
+        let items = self.project_items(&locations, query.projection)?;
+        let hits = std::iter::zip(items, scores).map(|(item, score)| Hit {
+            item: Some(item),
+            score,
+        });
         Ok(QueryResult {
             generation: vector.generation.clone(),
             metric: generation.metadata.spec.metric,
-            hits: hits.collect::<Result<_>>()?,
+            hits: hits.collect(),
         })
     }
 
@@ -81,12 +77,8 @@ impl View {
         locations: &[Location],
         projection: Option<Projection>,
     ) -> Result<ItemPage> {
-        let mut size = ResponseSize::default();
-        let items = locations
-            .iter()
-            .map(|&location| size.add_element(self.project_item(location, projection)));
         Ok(ItemPage {
-            items: items.collect::<Result<_>>()?,
+            items: self.project_items(locations, projection)?,
             next_id: None,
         })
     }
@@ -100,13 +92,17 @@ impl View {
         let filter = self.create_item_filter(&tenant, scroll.filter.as_ref())?;
         let mut page = ItemPage::default();
         let mut size = ResponseSize::default();
+        let mut buffer = BytesMut::new();
         for location in filter.iter_matches_from(start_id, scroll.limit as usize) {
             if page.items.len() == scroll.limit as usize || size.bytes >= SCROLL_PAGE_BYTES {
                 page.next_id = Some(self.items.get_key(location).id.to_message());
                 break;
             }
-            page.items
-                .push(size.add_element(self.project_item(location, scroll.projection))?);
+            page.items.push(size.add_element(self.project_item(
+                location,
+                scroll.projection,
+                &mut buffer,
+            ))?);
         }
         Ok(page)
     }
@@ -122,7 +118,7 @@ impl View {
             .count() as u64)
     }
 
-    /// Returns whether a query that has a filter takes about a millisecond at most.
+    /// Returns whether the filter of a query costs about a millisecond at most.
     pub fn has_bounded_cost(&self, tenant_name: &str, query: &Query) -> Result<bool> {
         let vector = require_field("query vector", query.vector.as_ref())?;
         let generation = &self.generations[self.find_generation(&vector.generation)?];
@@ -164,8 +160,27 @@ impl View {
         Ok(search_exact(metric, values, k, vectors))
     }
 
-    /// Copies an item, so that a slow client keeps no segment alive.
-    fn project_item(&self, location: Location, projection: Option<Projection>) -> Item {
+    fn project_items(
+        &self,
+        locations: &[Location],
+        projection: Option<Projection>,
+    ) -> Result<Vec<Item>> {
+        let (mut size, mut buffer) = (ResponseSize::default(), BytesMut::new());
+        let mut items = Vec::with_capacity(locations.len());
+        for &location in locations {
+            items.push(size.add_element(self.project_item(location, projection, &mut buffer))?);
+        }
+        Ok(items)
+    }
+
+    /// Copies an item, so that a slow client keeps no segment alive. Successive payloads share
+    /// allocations through `buffer`.
+    fn project_item(
+        &self,
+        location: Location,
+        projection: Option<Projection>,
+        buffer: &mut BytesMut,
+    ) -> Item {
         let projection = projection.unwrap_or_default();
         let mut item = Item {
             id: Some(self.items.get_key(location).id.to_message()),
@@ -173,7 +188,12 @@ impl View {
             ..Item::default()
         };
         if projection.payload {
-            item.payload = Bytes::copy_from_slice(self.items.get_payload(location));
+            let payload = self.items.get_payload(location);
+            if buffer.capacity() < payload.len() {
+                *buffer = BytesMut::with_capacity(payload.len().max(PAYLOAD_BUFFER_BYTES));
+            }
+            buffer.extend_from_slice(payload);
+            item.payload = buffer.split().freeze();
         }
         if projection.vectors {
             item.vectors

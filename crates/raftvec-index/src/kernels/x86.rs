@@ -9,7 +9,7 @@ use super::simd::{KEYS_PER_VECTOR, LANE_COUNT, Simd, insert_sorted};
 /// Up to this length, rewriting all keys is faster than a binary search and a move of some.
 const MAX_REWRITTEN_KEY_COUNT: usize = 192;
 
-/// Exists only if the CPU has AVX2.
+/// Exists only if the CPU has AVX2 and the bit manipulation instructions.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Avx2(());
 
@@ -22,13 +22,17 @@ pub(super) struct Avx512 {
 
 impl Avx2 {
     pub fn detect_support() -> Option<Self> {
-        is_x86_feature_detected!("avx2").then_some(Self(()))
+        let is_supported = is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("bmi1")
+            && is_x86_feature_detected!("bmi2")
+            && is_x86_feature_detected!("popcnt");
+        is_supported.then_some(Self(()))
     }
 
     /// Compiles the inlined code of `operation` for this instruction set.
     #[inline(always)]
     pub fn run_inlined<T>(self, operation: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
         fn run_with_avx2<T>(operation: impl FnOnce() -> T) -> T {
             operation()
         }

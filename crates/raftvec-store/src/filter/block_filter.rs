@@ -147,6 +147,16 @@ impl<'a> Node<'a> {
         }
     }
 
+    fn prefetch_row(&self, offset: u16) {
+        match self {
+            Self::All(operands) | Self::Any(operands) => operands
+                .iter()
+                .for_each(|operand| operand.prefetch_row(offset)),
+            Self::HasAnyCode(index, _) | Self::HasNoCode(index, _) => index.prefetch_row(offset),
+            Self::Unknown => {}
+        }
+    }
+
     fn test_operands(operands: &[Self], offset: u16, short_circuit_value: bool) -> Option<bool> {
         let mut result = Some(!short_circuit_value);
         for operand in operands {
@@ -217,6 +227,10 @@ impl<'a> BlockFilter<'a> {
             stale_offsets,
             appended_offsets,
         }
+    }
+
+    pub fn prefetch_row(&self, offset: u16) {
+        self.root.prefetch_row(offset);
     }
 
     /// The result is meaningful only for a live row.

@@ -61,22 +61,23 @@ impl PrefixBitmaps {
     pub fn toggle_rows(&self, postings: &[u16], range: Range<usize>, bitmap: &mut BlockBitmap) {
         let prefixes = [range.start, range.end].map(|length| {
             let index = find_nearest(&self.lengths, length as u32);
-            let stored_length = self.lengths[index] as usize;
-            (
-                index,
-                &postings[length.min(stored_length)..length.max(stored_length)],
-            )
-        });
-        if range.len() <= prefixes[0].1.len() + prefixes[1].1.len() + self.words_per_bitmap {
-            return bitmap.combine_offsets(&postings[range], u64::bitxor);
-        }
-        prefixes
-            .iter()
-            .for_each(|(_, difference)| prefetch_value(*difference));
-        for (index, difference) in prefixes {
             let words =
                 index.saturating_sub(1) * self.words_per_bitmap..index * self.words_per_bitmap;
-            bitmap.combine_words(&self.words[words], u64::bitxor);
+            let stored_length = self.lengths[index] as usize;
+            let difference = length.min(stored_length)..length.max(stored_length);
+            (&self.words[words], &postings[difference])
+        });
+        if range.len() <= prefixes[0].1.len() + prefixes[1].1.len() + self.words_per_bitmap {
+            prefetch_value(&postings[range.clone()]);
+            return bitmap.combine_offsets(&postings[range], u64::bitxor);
+        }
+        // These are too short for the hardware prefetcher.
+        for (words, difference) in prefixes {
+            prefetch_value(words);
+            prefetch_value(difference);
+        }
+        for (words, difference) in prefixes {
+            bitmap.combine_words(words, u64::bitxor);
             bitmap.combine_offsets(difference, u64::bitxor);
         }
     }

@@ -11,6 +11,7 @@ use raftvec_index::BlockBitmap;
 
 use super::dictionary::{CodeSet, Dictionary, to_stored_value};
 use super::prefix_bitmaps::PrefixBitmaps;
+use crate::prefetch::prefetch_element;
 use crate::rows::{Column, ParseResult, check_signature, ensure, pad_columns, take_column};
 
 /// Limit on the codes and texts of one row, which keeps the positions in a block within a `u32`.
@@ -143,6 +144,14 @@ impl ValueIndex {
         let mut is_found = false;
         self.visit_codes(offset, |code| is_found |= expected.contains(code));
         is_found
+    }
+
+    /// Starts loading what [`Self::has_any_code`] reads first.
+    pub fn prefetch_row(&self, offset: u16) {
+        match &self.row_codes {
+            RowCodes::Single(codes, _) => prefetch_element(codes, offset.into()),
+            RowCodes::Multiple { starts, .. } => prefetch_element(starts, offset.into()),
+        }
     }
 
     /// Sets `bitmap` to the rows for which [`Self::has_any_code`] holds.

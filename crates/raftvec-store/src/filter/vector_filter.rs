@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use raftvec_api::{Condition, Filter, Predicate, Result};
+use raftvec_api::{Condition, Filter, Predicate, Result, ValueTest};
 use raftvec_index::{BlockBitmap, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
 
 use super::block::{Block, Space};
@@ -13,10 +13,10 @@ use crate::generation::Generation;
 use crate::tenant::Tenant;
 use crate::view::View;
 
-/// Payloads that are parsed in about half a millisecond.
-const MAX_BOUNDED_PARSED_COUNT: usize = 2_048;
-/// Vector values whose codes are scanned in about a millisecond.
-const MAX_BOUNDED_SCANNED_VALUE_COUNT: u64 = 16 << 20;
+/// About half a millisecond. The unit of cost is the parsing of one payload.
+const MAX_BOUNDED_COST: usize = 2_048;
+/// The cost of building one condition's bitmap for one block.
+const BITMAP_COST: usize = 12;
 
 pub(crate) struct VectorFilter<'a> {
     view: &'a View,
@@ -46,22 +46,19 @@ impl<'a> VectorFilter<'a> {
         }
     }
 
-    /// Returns whether a search with `filter` takes about a millisecond at most, whatever it matches.
+    /// Returns whether testing all rows with `filter` takes about a millisecond at most. The search
+    /// then has the same worst case as one without a filter.
     pub fn has_bounded_cost(
         view: &View,
         tenant: &Tenant,
         generation: &Generation,
         filter: &Filter,
     ) -> Result<bool> {
-        let value_count = tenant.item_count * u64::from(generation.metadata.spec.dimension);
-        if value_count > MAX_BOUNDED_SCANNED_VALUE_COUNT {
-            return Ok(false);
-        }
         let space = get_space(tenant, generation);
         let root = Predicate::compile(filter)?;
         Ok(
-            count_parsed_payloads(view, space, root.get_root(), tenant.item_count as usize)
-                <= MAX_BOUNDED_PARSED_COUNT,
+            estimate_cost(view, space, root.get_root(), tenant.item_count as usize)
+                <= MAX_BOUNDED_COST,
         )
     }
 }
@@ -73,23 +70,23 @@ fn get_space(tenant: &Tenant, generation: &Generation) -> Space {
     }
 }
 
-/// Estimates from earlier reads how many payloads testing all `row_count` rows would parse.
-fn count_parsed_payloads(
-    view: &View,
-    space: Space,
-    condition: &Condition,
-    row_count: usize,
-) -> usize {
-    let count_inner = |inner| count_parsed_payloads(view, space, inner, row_count);
+/// Estimates from earlier reads the cost of testing all `row_count` rows.
+fn estimate_cost(view: &View, space: Space, condition: &Condition, row_count: usize) -> usize {
+    let estimate_inner = |inner| estimate_cost(view, space, inner, row_count);
     match condition {
         Condition::And(operands) | Condition::Or(operands) => {
-            operands.iter().map(count_inner).sum()
+            operands.iter().map(estimate_inner).sum()
         }
-        Condition::Not(inner) => count_inner(inner),
+        Condition::Not(inner) => estimate_inner(inner),
         Condition::AnyValue(path, test) if is_indexable(test) => {
             let field = view.payload_indexes.find_field(space, path);
+            let block_cost = match test {
+                ValueTest::In(values) | ValueTest::NotIn(values) => BITMAP_COST + values.len(),
+                ValueTest::Range(_) => BITMAP_COST,
+            };
             field.map_or(row_count, |field| {
                 field.unindexed_count.load(Relaxed).min(row_count)
+                    + block_cost * row_count.div_ceil(SLOTS_PER_BLOCK as usize)
             })
         }
         Condition::AnyValue(..) | Condition::HasId(_) | Condition::HasVector(_) => row_count,
@@ -116,6 +113,12 @@ impl SlotFilter for TableFilter<'_> {
     fn test_slot(&self, slot: u32) -> Option<bool> {
         let block = self.0.get((slot / SLOTS_PER_BLOCK) as usize)?;
         block.test_row((slot % SLOTS_PER_BLOCK) as u16)
+    }
+
+    fn prefetch_slot(&self, slot: u32) {
+        if let Some(block) = self.0.get((slot / SLOTS_PER_BLOCK) as usize) {
+            block.prefetch_row((slot % SLOTS_PER_BLOCK) as u16);
+        }
     }
 
     fn estimate_candidate_count(&self) -> f32 {
