@@ -18,6 +18,7 @@ mod pacer;
 mod plan;
 mod progress;
 mod protocol;
+mod rate_limit;
 mod upload;
 mod window;
 

@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as FifoMutex, MutexGuard as FifoGuard, Notify};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
+use crate::rate_limit::RateLimit;
 use crate::window::{CongestionWindow, Priority};
 
 /// The shortest time from one probe of a donor to the next.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
-/// The rate limit lets requests catch up by this much, which covers the timer's resolution.
-const RATE_LIMIT_BURST: Duration = Duration::from_millis(5);
 
 pub(crate) struct Pacer {
     paths: Mutex<BTreeMap<String, Weak<PeerPath>>>,
@@ -24,13 +23,9 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     pub fn new(max_bytes_per_s: Option<NonZeroU64>) -> Self {
-        let create_limit = |bytes_per_s: NonZeroU64| RateLimit {
-            bytes_per_s: bytes_per_s.get() as f64,
-            next_start: Mutex::new(Instant::now()),
-        };
         Self {
             paths: Mutex::default(),
-            rate_limit: max_bytes_per_s.map(create_limit).map(Arc::new),
+            rate_limit: max_bytes_per_s.map(RateLimit::new).map(Arc::new),
         }
     }
 
@@ -199,26 +194,5 @@ impl Drop for Reservation {
                 .window
                 .record_delivery(self.byte_count, self.start.elapsed());
         });
-    }
-}
-
-/// The operator's limit on the sum of all paths.
-struct RateLimit {
-    bytes_per_s: f64,
-    next_start: Mutex<Instant>,
-}
-
-impl RateLimit {
-    async fn wait_for_credit(&self) {
-        let delay = *self.next_start.lock() - Instant::now();
-        if delay > RATE_LIMIT_BURST {
-            sleep(delay - RATE_LIMIT_BURST).await;
-        }
-    }
-
-    fn charge_bytes(&self, byte_count: usize) {
-        let mut next_start = self.next_start.lock();
-        *next_start = Instant::now().max(*next_start)
-            + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The receivers behind one link do not know of each other, but their probes all cross its queue.
 //! They therefore decrease their windows together and by the same factor, and increase them
-//! sublinearly, which converges to equal shares. See journal/036-transfer-pacing.md.
+//! sublinearly, which converges to equal shares. See journals 036 and 102.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ const DECREASE_FACTOR: f64 = 0.75;
 const MIN_DECREASE_FACTOR: f64 = 0.6;
 /// The window grows by this share of its size while the queue is below a third of its target.
 const IDLE_GROWTH: f64 = 0.5;
-/// Otherwise it grows by this multiple of its square root.
+/// Otherwise it grows by this multiple of its square root, times the window's `gain_factor`.
 const INCREASE_GAIN: f64 = 8.0;
 /// Shares are proportional to the square of the gain.
 const URGENT_INCREASE_GAIN: f64 = 4.0 * INCREASE_GAIN;
@@ -51,6 +51,11 @@ pub(crate) struct CongestionWindow {
     request_latency: Duration,
     /// Since the last probe.
     delivered_bytes: usize,
+    /// Of the data requests that have ended since the last probe.
+    min_request_latency: Duration,
+    /// Increases by one for each window that is delivered without congestion. Jitter can keep a
+    /// path from ever appearing idle, and the window must still recover from a spurious decrease.
+    gain_factor: f64,
     /// The round-trip times since the last probe that was not late.
     late_round_trips: Vec<Duration>,
 }
@@ -61,6 +66,8 @@ impl CongestionWindow {
         base_round_trip: Duration::ZERO,
         request_latency: Duration::ZERO,
         delivered_bytes: 0,
+        min_request_latency: Duration::MAX,
+        gain_factor: 1.0,
         late_round_trips: Vec::new(),
     };
 
@@ -76,6 +83,7 @@ impl CongestionWindow {
 
     pub fn record_delivery(&mut self, byte_count: usize, latency: Duration) {
         self.request_latency = latency;
+        self.min_request_latency = self.min_request_latency.min(latency);
         self.delivered_bytes += byte_count;
     }
 
@@ -87,7 +95,9 @@ impl CongestionWindow {
         let delivered_bytes = std::mem::take(&mut self.delivered_bytes).min(self.size_bytes);
         self.base_round_trip = self.base_round_trip.min(round_trip);
         let target = TARGET_ROUND_TRIP.max(self.base_round_trip.mul_f64(LONG_PATH_FACTOR));
-        if round_trip > target {
+        let min_request_latency = std::mem::replace(&mut self.min_request_latency, Duration::MAX);
+        // Data crosses the same queue. If it arrived in time, the probe waited behind queries.
+        if round_trip > target && min_request_latency > target.mul_f64(DECREASE_FACTOR) {
             return self.record_late_probe(round_trip, target);
         }
         self.late_round_trips.clear();
@@ -96,10 +106,14 @@ impl CongestionWindow {
         let growth = match demand {
             None => 0.0,
             Some(_) if is_idle => IDLE_GROWTH,
-            Some(Priority::Normal) => INCREASE_GAIN / size.sqrt(),
-            Some(Priority::Urgent) => URGENT_INCREASE_GAIN / size.sqrt(),
+            Some(Priority::Normal) => self.gain_factor * INCREASE_GAIN / size.sqrt(),
+            Some(Priority::Urgent) => self.gain_factor * URGENT_INCREASE_GAIN / size.sqrt(),
         };
-        self.scale_size(1.0 + growth * delivered_bytes as f64 / size);
+        let delivered_share = delivered_bytes as f64 / size;
+        self.scale_size(1.0 + growth.min(IDLE_GROWTH) * delivered_share);
+        if growth < IDLE_GROWTH && !is_idle {
+            self.gain_factor += delivered_share;
+        }
     }
 
     fn record_late_probe(&mut self, round_trip: Duration, target: Duration) {
@@ -108,6 +122,7 @@ impl CongestionWindow {
         let ([.., recent], []) = late.as_chunks::<LATE_PROBES_PER_DECREASE>() else {
             return;
         };
+        self.gain_factor = self.gain_factor.midpoint(1.0);
         let find_lowest =
             |times: &[Duration]| times.iter().copied().fold(round_trip, Duration::min);
         let lowest = find_lowest(recent);

@@ -88,12 +88,7 @@ async fn fetch_fails_without_donors_and_resumes_when_they_return() {
     );
 
     fixture.network.unblock_links();
-    fixture.fetch_snapshot(0).await.unwrap();
-    fixture.receiver.assert_has_all_files(&expected);
-    assert_eq!(
-        fixture.progress.get_report().transferred_bytes,
-        expected.get_total_bytes()
-    );
+    fixture.assert_fetch_resumes(&expected).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -196,7 +191,11 @@ fn transfer_over_failing_links_completes_and_is_deterministic() {
 async fn mutated_requests_neither_panic_nor_quarantine_a_file() {
     let fixture = Fixture::new();
     let node = &fixture.donors[0];
-    let manifest = save_snapshot(&node.storage.repository, 1, &[FileSpec::required(1, 100)]);
+    let manifest = save_snapshot(
+        &node.storage.repository,
+        1,
+        &[FileSpec::new_required(1, 100)],
+    );
     let (no_lease, read_block_variant) = (None::<u128>, 2_u8);
     let encode_request = |block_index: u64| {
         let file = get_file(&manifest, 0);

@@ -54,9 +54,9 @@ async fn only_missing_files_are_transferred() {
 async fn thousands_of_files_including_empty_and_repeated_ones_are_fetched() {
     let fixture = Fixture::new();
     let mut specs: Vec<_> = (0..2000)
-        .map(|seed| FileSpec::required(seed, seed as usize))
+        .map(|seed| FileSpec::new_required(seed, seed as usize))
         .collect();
-    specs.extend([specs[9], FileSpec::derived(9, 9)]);
+    specs.extend([specs[9], FileSpec::new_derived(9, 9)]);
     let expected = save_snapshot(&fixture.donors[1].storage.repository, 3, &specs);
     fixture.fetch_snapshot(3).await.unwrap();
 
@@ -72,7 +72,7 @@ async fn outstanding_requests_are_concurrent_and_bounded() {
     let fixture = Fixture::new();
     let donor = &fixture.donors[0];
     let specs: Vec<_> = (0..30)
-        .map(|seed| FileSpec::required(seed, 2 * BLOCK_BYTES))
+        .map(|seed| FileSpec::new_required(seed, 2 * BLOCK_BYTES))
         .collect();
     save_snapshot(&donor.storage.repository, 1, &specs);
     fixture.fetch_snapshot(1).await.unwrap();

@@ -32,7 +32,7 @@ pub struct FileSpec {
 }
 
 impl FileSpec {
-    pub const fn required(seed: u64, length: usize) -> Self {
+    pub const fn new_required(seed: u64, length: usize) -> Self {
         Self {
             seed,
             length,
@@ -40,7 +40,7 @@ impl FileSpec {
         }
     }
 
-    pub const fn derived(seed: u64, length: usize) -> Self {
+    pub const fn new_derived(seed: u64, length: usize) -> Self {
         Self {
             seed,
             length,
@@ -57,10 +57,10 @@ pub const ROW_FILE: usize = 2;
 /// Describes an index file and a tail file that depend on `variant`, and row files that do not.
 pub fn describe_shard(variant: u64) -> Vec<FileSpec> {
     let mut files = vec![
-        FileSpec::derived(1000 + variant, 8 * BLOCK_BYTES + 5),
-        FileSpec::required(2000 + variant, 10_000),
+        FileSpec::new_derived(1000 + variant, 8 * BLOCK_BYTES + 5),
+        FileSpec::new_required(2000 + variant, 10_000),
     ];
-    files.extend((0..6).map(|seed| FileSpec::required(seed, 3 * BLOCK_BYTES)));
+    files.extend((0..6).map(|seed| FileSpec::new_required(seed, 3 * BLOCK_BYTES)));
     files
 }
 
@@ -285,6 +285,16 @@ impl Fixture {
                 &self.progress,
             )
             .await
+    }
+
+    /// Completes an interrupted download, and asserts that no block was stored twice.
+    pub async fn assert_fetch_resumes(&self, expected: &Manifest) {
+        self.fetch_snapshot(0).await.unwrap();
+        self.receiver.assert_has_all_files(expected);
+        assert_eq!(
+            self.progress.get_report().transferred_bytes,
+            expected.get_total_bytes()
+        );
     }
 
     pub async fn fetch_files(&self, files: &[FileRef]) -> Result<(), TransferError> {

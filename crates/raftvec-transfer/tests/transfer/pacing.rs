@@ -23,6 +23,8 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 const CONVERGENCE_TIME: Duration = Duration::from_secs(1);
 /// A receiver backs off for this long before it attributes a delay to distance.
 const LONG_PATH_DETECTION_TIME: Duration = Duration::from_secs(2);
+/// In every second, for how long a node with jitter is overloaded.
+const BUSY_PERIOD_MS: u32 = 200;
 const FILE_BYTES: usize = 4 * BLOCK_BYTES;
 
 #[derive(Clone, Copy)]
@@ -31,6 +33,8 @@ struct Conditions {
     round_trip: Duration,
     /// The share of the calls that a busy CPU delays by 30 ms.
     stall_probability: f64,
+    /// Each call takes up to this much longer, and [`BUSY_PERIOD_MS`] adds twice this.
+    jitter: Duration,
     donor_executor: BlockingExecutor,
     file_count: usize,
 }
@@ -39,6 +43,7 @@ const GIGABIT: Conditions = Conditions {
     link_bytes_per_s: 125e6,
     round_trip: Duration::ZERO,
     stall_probability: 0.0,
+    jitter: Duration::ZERO,
     donor_executor: BlockingExecutor::Inline,
     file_count: 3,
 };
@@ -47,6 +52,7 @@ const GIGABIT: Conditions = Conditions {
 struct SharedLink {
     conditions: Conditions,
     donor: Donor,
+    start_time: Instant,
     busy_until: Mutex<Instant>,
     queueing_delays: Mutex<Vec<Duration>>,
     random: Mutex<Xoshiro256PlusPlus>,
@@ -71,13 +77,14 @@ impl SharedLink {
     fn new(conditions: Conditions) -> Arc<Self> {
         let repository = Storage::open(SimulatedFileSystem::new(0)).repository;
         let specs =
-            (0..conditions.file_count as u64).map(|seed| FileSpec::required(seed, FILE_BYTES));
+            (0..conditions.file_count as u64).map(|seed| FileSpec::new_required(seed, FILE_BYTES));
         save_snapshot(&repository, 1, &Vec::from_iter(specs));
         let donor = Donor::new(conditions.donor_executor);
         donor.add_repository(repository);
         Arc::new(Self {
             conditions,
             donor,
+            start_time: Instant::now(),
             busy_until: Mutex::new(Instant::now()),
             queueing_delays: Mutex::default(),
             random: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(1)),
@@ -93,7 +100,19 @@ impl SharedLink {
             .random
             .lock()
             .random_bool(self.conditions.stall_probability);
-        *busy_until + self.conditions.round_trip + 30 * MILLISECOND * u32::from(is_stalled)
+        *busy_until
+            + self.conditions.round_trip
+            + 30 * MILLISECOND * u32::from(is_stalled)
+            + self.sample_jitter()
+    }
+
+    fn sample_jitter(&self) -> Duration {
+        let jitter = self.conditions.jitter;
+        if jitter.is_zero() {
+            return jitter;
+        }
+        let is_busy = self.start_time.elapsed().subsec_millis() >= 1000 - BUSY_PERIOD_MS;
+        jitter.mul_f64(self.random.lock().random()) + 2 * jitter * u32::from(is_busy)
     }
 
     fn create_fetcher(self: &Arc<Self>) -> Fetcher {
@@ -219,6 +238,24 @@ async fn disk_cpu_and_propagation_delays_are_not_taken_for_queueing() {
         );
         assert!(utilization > 0.75);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jitter_and_busy_periods_leave_a_fast_link_utilized() {
+    let link = SharedLink::new(Conditions {
+        round_trip: 3 * MILLISECOND,
+        jitter: 8 * MILLISECOND,
+        stall_probability: 0.02,
+        file_count: 64,
+        ..GIGABIT
+    });
+    let utilization = link.compute_utilization(1, measure_fetch(link.create_fetcher(), 2).await);
+    println!(
+        "jitter utilization={utilization:.3} delay_p99={:?}",
+        link.get_queueing_delay_p99()
+    );
+    assert!(utilization > 0.7);
+    assert!(link.get_queueing_delay_p99() < 25 * MILLISECOND);
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,12 +27,7 @@ async fn cancelled_fetch_stops_and_the_next_one_resumes() {
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!(get_activity(), expected_activity);
 
-    fixture.fetch_snapshot(0).await.unwrap();
-    fixture.receiver.assert_has_all_files(&expected);
-    assert_eq!(
-        fixture.progress.get_report().transferred_bytes,
-        expected.get_total_bytes()
-    );
+    fixture.assert_fetch_resumes(&expected).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +73,7 @@ async fn receiver_crash_and_donor_death_move_less_than_twice_the_snapshot() {
 async fn repeated_power_losses_move_less_than_twice_the_snapshot() {
     let mut fixture = Fixture::new();
     let specs: Vec<_> = (0..4)
-        .map(|seed| FileSpec::required(seed, 20 * BLOCK_BYTES))
+        .map(|seed| FileSpec::new_required(seed, 20 * BLOCK_BYTES))
         .collect();
     let expected = save_snapshot(&fixture.donors[0].storage.repository, 1, &specs);
     for percent in [30, 60, 90] {
@@ -151,17 +146,17 @@ async fn fetch_repairs_undetected_damage_in_local_files() {
 /// Returns a fixture with small snapshots, the receiver's old manifest and the donors' new one.
 fn create_small_fixture() -> (Fixture, Manifest, Manifest) {
     let fixture = Fixture::new();
-    let shared = FileSpec::required(1, 3000);
+    let shared = FileSpec::new_required(1, 3000);
     let old = save_snapshot(
         &fixture.receiver.repository,
         1,
-        &[shared, FileSpec::required(2, 900)],
+        &[shared, FileSpec::new_required(2, 900)],
     );
     let specs = [
         shared,
-        FileSpec::required(3, BLOCK_BYTES + 700),
-        FileSpec::required(4, 0),
-        FileSpec::derived(5, 2000),
+        FileSpec::new_required(3, BLOCK_BYTES + 700),
+        FileSpec::new_required(4, 0),
+        FileSpec::new_derived(5, 2000),
     ];
     let [new, _] = fixture
         .donors
