@@ -19,7 +19,7 @@ pub struct ReplicationConfig {
     /// It must be less than `election_timeout`.
     pub heartbeat_interval: Duration,
     /// A leader's lease is twice this value. A follower campaigns when the leader has been silent
-    /// for 1.5 times this value, or for up to 12 times this value after repeated timeouts.
+    /// for this long, or for up to 12 times this value after repeated timeouts.
     pub election_timeout: Duration,
     /// Limit of the estimated replay and relinking time of a restart. A replica saves a snapshot
     /// before it reaches the limit, unless that would exceed its budget of disk writes.

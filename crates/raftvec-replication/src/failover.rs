@@ -2,7 +2,7 @@
 //!
 //! Each follower keeps a request open on the leader. When the leader's process exits, the
 //! connection is reset, and the followers release their leases and campaign one after the other.
-//! They do the same when [`crate::failure_detector`] finds the leader silent. A false alarm is
+//! They do the same when [`crate::failure_detector`] finds the leader silent. A false positive is
 //! harmless, because a pre-vote needs a majority that has released its leases.
 
 use std::convert::Infallible;
@@ -53,7 +53,7 @@ impl Instance {
             .raft
             .handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None))
             .await;
-        self.campaign_in_turn(Some(vote), Some(leader)).await;
+        self.campaign_staggered(Some(vote), Some(leader)).await;
         sleep(self.group.host.config.get_request_timeout()).await;
     }
 
@@ -80,14 +80,14 @@ impl Instance {
     /// Elects the first leader of a new or completely restarted group.
     pub async fn campaign_after_start(&self) {
         if self.group.get_leader().is_none() {
-            self.campaign_in_turn(self.initial_vote, None).await;
+            self.campaign_staggered(self.initial_vote, None).await;
         }
     }
 
     /// Sends pre-votes in this voter's time slots while the local vote is `initial_vote`, or its
     /// own candidacy. Voters that detect the failure at different times can still split the vote.
     /// That aligns their clocks, so the next slots differ again.
-    async fn campaign_in_turn(&self, initial_vote: Option<Vote>, stopped_leader: Option<NodeId>) {
+    async fn campaign_staggered(&self, initial_vote: Option<Vote>, stopped_leader: Option<NodeId>) {
         let mut candidates = self.list_voters();
         candidates.retain(|&voter| Some(voter) != stopped_leader);
         let Some(rank) = self.get_rank(&candidates) else {

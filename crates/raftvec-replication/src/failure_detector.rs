@@ -12,11 +12,12 @@ use crate::ReplicationConfig;
 
 /// Each expiry in this window, except the first, doubles the timeout.
 const BACKOFF_WINDOW: Duration = Duration::from_secs(30);
-const MAX_DOUBLING_COUNT: usize = 3;
+const MAX_TIMEOUT_FACTOR: u32 = 12;
 
 pub(crate) struct FailureDetector {
     base_timeout: Duration,
-    heartbeat_interval: Duration,
+    /// The time in which a process that was paused reads its queued requests.
+    drain_duration: Duration,
     state: Mutex<State>,
 }
 
@@ -44,8 +45,8 @@ impl Drop for ContactGuard<'_> {
 impl FailureDetector {
     pub fn new(config: &ReplicationConfig) -> Self {
         Self {
-            base_timeout: config.election_timeout * 3 / 2,
-            heartbeat_interval: config.heartbeat_interval,
+            base_timeout: config.election_timeout,
+            drain_duration: config.heartbeat_interval / 4,
             state: Mutex::default(),
         }
     }
@@ -71,9 +72,8 @@ impl FailureDetector {
     pub async fn wait_for_silence(&self) {
         loop {
             let remaining_time = self.get_remaining_time(&mut self.state.lock());
-            sleep(remaining_time.saturating_sub(self.heartbeat_interval)).await;
-            // If this process was paused, the second sleep lets it read the queued requests.
-            sleep(self.heartbeat_interval).await;
+            sleep(remaining_time.saturating_sub(self.drain_duration)).await;
+            sleep(self.drain_duration).await;
             let mut state = self.state.lock();
             if state.open_request_count == 0 && self.get_remaining_time(&mut state).is_zero() {
                 if !std::mem::replace(&mut state.is_leader_suspected, true) {
@@ -88,8 +88,9 @@ impl FailureDetector {
         state
             .expiry_times
             .retain(|time| time.elapsed() < BACKOFF_WINDOW);
-        let doubling_count = state.expiry_times.len().saturating_sub(1);
-        let timeout = self.base_timeout * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
+        let doubling_count = state.expiry_times.len().saturating_sub(1) as u32;
+        let factor = 2_u32.saturating_pow(doubling_count).min(MAX_TIMEOUT_FACTOR);
+        let timeout = self.base_timeout * factor;
         state.last_contact_time.map_or(Duration::ZERO, |time| {
             timeout.saturating_sub(time.elapsed())
         })

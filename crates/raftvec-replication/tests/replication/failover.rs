@@ -28,11 +28,11 @@ async fn silence_timeout_grows_after_repeated_failovers_and_then_resets() {
     for _ in 0..7 {
         durations.push(measure_silent_failover(&mut cluster).await);
     }
-    assert!(durations[0] < Duration::from_millis(800), "{durations:?}");
+    assert!(durations[0] < Duration::from_millis(550), "{durations:?}");
     assert!(
         durations.iter().any(|duration| duration.as_secs() >= 2),
         "{durations:?}"
     );
     sleep(Duration::from_secs(30)).await;
-    assert!(measure_silent_failover(&mut cluster).await < Duration::from_millis(800));
+    assert!(measure_silent_failover(&mut cluster).await < Duration::from_millis(550));
 }
