@@ -81,6 +81,8 @@ pub struct OutageFigures {
     query_p99_until_serving_ms: f64,
     write_p99_ms: f64,
     failed_query_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_query_error: Option<String>,
     /// The queries of each shard that lost its majority.
     queries_without_majority: Vec<LatencySummary>,
 }
@@ -113,6 +115,9 @@ impl OutageFigures {
                     .map(|shard| shard.queries_until_serving.p99_ms),
             ),
             write_p99_ms: find_maximum(available.iter().map(|shard| shard.writes.p99_ms)),
+            first_query_error: queries
+                .clone()
+                .find_map(|summary| summary.first_error.clone()),
             failed_query_count: queries.map(|summary| summary.failed_count).sum(),
             queries_without_majority: unavailable
                 .iter()
