@@ -2,9 +2,8 @@
 
 use std::io;
 
+use raftvec_priority::{ThreadPriority, lower_thread_priority};
 use tokio::runtime::{Builder, Handle, Runtime};
-
-use crate::thread_priority::lower_thread_priority;
 
 /// A runtime that, unlike [`Runtime`], may be dropped by an asynchronous task.
 pub struct BulkRuntime {
@@ -16,7 +15,7 @@ impl BulkRuntime {
     pub fn start() -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .thread_name("bulk")
-            .on_thread_start(lower_thread_priority)
+            .on_thread_start(|| lower_thread_priority(ThreadPriority::Low))
             .enable_all()
             .build()?;
         Ok(Self {

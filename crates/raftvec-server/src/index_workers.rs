@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use raftvec_priority::{ThreadPriority, lower_thread_priority, yield_if_due};
 use raftvec_replication::{Replica, ReplicaPhase};
 use tokio_util::sync::CancellationToken;
 
-use crate::thread_priority::lower_thread_priority;
 use crate::{ClusterNode, get_core_count};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -27,7 +27,7 @@ pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> s
 }
 
 fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex<()>) {
-    lower_thread_priority();
+    lower_thread_priority(ThreadPriority::Low);
     while !stop.is_cancelled() {
         if !maintain_indexes(cluster) {
             // One idle worker polls. The others block here until it finds work.
@@ -50,6 +50,7 @@ fn maintain_indexes(cluster: &ClusterNode) -> bool {
     for replica in cluster.list_replicas() {
         if !is_recovering(&replica.replica) {
             did_work |= replica.machine.shard.run_index_maintenance();
+            yield_if_due();
         }
     }
     did_work

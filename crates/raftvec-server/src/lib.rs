@@ -22,7 +22,6 @@ mod read_pool;
 mod shard_machine;
 mod shard_service;
 mod stream_service;
-mod thread_priority;
 mod wait_queue;
 
 pub use config::NodeConfig;

@@ -4,6 +4,7 @@ use std::panic::resume_unwind;
 
 use bytes::Bytes;
 use raftvec_api::{Collection, ReplicaStatus};
+use raftvec_priority::{ThreadPriority, lower_thread_priority};
 use raftvec_replication::{RecoveryWork, SnapshotWriter, StateMachine};
 use raftvec_snapshot::{Manifest, Repository};
 use raftvec_store::{Shard, ShardConfig};
@@ -11,7 +12,6 @@ use raftvec_store::{Shard, ShardConfig};
 use crate::get_core_count;
 use crate::latency_counts::LatencyCounts;
 use crate::link_throttle::LinkThrottle;
-use crate::thread_priority::lower_thread_priority;
 
 pub struct ShardMachine {
     pub shard: Shard,
@@ -42,7 +42,7 @@ impl StateMachine for ShardMachine {
         // A thread of the blocking pool could not regain its priority afterwards.
         Box::new(move |repository: &Repository| {
             let write = || {
-                lower_thread_priority();
+                lower_thread_priority(ThreadPriority::Lowest);
                 snapshot.write(repository)
             };
             std::thread::scope(|scope| scope.spawn(write).join())

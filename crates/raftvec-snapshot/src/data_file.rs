@@ -9,6 +9,7 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+use raftvec_priority::yield_if_due;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -17,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Unit of verification and transfer. A file's last block may be shorter.
 pub const BLOCK_BYTES: usize = 1 << 20;
 
+/// Hashing this much takes about 100 µs.
+const BYTES_PER_YIELD: usize = 256 << 10;
 /// Largest content length, which keeps offset arithmetic from overflowing.
 pub(crate) const MAX_CONTENT_BYTES: u64 = 1 << 40;
 pub(crate) const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -37,13 +40,10 @@ impl FileRef {
     /// Computes the identity of the concatenation of `parts`.
     pub fn compute(parts: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new();
-        for part in parts {
-            hasher.update(part);
+        for chunk in parts.iter().flat_map(|part| part.chunks(BYTES_PER_YIELD)) {
+            yield_if_due();
+            hasher.update(chunk);
         }
-        Self::from_hasher(&hasher)
-    }
-
-    pub(crate) fn from_hasher(hasher: &blake3::Hasher) -> Self {
         let mut hash = [0; 16];
         hasher.finalize_xof().fill(&mut hash);
         Self {
@@ -80,18 +80,13 @@ impl FileRef {
         self.get_checksum_offset(self.get_block_count())
     }
 
-    /// Computes a block's checksum from the [`hash_block`] of its bytes. The two steps are apart
-    /// because a streaming writer learns the file's identity only at the end.
-    pub(crate) fn compute_checksum(
-        &self,
-        block_index: u64,
-        block_hash: u64,
-    ) -> [u8; CHECKSUM_BYTES] {
+    pub(crate) fn compute_checksum(&self, block_index: u64, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
         let mut identity = [0; 32];
         identity[..16].copy_from_slice(&self.hash.to_le_bytes());
         identity[16..24].copy_from_slice(&self.length.to_le_bytes());
         identity[24..].copy_from_slice(&block_index.to_le_bytes());
-        xxh3_64_with_seed(&identity, block_hash).to_le_bytes()
+        // Unlike `xxhash_rust`, `twox_hash` selects AVX2 at run time.
+        xxh3_64_with_seed(&identity, XxHash3_64::oneshot(data)).to_le_bytes()
     }
 
     /// Verifies the bytes of a whole stored file in parallel, and names the first defect.
@@ -117,9 +112,10 @@ impl FileRef {
 
     /// `stored` must have a valid trailer, which implies that it is long enough.
     fn verify_stored_block(&self, stored: &[u8], index: u64) -> Result<(), Defect> {
-        let block_hash = hash_block(&stored[self.get_block_range(index)]);
+        yield_if_due();
+        let data = &stored[self.get_block_range(index)];
         stored[self.get_checksum_offset(index) as usize..]
-            .starts_with(&self.compute_checksum(index, block_hash))
+            .starts_with(&self.compute_checksum(index, data))
             .then_some(())
             .ok_or(Defect::Block(index))
     }
@@ -145,7 +141,7 @@ impl Block {
     pub(crate) fn is_valid(&self, file: &FileRef, block_index: u64) -> bool {
         block_index < file.get_block_count()
             && self.data.len() == file.get_block_length(block_index)
-            && self.checksum == file.compute_checksum(block_index, hash_block(&self.data))
+            && self.checksum == file.compute_checksum(block_index, &self.data)
     }
 }
 
@@ -158,11 +154,6 @@ pub(crate) enum Defect {
     Block(u64),
     #[error("length={0} exceeds the maximum of {MAX_CONTENT_BYTES} bytes")]
     Length(u64),
-}
-
-/// Unlike `xxhash_rust`, `twox_hash` selects AVX2 at run time.
-pub(crate) fn hash_block(data: &[u8]) -> u64 {
-    XxHash3_64::oneshot(data)
 }
 
 /// Verifies the bytes at a file's trailer offset. Bytes after the trailer are never used.

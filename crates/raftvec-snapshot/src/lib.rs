@@ -21,6 +21,5 @@ pub use file_system::{
 pub use manifest::{Manifest, SnapshotContents, SnapshotFile};
 pub use record::{read_record, write_record};
 pub use repository::{
-    FileHandle, FileWriter, LoadedFile, PartialFile, PreloadedFile, Repository, ScrubReport,
-    Snapshot,
+    FileHandle, LoadedFile, PartialFile, PreloadedFile, Repository, ScrubReport, Snapshot,
 };

@@ -8,6 +8,7 @@ mod cluster;
 mod demo;
 mod dev;
 mod generation;
+mod heap;
 mod option_sources;
 mod output;
 mod serve;

@@ -4,17 +4,16 @@ use std::io::{IsTerminal, stderr};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use mimalloc::sys::mi_option_arena_purge_min_size;
 use raftvec_server::{NodeConfig, run_node};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::heap::configure_heap;
+
 /// openraft logs an error for each failed message to a stopped peer; the node logs state changes.
 const BASE_LOG_FILTER: &str = "info,openraft=off,raft_engine=warn";
-/// By default the allocator returns only whole huge pages to the kernel (journal 042).
-const MIN_PURGED_KIBIBYTES: std::ffi::c_long = 64;
 /// Enough for the mapped files of a 40 GB replica.
 const RESERVED_DESCRIPTOR_COUNT: i32 = 4096;
 
@@ -49,7 +48,7 @@ pub async fn run_serve(options: ServeOptions) -> anyhow::Result<()> {
     }
     raise_resource_limits();
     reserve_file_descriptors();
-    mimalloc::option_set(mi_option_arena_purge_min_size, MIN_PURGED_KIBIBYTES);
+    configure_heap();
     let result = run_node(options.node, listen_for_shutdown()?).await;
     // The caller prints the error as text, which a collector of JSON logs may discard.
     if let (Err(error), LogFormat::Json) = (&result, options.log_format) {

@@ -95,6 +95,7 @@ impl<'a> TableEncoder<'a> {
             .context
             .file_sizes
             .list_blocks(self.table.id, self.states.len() as u32)
+            .inspect(|_| raftvec_priority::yield_if_due())
     }
 
     fn get_slots(&self, block: BlockId) -> Range<u32> {

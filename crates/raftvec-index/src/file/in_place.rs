@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
+use raftvec_priority::{PageFaultPermit, yield_if_due};
 
 use super::edge_delta::EdgeDeltaReader;
 use crate::graph::{Adjacency, MAX_DEGREE};
@@ -227,6 +228,12 @@ impl InPlaceView {
 /// Copies one block from the loaded files, and releases them after the last. Returns false if the
 /// table holds all its blocks. Several threads may call it at once.
 pub(crate) fn copy_loaded_block(table: &Table) -> bool {
+    if table.state.lock().in_place_view.is_none() {
+        return false;
+    }
+    yield_if_due();
+    let _permit = PageFaultPermit::acquire();
+    // A thread that waited with a view would keep that view's files in memory.
     let Some(view) = table.state.lock().in_place_view.clone() else {
         return false;
     };

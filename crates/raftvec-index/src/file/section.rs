@@ -74,10 +74,13 @@ pub(super) struct SectionWriter<'a, S> {
 
 impl<'a, S: FileStore> SectionWriter<'a, S> {
     pub fn new(store: &'a S, target_file_bytes: u64) -> Self {
+        // Growing it would touch twice as much new memory.
+        let mut buffer = Vec::with_capacity(target_file_bytes as usize);
+        buffer.extend_from_slice(SIGNATURE);
         Self {
             store,
             target_file_bytes,
-            buffer: SIGNATURE.to_vec(),
+            buffer,
             summary: FileSummary::default(),
             files: Vec::new(),
         }

@@ -30,6 +30,7 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
 
     let mut graph = table.pin_graph();
     for (slot, candidates) in rows {
+        raftvec_priority::yield_if_due();
         let is_anchored = graph.link_node(slot, &candidates);
         if table.slots.mark_linked(slot) && !is_anchored {
             add_entry_point(table, &mut table.state.lock(), slot);

@@ -157,6 +157,8 @@ fn run_job<T>(
 
 /// The work of one step, in units of about 10 ns at 128 dimensions.
 const STEP_BUDGET: usize = 300_000;
+/// The work between two yield points, in the unit of `STEP_BUDGET`.
+const YIELD_INTERVAL_COST: usize = 2048;
 /// Cost of reading one edge list, in the unit of `STEP_BUDGET`.
 const LIST_COST: usize = 8;
 /// Cost of a search for an anchor, in the unit of `STEP_BUDGET`.
@@ -170,7 +172,11 @@ fn process_within_budget<T>(
 ) -> bool {
     let mut cost = 0;
     items.all(|item| {
+        let interval_index = cost / YIELD_INTERVAL_COST;
         cost += process(item);
+        if cost / YIELD_INTERVAL_COST > interval_index {
+            raftvec_priority::yield_if_due();
+        }
         cost < STEP_BUDGET
     })
 }

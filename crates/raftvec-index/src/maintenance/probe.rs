@@ -72,6 +72,7 @@ impl Probe {
         while search.get_width() < max_width
             && let Some(width) = recorder.find_next_width(search.get_width())
         {
+            raftvec_priority::yield_if_due();
             search.expand_beam(width.min(max_width));
             if search.get_width() < width.min(max_width) {
                 break;
@@ -163,6 +164,7 @@ impl ProbeBatch {
         let source = graph.slots;
         let pair_count = SCAN_BLOCK_LENGTH * self.probes.len();
         for _ in 0..(STEP_BUDGET * DISTANCES_PER_COST_UNIT).div_ceil(pair_count) {
+            raftvec_priority::yield_if_due();
             let slots = self.unscanned_slots.by_ref().take(SCAN_BLOCK_LENGTH);
             let slots = Vec::from_iter(slots.filter(|&slot| source.is_linked(slot)));
             if slots.is_empty() {

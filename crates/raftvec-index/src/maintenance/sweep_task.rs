@@ -7,6 +7,9 @@ use super::linking::add_entry_point;
 use crate::graph::{Edge, SlotSet};
 use crate::table::Table;
 
+/// Most lists need no repair, and take less time than reading the clock.
+const SLOTS_PER_YIELD: u32 = 16;
+
 /// The slots that a sweep frees.
 #[derive(Default)]
 pub(super) struct DeletedSlots {
@@ -70,11 +73,15 @@ impl SweepTask {
                 let graph = table.pin_graph();
                 for slot in self.range.filter(|&slot| !set.contains(slot)) {
                     graph.repair_node(slot, set);
+                    if slot.is_multiple_of(SLOTS_PER_YIELD) {
+                        raftvec_priority::yield_if_due();
+                    }
                 }
             }
             TaskKind::Anchor => {
                 for index in self.range {
                     replace_anchors(table, slots[index as usize]);
+                    raftvec_priority::yield_if_due();
                 }
             }
         }

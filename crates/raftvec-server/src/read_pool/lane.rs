@@ -10,6 +10,8 @@ const MAX_BATCH_READ_COUNT: usize = 16;
 /// Waking a thread costs as much as a query, so each worker must have this much waiting work
 /// before another starts.
 const BACKLOG_PER_WORKER: Duration = Duration::from_micros(100);
+/// With this much waiting work for each worker, the cores count as saturated.
+const SATURATED_BACKLOG_PER_WORKER: Duration = Duration::from_millis(1);
 const DELAYED_QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Delayed reads get one in this many turns, and all that new reads leave.
 const DELAYED_TURN_INTERVAL: u64 = 16;
@@ -28,6 +30,8 @@ pub struct Batch<T> {
     pub reads: Vec<T>,
     /// The reads that waited too long, and must be refused.
     pub expired_reads: Vec<T>,
+    /// Whether the remaining reads need all the CPU time that they can get.
+    pub has_backlog: bool,
 }
 
 /// Invariant: a lane with waiting reads has a worker.
@@ -85,6 +89,7 @@ impl<T> Lane<T> {
         let mut batch = Batch {
             reads: Vec::with_capacity(MAX_BATCH_READ_COUNT),
             expired_reads: Vec::new(),
+            has_backlog: self.waiting_cost >= SATURATED_BACKLOG_PER_WORKER * self.max_worker_count,
         };
         let mut batch_cost = Duration::ZERO;
         while batch_cost < FULL_BATCH_COST

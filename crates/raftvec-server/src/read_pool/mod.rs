@@ -162,8 +162,13 @@ impl ReadPool {
         let Batch {
             mut reads,
             expired_reads,
+            has_backlog,
         } = lane.lock().take_batch(Instant::now());
         drop(expired_reads);
+        // The queries of the other lanes may be slow because background work is outstanding.
+        if has_backlog && matches!(kind, LaneKind::Inline) {
+            raftvec_priority::report_query_backlog();
+        }
         reads.retain(|queued| !queued.sender.is_closed());
         reads.sort_by_key(|queued| Arc::as_ptr(&queued.read.shard));
         let groups = reads.chunk_by(|left, right| Arc::ptr_eq(&left.read.shard, &right.read.shard));

@@ -8,6 +8,7 @@ use std::sync::Once;
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
+use raftvec_priority::yield_if_due;
 
 use super::mapping::map_file;
 use super::{FileSystem, WritableFile};
@@ -64,6 +65,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn read_at(&self, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        yield_if_due();
         let mut file = File::open(path)?;
         let length = file
             .metadata()?
@@ -126,6 +128,7 @@ struct OsFile(File);
 
 impl WritableFile for OsFile {
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        yield_if_due();
         self.0.write_all_at(data, offset)
     }
 

@@ -16,6 +16,8 @@ use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
 use crate::file_system::remove_or_warn;
 use crate::{Block, Error, FileRef, Manifest, Result};
 
+/// A download needs the disk's whole throughput, so it syncs less often than a save.
+const SYNC_INTERVAL_BYTES: usize = 8 << 20;
 /// Synced blocks survive a power loss only under a durable name. This bounds the summed length of
 /// the partial files without one, at fewer syncs than one for each file.
 const DIRECTORY_SYNC_INTERVAL_BYTES: u64 = 16 << 20;
@@ -74,7 +76,7 @@ impl Repository {
         }
         let handle = self.pin_file(*file);
         let directory = self.lock_directory();
-        let output = SyncingFile::open(self.file_system(), path)?;
+        let output = SyncingFile::open(self.file_system(), path, SYNC_INTERVAL_BYTES)?;
         drop(directory);
         if self.is_directory_sync_due(file) {
             self.sync_directory()?;

@@ -30,7 +30,6 @@ use self::pins::PinTable;
 pub use self::pins::{FileHandle, Snapshot};
 pub use self::preload::PreloadedFile;
 pub use self::read::{LoadedFile, ScrubReport};
-pub use self::write::FileWriter;
 use crate::error::WithPath;
 use crate::manifest::MANIFEST_VERSION;
 use crate::{Error, FileRef, FileSystem, Manifest, Result, read_record, write_record};

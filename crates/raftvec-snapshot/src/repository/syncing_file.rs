@@ -7,21 +7,25 @@ use crate::error::WithPath;
 use crate::{FileSystem, Result, WritableFile};
 
 /// An fsync of the Raft log can wait for the dirty pages of other files, so they are kept few.
-const SYNC_INTERVAL_BYTES: usize = 8 << 20;
-
 pub(super) struct SyncingFile {
     path: PathBuf,
     /// `Err` after a failure: an fsync that follows a failed one can succeed without the data.
     file: std::result::Result<Box<dyn WritableFile>, io::ErrorKind>,
     unsynced_bytes: usize,
+    sync_interval_bytes: usize,
 }
 
 impl SyncingFile {
-    pub fn open(file_system: &dyn FileSystem, path: PathBuf) -> Result<Self> {
+    pub fn open(
+        file_system: &dyn FileSystem,
+        path: PathBuf,
+        sync_interval_bytes: usize,
+    ) -> Result<Self> {
         Ok(Self {
             file: Ok(file_system.open_for_writing(&path).with_path(&path)?),
             path,
             unsynced_bytes: 0,
+            sync_interval_bytes,
         })
     }
 
@@ -35,7 +39,7 @@ impl SyncingFile {
 
     pub fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<()> {
         // Syncing before the write lets a short trailer share the final sync.
-        if self.unsynced_bytes > SYNC_INTERVAL_BYTES {
+        if self.unsynced_bytes > self.sync_interval_bytes {
             self.sync()?;
         }
         self.unsynced_bytes += data.len();

@@ -1,14 +1,17 @@
 //! Creation of data files from local content.
 
-use std::io;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use super::file_name::format_temporary_name;
 use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository};
-use crate::data_file::{TRAILER, hash_block};
+use crate::data_file::TRAILER;
 use crate::file_system::remove_or_warn;
 use crate::{BLOCK_BYTES, FileRef, Result};
+
+/// Every block is synced alone, so the log waits for at most one (journal 100).
+const SYNC_INTERVAL_BYTES: usize = BLOCK_BYTES - 1;
 
 impl Repository {
     /// Stores the concatenation of `parts` as a data file.
@@ -19,117 +22,51 @@ impl Repository {
         if let Ok(handle) = self.verify_file(&file) {
             return Ok(handle);
         }
-        let mut writer = FileWriter::new(self, Identity::Known(file))?;
-        for part in parts {
-            writer.append(part)?;
-        }
-        writer.finish()
-    }
-
-    /// Starts a data file whose content is produced incrementally.
-    pub fn create_file(&self) -> Result<FileWriter> {
-        FileWriter::new(self, Identity::Streaming(Box::default()))
-    }
-}
-
-/// Buffered writer of one data file. Dropping it without [`FileWriter::finish`] removes the file.
-pub struct FileWriter {
-    repository: Repository,
-    output: SyncingFile,
-    identity: Identity,
-    /// The bytes that follow the blocks in `block_hashes`.
-    buffer: Vec<u8>,
-    block_hashes: Vec<u64>,
-    is_committed: bool,
-}
-
-enum Identity {
-    Known(FileRef),
-    Streaming(Box<blake3::Hasher>),
-}
-
-impl FileWriter {
-    fn new(repository: &Repository, identity: Identity) -> Result<Self> {
-        let shared = &repository.shared;
+        let shared = &self.shared;
         let number = shared.temporary_file_count.fetch_add(1, Ordering::Relaxed);
         let path = shared.directory.join(format_temporary_name(number));
-        Ok(Self {
-            repository: repository.clone(),
-            output: SyncingFile::open(repository.file_system(), path)?,
-            identity,
-            buffer: Vec::new(),
-            block_hashes: Vec::new(),
-            is_committed: false,
-        })
+        self.write_and_commit(&path, file, parts)
+            .inspect_err(|_| remove_or_warn(self.file_system(), &path))
     }
 
     /// Writes one block at a time. A larger write would allocate huge pages in the page cache, whose
     /// first touch can occupy a core for milliseconds (journal 043).
-    fn append(&mut self, mut data: &[u8]) -> Result<()> {
-        while let Some((prefix, suffix)) = data.split_at_checked(BLOCK_BYTES - self.buffer.len()) {
-            self.buffer.extend_from_slice(prefix);
-            self.write_buffer()?;
-            data = suffix;
-        }
-        self.buffer.extend_from_slice(data);
-        Ok(())
-    }
+    fn write_and_commit(&self, path: &Path, file: FileRef, parts: &[&[u8]]) -> Result<FileHandle> {
+        let mut output =
+            SyncingFile::open(self.file_system(), path.to_owned(), SYNC_INTERVAL_BYTES)?;
+        let (mut block_index, mut footer) = (0, Vec::new());
+        visit_blocks(parts, |block| {
+            output.write_at(file.get_block_offset(block_index), block)?;
+            footer.extend(file.compute_checksum(block_index, block));
+            block_index += 1;
+            Ok(())
+        })?;
+        footer.extend(TRAILER);
+        output.write_at(file.length, &footer)?;
+        output.sync()?;
 
-    fn write_buffer(&mut self) -> Result<()> {
-        let offset = self.block_hashes.len() * BLOCK_BYTES;
-        self.output.write_at(offset as u64, &self.buffer)?;
-        if let Identity::Streaming(hasher) = &mut self.identity {
-            hasher.update(&self.buffer);
-        }
-        self.block_hashes.push(hash_block(&self.buffer));
-        self.buffer.clear();
-        Ok(())
-    }
-
-    /// Syncs the file and adds it to the repository. Fails if any earlier write failed.
-    pub fn finish(mut self) -> Result<FileHandle> {
-        if !self.buffer.is_empty() {
-            self.write_buffer()?;
-        }
-        let file = match &self.identity {
-            Identity::Known(file) => *file,
-            Identity::Streaming(hasher) => FileRef::from_hasher(hasher),
-        };
-        if let Ok(handle) = self.repository.verify_file(&file) {
-            return Ok(handle);
-        }
-        let footer: Vec<u8> = (0..)
-            .zip(&self.block_hashes)
-            .flat_map(|(index, &block_hash)| file.compute_checksum(index, block_hash))
-            .chain(TRAILER.iter().copied())
-            .collect();
-        self.output.write_at(file.length, &footer)?;
-        self.output.sync()?;
-
-        let handle = self.repository.pin_file(file);
-        let _directory = self.repository.lock_directory();
-        self.repository.commit_file(self.output.path(), &handle)?;
-        self.is_committed = true;
+        let handle = self.pin_file(file);
+        let _directory = self.lock_directory();
+        self.commit_file(path, &handle)?;
         Ok(handle)
     }
 }
 
-impl io::Write for FileWriter {
-    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        self.append(data)?;
-        Ok(data.len())
-    }
-
-    /// Does nothing: the content is not readable before [`FileWriter::finish`].
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Drop for FileWriter {
-    fn drop(&mut self) {
-        if !self.is_committed {
-            remove_or_warn(self.repository.file_system(), self.output.path());
+/// Calls `visit` with each block of the concatenation of `parts`. It copies only the blocks that
+/// span parts, and a short last one.
+fn visit_blocks(parts: &[&[u8]], mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    let mut buffer = Vec::new();
+    for mut part in parts.iter().copied() {
+        while let Some(prefix) = part.split_off(..BLOCK_BYTES - buffer.len()) {
+            if buffer.is_empty() {
+                visit(prefix)?;
+            } else {
+                buffer.extend_from_slice(prefix);
+                visit(&buffer)?;
+                buffer.clear();
+            }
         }
+        buffer.extend_from_slice(part);
     }
+    buffer.chunks(BLOCK_BYTES).try_for_each(visit)
 }

@@ -1,6 +1,6 @@
 //! Seeded content and snapshots.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -86,12 +86,10 @@ pub fn create_manifest(index: u64) -> Manifest {
 /// Writes the files of [`create_manifest`] and publishes it.
 pub fn save_snapshot(repository: &Repository, index: u64) -> io::Result<()> {
     let [shared, tail, derived] = generate_snapshot_contents(index);
-    let mut writer = repository.create_file()?;
-    writer.write_all(&derived)?;
     let _handles = [
         repository.write_file(&[&shared])?,
         repository.write_file(&[&tail])?,
-        writer.finish()?,
+        repository.write_file(&[&derived])?,
     ];
     repository.publish(create_manifest(index))?;
     Ok(())

@@ -1,6 +1,5 @@
 //! Writing, publication and garbage collection without faults.
 
-use std::io::Write;
 use std::path::Path;
 
 use raftvec_snapshot::{BLOCK_BYTES, CrashMode, Error, Manifest, Repository, write_record};
@@ -35,11 +34,8 @@ fn files_round_trip_at_block_boundaries_with_both_writers() {
                 Err(Error::MissingFile { .. })
             ));
 
-            let mut writer = repository.create_file().unwrap();
-            expected
-                .chunks(999)
-                .for_each(|chunk| writer.write_all(chunk).unwrap());
-            assert_eq!(writer.finish().unwrap().file_ref(), file);
+            let parts = Vec::from_iter(expected.chunks(999));
+            assert_eq!(repository.write_file(&parts).unwrap().file_ref(), file);
             assert!(
                 repository.load_file(&file).unwrap().bytes == expected,
                 "length={length}"
@@ -85,17 +81,11 @@ fn writing_an_existing_file_does_not_modify_the_disk() {
 }
 
 #[test]
-fn writer_bounds_its_unsynced_bytes_and_removes_its_file_when_dropped() {
-    let (disk, repository) = create_repository(&[]);
-    let mut writer = repository.create_file().unwrap();
-    save_snapshot(&repository, 1).unwrap();
-    writer.write_all(&vec![1; 26 * BLOCK_BYTES]).unwrap();
-    let durable_bytes = disk
-        .copy_disk()
-        .crash(CrashMode::DropUnsynced)
-        .get_used_bytes();
-    assert!(durable_bytes >= 17 * BLOCK_BYTES as u64, "{durable_bytes}");
-    drop(writer);
+fn large_file_is_synced_in_parts_and_removed_after_a_failure() {
+    let (disk, repository) = create_repository(&[1]);
+    disk.fail_sync_after(2);
+    let content = vec![1; 26 * BLOCK_BYTES];
+    repository.write_file(&[&content]).unwrap_err();
     assert_no_garbage(&disk, &repository);
 }
 

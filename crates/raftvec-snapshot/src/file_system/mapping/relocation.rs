@@ -6,6 +6,8 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
+use raftvec_priority::{ThreadPriority, lower_thread_priority};
+
 use super::lease::{Lease, LeaseState};
 use super::region::Region;
 
@@ -66,6 +68,7 @@ pub(super) fn schedule_relocation(region: &Arc<Region>, lease: Lease) -> io::Res
 }
 
 fn run_jobs(receiver: &Receiver<Job>) {
+    lower_thread_priority(ThreadPriority::Low);
     for first_job in receiver {
         let mut jobs = VecDeque::from([first_job]);
         let mut resume_time = Instant::now();

@@ -177,7 +177,7 @@ impl Disk {
     }
 
     /// Iterates over the path and length of every visible file.
-    pub fn iterate_files(&self) -> impl Iterator<Item = (&PathBuf, u64)> {
+    pub fn iter_files(&self) -> impl Iterator<Item = (&PathBuf, u64)> {
         self.directories.values().flat_map(|directory| {
             let entries = directory.visible.iter();
             entries.map(|(path, inode_id)| (path, directory.inodes[inode_id].visible.len() as u64))
@@ -185,7 +185,7 @@ impl Disk {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.iterate_files().map(|(_, length)| length).sum()
+        self.iter_files().map(|(_, length)| length).sum()
     }
 
     /// Keeps each unsynced sector and directory change only if `is_written` returns true.

@@ -169,7 +169,7 @@ impl SimulatedFileSystem {
         let state = self.state.lock();
         let mut paths: Vec<_> = state
             .disk
-            .iterate_files()
+            .iter_files()
             .map(|(path, _)| path.clone())
             .collect();
         paths.sort_unstable();
