@@ -2,11 +2,12 @@
 
 mod mapping;
 mod os;
+mod page_cache;
 mod simulated;
 
 use std::fmt::Debug;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
@@ -44,6 +45,9 @@ pub trait FileSystem: Debug + Send + Sync {
     ///
     /// Later changes to the file or its disk do not affect the bytes.
     fn read_file(&self, path: &Path) -> io::Result<Bytes>;
+
+    /// Advises that `paths` will be read soon, in about this order.
+    fn prefetch_files(&self, _paths: Vec<PathBuf>) {}
 
     /// Advises that a file will not be read, so that its cached pages can be reused.
     fn evict_file(&self, _path: &Path) {}

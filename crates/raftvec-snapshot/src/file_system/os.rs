@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 use std::sync::Once;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use memmap2::{Advice, MmapMut};
 use raftvec_priority::yield_if_due;
 
 use super::mapping::map_file;
+use super::page_cache::spawn_prefetch;
 use super::{FileSystem, WritableFile};
 
 /// A smaller file is not worth a file descriptor and a lease.
@@ -95,6 +96,10 @@ impl FileSystem for OsFileSystem {
         let _ = buffer.advise(Advice::HugePage);
         file.read_exact(&mut buffer)?;
         Ok(Bytes::from_owner(buffer))
+    }
+
+    fn prefetch_files(&self, paths: Vec<PathBuf>) {
+        spawn_prefetch(paths);
     }
 
     fn evict_file(&self, path: &Path) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{LoadedFile, Repository};
-use crate::{FileRef, Result};
+use crate::{FileRef, Manifest, Result};
 
 /// Keeps the verified content of a file in memory until its last clone is dropped.
 #[derive(Clone)]
@@ -26,6 +26,14 @@ impl Repository {
             .preloaded_files
             .insert(*file, Arc::downgrade(&bytes));
         Ok(PreloadedFile { _bytes: bytes })
+    }
+
+    /// Starts reading the files of `manifest` into the page cache, the derived ones last.
+    pub fn prefetch_files(&self, manifest: &Manifest) {
+        let mut entries = Vec::from_iter(&manifest.contents.files);
+        entries.sort_by_key(|entry| entry.is_derived);
+        let paths = entries.iter().map(|entry| self.get_file_path(&entry.file));
+        self.file_system().prefetch_files(paths.collect());
     }
 
     pub(super) fn take_preloaded_file(&self, file: &FileRef) -> Option<LoadedFile> {

@@ -74,3 +74,12 @@ fn file_is_unmapped_in_the_background_while_its_bytes_are_in_use() {
     }
     assert!(bytes == expected);
 }
+
+#[test]
+fn evicted_file_is_intact_while_it_and_a_missing_one_are_prefetched() {
+    let (path, expected) = create_file();
+    File::open(&path).unwrap().sync_all().unwrap();
+    OsFileSystem.evict_file(&path);
+    OsFileSystem.prefetch_files(vec![path.with_extension("missing"), path.to_path_buf()]);
+    assert!(OsFileSystem.read_file(&path).unwrap() == expected);
+}

@@ -24,6 +24,7 @@ pub(crate) fn restore_state(
     repository: &Repository,
     manifest: &Manifest,
 ) -> Result<State> {
+    repository.prefetch_files(manifest);
     let root: SnapshotRoot =
         decode_versioned(&manifest.contents.state).map_err(|reason| Error::Damaged {
             path: format!(

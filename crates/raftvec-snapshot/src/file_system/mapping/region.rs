@@ -8,6 +8,7 @@ use std::ptr;
 use libc::{c_int, c_void};
 
 use super::{check_status, get_last_error};
+use crate::file_system::page_cache::fill_page_cache;
 
 /// The size of a transparent huge page.
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -37,13 +38,10 @@ impl Region {
         let region = Self::map(length, libc::PROT_READ, 0, file.as_raw_fd())?;
         // `mlock` populates under the lock of the address space, which other loading threads then
         // wait for. A page fault does not, but it reports an unreadable page as a `SIGBUS`.
-        let flags = if region.is_cached()? {
-            libc::MLOCK_ONFAULT
-        } else {
-            // After a failure, `mlock` reads the remaining pages or reports the error.
-            _ = fill_page_cache(file, length);
-            0
-        };
+        // If pages are missing, `mlock` therefore reads them or reports the error.
+        let is_cached =
+            region.is_cached()? || (fill_page_cache(file).is_ok() && region.is_cached()?);
+        let flags = if is_cached { libc::MLOCK_ONFAULT } else { 0 };
         // SAFETY: the region owns the range.
         let status = unsafe { libc::mlock2(region.address, length, flags) };
         check_status("mlock, which RLIMIT_MEMLOCK limits,", status)?;
@@ -120,13 +118,6 @@ impl Region {
         unsafe { libc::madvise(address, length, libc::MADV_HUGEPAGE) };
         Ok(Self { address, length })
     }
-}
-
-/// Reads `file` without copying it. Page faults would read it into new huge pages, which in a virtual
-/// machine takes up to four times as long (journal 041).
-fn fill_page_cache(file: &File, length: usize) -> io::Result<usize> {
-    let sink = File::options().write(true).open("/dev/null")?;
-    Ok(rustix::fs::sendfile(sink, file, Some(&mut 0), length)?)
 }
 
 impl Drop for Region {
