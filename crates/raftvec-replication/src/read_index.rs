@@ -24,10 +24,12 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_INITIAL_LAG: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// A round costs as much CPU as several queries. After one that this many reads shared, the next
-/// waits for [`BUSY_ROUND_INTERVAL`]. Fewer concurrent reads are never delayed.
-const BUSY_READ_COUNT: u64 = 4;
+/// starts after [`BUSY_INTERVAL_FACTOR`] times its duration. Fewer concurrent reads are never delayed.
+const BUSY_READ_COUNT: u64 = 3;
+const BUSY_INTERVAL_FACTOR: u32 = 2;
 /// The timer rounds it up to the next millisecond.
-const BUSY_ROUND_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_BUSY_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(6);
 
 /// What a read must observe.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +64,7 @@ pub(crate) struct ReadRounds {
 
 impl ReadRounds {
     /// Returns a commit index that a majority confirmed after this call began.
-    pub async fn obtain_read_index(&self) -> u64 {
+    pub async fn wait_for_read_index(&self) -> u64 {
         let started_count = self.started_count.load(Ordering::SeqCst);
         self.waiting_count.fetch_add(1, Ordering::Relaxed);
         self.demand.notify_one();
@@ -144,7 +146,7 @@ impl Group {
         };
         if !is_fresh {
             let instance = self.instance.load_full().ok_or(ReadError::NoMajority)?;
-            let read_index = timeout_at(deadline, instance.read_rounds.obtain_read_index()).await;
+            let read_index = timeout_at(deadline, instance.read_rounds.wait_for_read_index()).await;
             required_index = required_index.max(read_index.map_err(|_| ReadError::NoMajority)?);
         }
         if self.gate.get_applied_index() >= required_index {
@@ -204,7 +206,7 @@ impl Instance {
 
     /// Waits until everything that was committed before this call is applied.
     pub async fn catch_up_with_leader(&self) {
-        let read_index = self.read_rounds.obtain_read_index().await;
+        let read_index = self.read_rounds.wait_for_read_index().await;
         self.group.gate.wait_for_applied_index(read_index).await;
     }
 
@@ -213,12 +215,14 @@ impl Instance {
         loop {
             rounds.demand.notified().await;
             let is_busy = rounds.waiting_count.swap(0, Ordering::Relaxed) >= BUSY_READ_COUNT;
-            let next_round_time = Instant::now() + BUSY_ROUND_INTERVAL;
+            let start_time = Instant::now();
             tokio::select! {
                 biased;
                 () = self.complete_leader_round() => {}
                 never = self.run_quorum_rounds() => match never {},
             }
+            let interval = start_time.elapsed() * BUSY_INTERVAL_FACTOR;
+            let next_round_time = start_time + interval.clamp(MIN_BUSY_INTERVAL, MAX_BUSY_INTERVAL);
             if is_busy && Instant::now() < next_round_time {
                 sleep_until(next_round_time).await;
             }
@@ -303,10 +307,10 @@ impl Instance {
         let log_id = self.raft.with_raft_state(move |state| {
             let membership = state.membership_state.effective().membership();
             let is_majority = membership.get_joint_config().iter().all(|voters| {
-                let witnesses = voters
+                let confirming_voters = voters
                     .iter()
                     .filter(|voter| [leader, follower].contains(voter));
-                witnesses.count() > voters.len() / 2
+                confirming_voters.count() > voters.len() / 2
             });
             let committed = *state.local_committed()?;
             let is_current = state.server_state.is_leader()
