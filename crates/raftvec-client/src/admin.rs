@@ -13,7 +13,8 @@ use raftvec_api::{
 use tonic::{Response, Status};
 
 use crate::grpc::convert_response;
-use crate::topology::{build_seed, call_with_timeout, convert_to_read_error};
+use crate::outcome::convert_to_refusal;
+use crate::topology::{build_seed, call_with_timeout};
 use crate::{Client, GrpcChannel};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,7 +57,7 @@ impl Client {
             .call_any_node(|node| async move {
                 self.call_admin(node, STATUS_TIMEOUT, call)
                     .await
-                    .map_err(convert_to_read_error)
+                    .map_err(convert_to_refusal)
             })
             .await
     }
@@ -67,7 +68,7 @@ impl Client {
             |mut admin: Admin| async move { admin.get_node_status(GetNodeStatusRequest {}).await };
         self.call_admin(build_seed(address.to_owned()), STATUS_TIMEOUT, call)
             .await
-            .map_err(convert_to_read_error)
+            .map_err(convert_to_refusal)
     }
 
     /// Makes the node at the gRPC `address` save a snapshot of each replica and trim its log.

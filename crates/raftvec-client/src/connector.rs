@@ -1,11 +1,14 @@
 //! The boundary between routing and the network.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
     GetTopologyRequest, Node, PingRequest, ReadRequest, ReadResponse, Result, Topology,
     WriteRequest, WriteResponse,
 };
+use tokio::time::Instant;
 
 use crate::grpc::{GrpcChannel, convert_response};
 
@@ -18,8 +21,16 @@ pub trait NodeConnector: Send + Sync + 'static {
     /// Sends a routed write.
     async fn write(&self, node: &Node, request: WriteRequest) -> Result<WriteResponse>;
 
-    /// Sends a routed read.
-    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse>;
+    /// Sends a routed read. Until `send_time`, it may wait for others to share its message.
+    async fn read(
+        &self,
+        node: &Node,
+        request: ReadRequest,
+        send_time: Option<Instant>,
+    ) -> Result<ReadResponse>;
+
+    /// Returns how long `node` advises concurrent reads to wait for each other.
+    fn get_batch_delay(&self, node: &Node) -> Duration;
 
     /// Fetches the topology.
     async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology>;

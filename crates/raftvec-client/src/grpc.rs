@@ -21,6 +21,7 @@ use raftvec_api::{
     data_response,
 };
 use raftvec_multiplex::{CallError, MAX_CALL_BYTES, Multiplexer};
+use tokio::time::Instant;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -28,11 +29,13 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, ConnectError, Request, Response, Status};
 
 use crate::NodeConnector;
-use crate::topology::convert_to_read_error;
+use crate::outcome::convert_to_refusal;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The windows and the frame size apply to responses. A node sets smaller ones for requests, since
+/// it has many connections.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -135,9 +138,10 @@ impl Connection {
         &self,
         node: &Node,
         kind: data_request::Kind,
+        send_time: Option<Instant>,
     ) -> Result<Option<data_response::Kind>> {
         let request = DataRequest { kind: Some(kind) }.encode_to_vec();
-        let response = self.multiplexer.call(request.into()).await;
+        let response = self.multiplexer.call_at(request.into(), send_time).await;
         let response = response.map_err(|error| convert_call_error(node, error))?;
         match DataResponse::decode(response).map(|response| response.kind) {
             Ok(Some(data_response::Kind::Error(error))) => Err(error),
@@ -206,7 +210,7 @@ impl NodeConnector for GrpcConnector {
             return convert_response(node, call.await);
         }
         match connection
-            .call_on_stream(node, data_request::Kind::Write(request.into()))
+            .call_on_stream(node, data_request::Kind::Write(request.into()), None)
             .await?
         {
             Some(data_response::Kind::Write(response)) => Ok(response),
@@ -214,19 +218,31 @@ impl NodeConnector for GrpcConnector {
         }
     }
 
-    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
+    async fn read(
+        &self,
+        node: &Node,
+        request: ReadRequest,
+        send_time: Option<Instant>,
+    ) -> Result<ReadResponse> {
         let connection = self.get_connection(node)?;
         if self.needs_unary_call(&request) {
             let call = Box::pin(async { connection.get_data_client().read(request).await });
             return convert_response(node, call.await);
         }
         match connection
-            .call_on_stream(node, data_request::Kind::Read(request.into()))
+            .call_on_stream(node, data_request::Kind::Read(request.into()), send_time)
             .await?
         {
             Some(data_response::Kind::Read(response)) => Ok(response),
             _ => Err(build_malformed_response_error(node)),
         }
+    }
+
+    fn get_batch_delay(&self, node: &Node) -> Duration {
+        self.get_connection(node)
+            .map_or(Duration::ZERO, |connection| {
+                connection.multiplexer.get_batch_delay()
+            })
     }
 
     async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology> {
@@ -257,7 +273,7 @@ fn convert_status(node: &Node, status: Status) -> Error {
 /// The status describes the stream. Only the variant tells whether this call may have had an effect.
 fn convert_call_error(node: &Node, error: CallError) -> Error {
     match error {
-        CallError::NotStarted(status) => convert_to_read_error(convert_status(node, status)),
+        CallError::NotStarted(status) => convert_to_refusal(convert_status(node, status)),
         CallError::Interrupted(status) => {
             Error::outcome_unknown(convert_status(node, status).message)
         }

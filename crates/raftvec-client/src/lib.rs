@@ -17,16 +17,20 @@
 //! ```
 
 mod admin;
+mod batching;
 mod client;
 mod connector;
+mod fan_out;
 mod grpc;
 mod hedging;
 mod merge;
+mod outcome;
 mod preconditions;
 mod read;
 mod replica;
 mod retry;
 mod routing;
+mod selection;
 mod session;
 mod timestamp;
 mod topology;

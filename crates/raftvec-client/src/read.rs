@@ -5,14 +5,16 @@ use std::collections::HashSet;
 use futures::future::{join_all, try_join_all};
 use raftvec_api::read_request::Operation;
 use raftvec_api::{
-    Describe, Description, Get, ItemId, Projection, ReadRequest, ReadResponse, Result, Scroll,
-    SessionToken,
+    Describe, Description, Get, ItemId, Projection, Query, ReadRequest, ReadResponse, Result,
+    Scroll, SessionToken,
 };
 
+use crate::fan_out::{compute_shard_k, find_truncated_responses};
 use crate::merge::{extract_description, extract_page, merge_read_results};
+use crate::outcome::call_shard;
 use crate::replica::RequestClass;
-use crate::retry::{Destination, call_shard};
 use crate::routing::Route;
+use crate::selection::Destination;
 
 /// Ids are spread by hash, so twice a shard's mean share of a page plus this margin almost always
 /// covers its real share. Otherwise the page is short, but still correct.
@@ -41,7 +43,19 @@ impl Reader<'_> {
         let reads = parts
             .iter()
             .map(|(shard_index, part)| self.read_shard(*shard_index, part));
-        merge_read_results(operation, join_all(reads).await)
+        let mut responses = join_all(reads).await;
+        if let Operation::Query(query) = operation {
+            // A repeated answer replaces the first, so each shard's hits are from one log position.
+            let shard_k = compute_shard_k(query.k, parts.len());
+            let indexes = find_truncated_responses(&responses, query.k, shard_k);
+            let reads = indexes
+                .iter()
+                .map(|&index| self.read_shard(parts[index].0, operation));
+            for (response, &index) in join_all(reads).await.into_iter().zip(&indexes) {
+                responses[index] = response;
+            }
+        }
+        merge_read_results(operation, responses)
     }
 
     fn split_operation(&self, operation: &Operation) -> Vec<(u32, Operation)> {
@@ -64,6 +78,10 @@ impl Reader<'_> {
                     ..scroll.clone()
                 }))
             }
+            Operation::Query(query) => self.route.broadcast(&Operation::Query(Query {
+                k: compute_shard_k(query.k, self.route.shard_indexes.len()),
+                ..query.clone()
+            })),
             _ => self.route.broadcast(operation),
         }
     }
@@ -74,12 +92,12 @@ impl Reader<'_> {
             class: self.classify_read(shard_index, operation),
             node_id: self.node_id,
         };
-        let response = call_shard(self.route, shard, destination, |host| async move {
+        let response = call_shard(self.route, shard, destination, |dispatch| async move {
             let request = self.build_request(shard_index, operation);
             self.route
                 .topology
                 .connector
-                .read(&host.node, request)
+                .read(&dispatch.replica.host.node, request, dispatch.send_time)
                 .await
         })
         .await?;

@@ -44,6 +44,7 @@ impl RequestClass {
         Self::Scan,
         Self::Write,
     ];
+    pub const LOOKUPS: [Self; 2] = [Self::SessionLookup, Self::LinearizableLookup];
 }
 
 /// One value for each [`RequestClass`].
@@ -67,8 +68,12 @@ impl NodeState {
         }
     }
 
+    pub fn get_in_flight_count(&self, class: RequestClass) -> u32 {
+        self.in_flight_counts[class as usize].load(Relaxed)
+    }
+
     pub fn is_saturated(&self, class: RequestClass) -> bool {
-        self.in_flight_counts[class as usize].load(Relaxed) > MAX_IN_FLIGHT_COUNT
+        self.get_in_flight_count(class) > MAX_IN_FLIGHT_COUNT
     }
 
     pub fn get_load(&self, class: RequestClass) -> u32 {
@@ -77,7 +82,7 @@ impl NodeState {
         } else {
             REMOTE_LOAD_PENALTY
         };
-        self.in_flight_counts[class as usize].load(Relaxed) + penalty
+        self.get_in_flight_count(class) + penalty
     }
 
     pub fn set_responsive(&self, is_responsive: bool) {

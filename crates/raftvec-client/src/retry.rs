@@ -1,4 +1,4 @@
-//! Sends one request to one shard: replica choice, hedging, retries and the exact outcome.
+//! Sends one request to one shard, with hedges and retries.
 //!
 //! A call proceeds in rounds that try each replica at most once. The next attempt starts when one
 //! fails or outlasts the hedge delay. Slow attempts keep running, and the first answer wins. Writes
@@ -7,7 +7,6 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -17,10 +16,11 @@ use raftvec_api::{Error, ErrorCode, Result};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::batching::Dispatch;
 use crate::hedging::HedgePolicy;
-use crate::replica::{InFlightRequest, NodeState, Replica, RequestClass};
+use crate::replica::{InFlightRequest, Replica};
 use crate::routing::{Route, ShardState};
-use crate::topology::convert_to_read_error;
+use crate::selection::Destination;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
@@ -32,84 +32,8 @@ const MAX_DEADLINE_MARGIN: Duration = Duration::from_secs(1);
 const FORWARDED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const TOPOLOGY_AGE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
-/// Which replicas may take a request.
-#[derive(Clone, Copy)]
-pub(crate) struct Destination {
-    /// Only the leader takes a write. Any replica takes a read.
-    pub class: RequestClass,
-    /// Restricts the call to a single attempt on this node.
-    pub node_id: Option<u64>,
-}
-
-impl Destination {
-    fn is_write(self) -> bool {
-        self.class == RequestClass::Write
-    }
-}
-
-/// Calls `send` on replicas of `shard` until one gives a final answer or the deadline passes.
-pub(crate) async fn call_shard<T, F>(
-    route: &Route<'_>,
-    shard: &ShardState,
-    destination: Destination,
-    send: impl Fn(Arc<NodeState>) -> F,
-) -> Result<T>
-where
-    F: Future<Output = Result<T>>,
-{
-    // Attempts that were sent and not refused. While there is one, a write may still apply.
-    let unresolved_count = AtomicU32::new(0);
-    let run_attempt = |host: Arc<NodeState>| async {
-        if !destination.is_write() && host.is_saturated(destination.class) {
-            return Err(Error::overloaded(format!(
-                "too many requests to node {} are in progress",
-                host.node.id
-            )));
-        }
-        // A write sent to a paused or cut-off node has an unknown outcome. One that is held back
-        // by a failed ping is refused.
-        if destination.is_write() && !host.has_responded_recently() {
-            route
-                .topology
-                .connector
-                .ping(&host.node)
-                .await
-                .map_err(convert_to_read_error)?;
-        }
-        unresolved_count.fetch_add(1, Relaxed);
-        let result = send(host).await;
-        if result.as_ref().is_err_and(Error::is_refusal) {
-            unresolved_count.fetch_sub(1, Relaxed);
-        }
-        result
-    };
-    let result = ShardCall::new(route, shard, destination)
-        .run(run_attempt)
-        .await;
-    result.map_err(|error| {
-        let may_apply = destination.is_write() && unresolved_count.load(Relaxed) > 0;
-        if may_apply && !is_recorded_refusal(error.code()) {
-            Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
-        } else {
-            convert_to_read_error(error)
-        }
-    })
-}
-
-/// Returns whether only a shard's state machine produces `code`. It records that result under the
-/// write id, so no other attempt of the write has applied or will apply.
-fn is_recorded_refusal(code: ErrorCode) -> bool {
-    use ErrorCode::{
-        AlreadyExists, FailedPrecondition, GenerationIncomplete, NotFound, StaleLayout,
-    };
-    matches!(
-        code,
-        AlreadyExists | FailedPrecondition | GenerationIncomplete | NotFound | StaleLayout
-    )
-}
-
 /// Removes the oldest finished attempt and returns its output. `FuturesUnordered` would reschedule
-/// the task once for each call, because it yields after it has polled all its futures.
+/// the task once for each call, because it yields after it has polled all its futures (journal 058).
 fn poll_attempts<F: Future + Unpin>(
     attempts: &mut Vec<F>,
     context: &mut Context<'_>,
@@ -123,7 +47,7 @@ fn poll_attempts<F: Future + Unpin>(
     Poll::Pending
 }
 
-struct ShardCall<'a> {
+pub(crate) struct ShardCall<'a> {
     route: &'a Route<'a>,
     shard: &'a ShardState,
     destination: Destination,
@@ -141,7 +65,7 @@ struct ShardCall<'a> {
 }
 
 impl<'a> ShardCall<'a> {
-    fn new(route: &'a Route<'a>, shard: &'a ShardState, destination: Destination) -> Self {
+    pub fn new(route: &'a Route<'a>, shard: &'a ShardState, destination: Destination) -> Self {
         let now = Instant::now();
         let hedge_policy = &shard.hedge_policies[destination.class as usize];
         Self {
@@ -160,7 +84,7 @@ impl<'a> ShardCall<'a> {
         }
     }
 
-    async fn run<T, F>(mut self, run_attempt: impl Fn(Arc<NodeState>) -> F) -> Result<T>
+    pub async fn run<T, F>(mut self, run_attempt: impl Fn(Dispatch) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -182,11 +106,13 @@ impl<'a> ShardCall<'a> {
                 self.next_attempt_time = deadline;
             } else if now >= self.next_attempt_time
                 && self.may_start_attempt()
-                && let Some(replica) = self.start_attempt()?
+                && let Some(dispatch) = self.start_attempt(now)?
             {
-                let attempt = Box::pin(run_attempt(replica.host.clone()));
-                let request = InFlightRequest::new(replica, self.destination.class);
-                attempts.push(attempt.map(move |result| (result, request, now.elapsed())));
+                let send_time = dispatch.send_time.unwrap_or(now);
+                let request =
+                    InFlightRequest::new(dispatch.replica.clone(), self.destination.class);
+                let attempt = Box::pin(run_attempt(dispatch));
+                attempts.push(attempt.map(move |result| (result, request, send_time.elapsed())));
             }
             tokio::select! {
                 biased;
@@ -216,50 +142,36 @@ impl<'a> ShardCall<'a> {
         }
     }
 
-    /// Returns the replica to try now, or ends the round if none is left.
-    fn start_attempt(&mut self) -> Result<Option<Arc<Replica>>> {
-        let Some(replica) = self.choose_replica() else {
+    /// Returns the next attempt, or ends the round if no replica is left.
+    fn start_attempt(&mut self, now: Instant) -> Result<Option<Dispatch>> {
+        let Some(dispatch) = self.plan_attempt(now) else {
             self.end_round()?;
             return Ok(None);
         };
-        self.pending_replicas.push(replica.clone());
-        let delay = if replica.has_failed() {
+        self.pending_replicas.push(dispatch.replica.clone());
+        let delay = if dispatch.replica.has_failed() {
             self.hedge_policy.get_probe_delay()
         } else {
             self.hedge_delay
         };
-        self.next_attempt_time = Instant::now() + delay;
-        Ok(Some(replica))
+        self.next_attempt_time = dispatch.send_time.unwrap_or(now) + delay;
+        Ok(Some(dispatch))
     }
 
-    fn choose_replica(&self) -> Option<Arc<Replica>> {
-        let replicas = self.shard.replicas.load();
-        let candidates = replicas.iter().filter(|replica| {
-            let node_id = replica.get_node_id();
-            self.destination
-                .node_id
-                .is_none_or(|required_id| required_id == node_id)
-                && !self.is_pending(node_id)
-                && !self.failed_node_ids.contains(&node_id)
-        });
-        let replica = if self.destination.is_write() {
-            let leader_node_id = *self.shard.leader_node_id.lock();
-            candidates.min_by_key(|replica| {
-                (
-                    Some(replica.get_node_id()) != leader_node_id,
-                    replica.is_avoided(),
-                )
-            })
-        } else {
-            candidates.min_by_key(|replica| {
-                (
-                    replica.is_avoided(),
-                    replica.host.get_load(self.destination.class),
-                    rand::random::<u32>(),
-                )
-            })
-        };
-        replica.cloned()
+    fn plan_attempt(&self, now: Instant) -> Option<Dispatch> {
+        let connector = &*self.route.topology.connector;
+        let is_first_attempt = self.pending_replicas.is_empty() && self.last_error.is_none();
+        if is_first_attempt
+            && let Some(dispatch) = self.shard.join_batch(self.destination, connector, now)
+        {
+            return Some(dispatch);
+        }
+        let is_untried =
+            |node_id| !self.is_pending(node_id) && !self.failed_node_ids.contains(&node_id);
+        Some(Dispatch {
+            replica: self.shard.choose_replica(self.destination, is_untried)?,
+            send_time: None,
+        })
     }
 
     fn is_pending(&self, node_id: u64) -> bool {
@@ -355,18 +267,7 @@ impl<'a> ShardCall<'a> {
                 *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
                 return self.end_round();
             }
-            Overloaded => {
-                replica.record_overload();
-                let replicas = self.shard.replicas.load_full();
-                if replicas
-                    .iter()
-                    .all(|replica| replica.is_overloaded() || replica.is_avoided())
-                    && self.pending_replicas.is_empty()
-                    && !self.acquire_overload_retry(self.start_time.elapsed())
-                {
-                    return Err(self.build_timeout_error());
-                }
-            }
+            Overloaded => return self.handle_read_overload(replica),
             StaleTopology => {
                 replica.record_failure();
                 self.route
@@ -374,6 +275,21 @@ impl<'a> ShardCall<'a> {
                     .refresh_in_background(TOPOLOGY_AGE_AFTER_FAILURE);
             }
             _ => replica.record_failure(),
+        }
+        Ok(())
+    }
+
+    /// Fails if no replica is likely to take the read, and too many other calls are retrying.
+    fn handle_read_overload(&mut self, replica: &Replica) -> Result<()> {
+        replica.record_overload();
+        let replicas = self.shard.replicas.load_full();
+        if replicas
+            .iter()
+            .all(|replica| replica.is_overloaded() || replica.is_avoided())
+            && self.pending_replicas.is_empty()
+            && !self.acquire_overload_retry(self.start_time.elapsed())
+        {
+            return Err(self.build_timeout_error());
         }
         Ok(())
     }

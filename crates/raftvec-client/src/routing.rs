@@ -14,6 +14,7 @@ use raftvec_api::{
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::batching::Batcher;
 use crate::hedging::HedgePolicy;
 use crate::replica::{PerClass, Replica, RequestClass};
 use crate::topology::TopologyCache;
@@ -58,6 +59,7 @@ pub(crate) struct ShardState {
     pub observed_index: AtomicU64,
     pub write_ids: WriteIdAllocator,
     pub hedge_policies: PerClass<HedgePolicy>,
+    pub batcher: Batcher,
 }
 
 impl ShardState {
@@ -70,6 +72,7 @@ impl ShardState {
             observed_index: AtomicU64::new(0),
             write_ids: WriteIdAllocator::new(),
             hedge_policies: RequestClass::ALL.map(HedgePolicy::new),
+            batcher: Batcher::default(),
         }
     }
 

@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, timeout};
 
 use crate::NodeConnector;
+use crate::outcome::convert_to_refusal;
 use crate::replica::{NodeState, Replica};
 use crate::routing::CollectionState;
 use crate::timestamp::Timestamp;
@@ -159,7 +160,7 @@ impl TopologyCache {
             .get_topology(node, GetTopologyRequest { linearizable });
         let topology = call_with_timeout(node, FETCH_TIMEOUT, call)
             .await
-            .map_err(convert_to_read_error)?;
+            .map_err(convert_to_refusal)?;
         // Only a seed may move the client to another cluster: any other address may have been reused.
         let is_trusted = self.seeds.contains(node)
             || topology.cluster_id == self.table.load().topology.cluster_id;
@@ -255,13 +256,4 @@ pub(crate) async fn call_with_timeout<T>(
             node.name
         )))
     })
-}
-
-/// A call without side effects has no unknown outcome.
-pub(crate) fn convert_to_read_error(error: Error) -> Error {
-    if error.is_refusal() {
-        error
-    } else {
-        Error::unavailable(error.message)
-    }
 }

@@ -14,11 +14,12 @@ use raftvec_api::{
 use tokio::time::timeout_at;
 
 use crate::merge::{merge_descriptions, merge_write_results};
+use crate::outcome::call_shard;
 use crate::preconditions::{check_preconditions, find_part_with_missing_id};
 use crate::read::describe_shards;
 use crate::replica::RequestClass;
-use crate::retry::{Destination, call_shard};
 use crate::routing::{Route, ShardState};
+use crate::selection::Destination;
 use crate::write_id::scope_to_layout;
 
 /// A declared tenant gets one shard for this many expected items.
@@ -185,7 +186,7 @@ impl Writer<'_> {
                 class: RequestClass::Write,
                 node_id: self.node_id,
             },
-            |host| async move {
+            |dispatch| async move {
                 let request = WriteRequest {
                     target: Some(self.route.build_target(shard.index)),
                     write_id: Some(write_id.clone()),
@@ -194,7 +195,7 @@ impl Writer<'_> {
                 self.route
                     .topology
                     .connector
-                    .write(&host.node, request)
+                    .write(&dispatch.replica.host.node, request)
                     .await
             },
         )

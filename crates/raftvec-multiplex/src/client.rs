@@ -2,6 +2,8 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use raftvec_api::{CallBatch, ReplyBatch};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 
 use crate::pending_calls::{PendingCalls, ResponseSender};
@@ -56,6 +59,16 @@ impl Multiplexer {
 
     /// Sends `request`, of at most [`MAX_CALL_BYTES`], once. Dropping the future cancels the call.
     pub async fn call(&self, request: Bytes) -> Result<Bytes, CallError> {
+        self.call_at(request, None).await
+    }
+
+    /// Like [`Self::call`], but `request` waits for other calls until `send_time`, or until one of
+    /// them is sent. Its reply may wait as long again.
+    pub async fn call_at(
+        &self,
+        request: Bytes,
+        send_time: Option<Instant>,
+    ) -> Result<Bytes, CallError> {
         if request.len() > MAX_CALL_BYTES {
             return Err(CallError::NotStarted(Status::out_of_range(format!(
                 "request has {} bytes; the limit is {MAX_CALL_BYTES}",
@@ -63,13 +76,29 @@ impl Multiplexer {
             ))));
         }
         let (sender, receiver) = oneshot::channel();
-        let mut guard = self.add_call(request, sender);
+        let mut guard = self.add_call(request, send_time, sender);
         let result = receiver.await;
         guard.is_finished = true;
         result.expect("only cancellation removes a call without a result")
     }
 
-    fn add_call(&self, request: Bytes, sender: ResponseSender) -> CallGuard {
+    /// Returns how long the server last advised concurrent calls to wait for each other.
+    pub fn get_batch_delay(&self) -> Duration {
+        Duration::from_micros(
+            self.current_stream
+                .read()
+                .batch_delay_us
+                .load(Relaxed)
+                .into(),
+        )
+    }
+
+    fn add_call(
+        &self,
+        request: Bytes,
+        send_time: Option<Instant>,
+        sender: ResponseSender,
+    ) -> CallGuard {
         loop {
             let stream = self.current_stream.read().clone();
             let mut calls = stream.calls.lock();
@@ -83,8 +112,9 @@ impl Multiplexer {
                 }
                 continue;
             }
-            let is_sender_notified = calls.has_unsent_data();
-            let call_id = calls.add_call(request, sender);
+            let awaited_send_time = calls.has_unsent_data().then_some(calls.send_time);
+            let call_id = calls.add_call(request, send_time, sender);
+            let is_sender_notified = awaited_send_time == Some(calls.send_time);
             drop(calls);
             if !is_sender_notified {
                 stream.sender_wakeup.notify_one();
@@ -96,7 +126,7 @@ impl Multiplexer {
     /// Starts a stream with its first call, which therefore shares the stream's failure.
     fn start_stream(&self, request: Bytes, sender: ResponseSender) -> CallGuard {
         let stream = Arc::new(StreamState::default());
-        let call_id = stream.calls.lock().add_call(request, sender);
+        let call_id = stream.calls.lock().add_call(request, None, sender);
         // Nothing is sent before the server accepts the stream. A failure to connect or to
         // authenticate then proves that no call has started.
         let (acceptance_sender, acceptance) = oneshot::channel();
@@ -134,6 +164,7 @@ impl Drop for Multiplexer {
 struct StreamState {
     calls: Mutex<PendingCalls>,
     sender_wakeup: Notify,
+    batch_delay_us: AtomicU32,
 }
 
 impl StreamState {
@@ -147,14 +178,20 @@ impl StreamState {
     /// Returns `None` once the stream is closed.
     async fn wait_for_batch(&self) -> Option<CallBatch> {
         loop {
-            {
+            let send_time = {
                 let mut calls = self.calls.lock();
                 if calls.is_closed {
                     return None;
                 }
-                if calls.has_unsent_data() {
+                let send_time = calls.send_time.filter(|&time| time > Instant::now());
+                if calls.has_unsent_data() && send_time.is_none() {
                     return Some(calls.take_batch());
                 }
+                send_time
+            };
+            if let Some(send_time) = send_time {
+                _ = timeout_at(send_time, self.sender_wakeup.notified()).await;
+                continue;
             }
             self.sender_wakeup.notified().await;
             // tokio runs a woken task next. The callers that are already runnable go first, so
@@ -167,8 +204,10 @@ impl StreamState {
         while let Some(ReplyBatch {
             replies,
             last_call_id,
+            batch_delay_us,
         }) = batches.try_next().await?
         {
+            self.batch_delay_us.store(batch_delay_us, Relaxed);
             let responses = {
                 let mut calls = self.calls.lock();
                 Vec::from_iter(

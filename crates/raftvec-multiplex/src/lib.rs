@@ -1,18 +1,23 @@
 //! Concurrent calls over one bidirectional gRPC stream.
 //!
 //! A unary call costs each side a task, HTTP/2 headers and at least two system calls. Here the
-//! calls that are ready at the same time share one message, and so do their replies. No timer is
-//! involved, so a lone call is sent at once. Requests and responses are opaque bytes.
+//! calls that are ready at the same time share one message, and so do their replies. A busy server
+//! also advises its clients to let calls wait for each other. A call without a send time involves
+//! no timer. Requests and responses are opaque bytes.
 
+mod batch_advisor;
 mod client;
 mod outbox;
 mod pending_calls;
 mod server;
 
+use std::time::Duration;
+
 use futures::stream::BoxStream;
 use raftvec_api::ReplyBatch;
 use tonic::Status;
 
+pub use batch_advisor::BatchAdvisor;
 pub use client::{CallStream, Multiplexer};
 pub use server::serve_calls;
 
@@ -20,6 +25,10 @@ pub use server::serve_calls;
 pub const MAX_CALL_BYTES: usize = 32 << 10;
 /// Size limit of an encoded [`raftvec_api::CallBatch`].
 pub const MAX_CALL_BATCH_BYTES: usize = 128 << 10;
+/// This many calls, or replies, need not wait for further ones.
+pub const FULL_BATCH_CALL_COUNT: usize = 24;
+/// The longest time that a call or a reply waits for others.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(5);
 /// A batch takes no further element once it has this size.
 const FULL_BATCH_BYTES: usize = 64 << 10;
 /// Upper bound on the id, tags and lengths around one element of a batch.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{Reply, ReplyBatch};
 
-use crate::{ELEMENT_FRAMING_BYTES, FULL_BATCH_BYTES};
+use crate::{ELEMENT_FRAMING_BYTES, FULL_BATCH_BYTES, FULL_BATCH_CALL_COUNT};
 
 const MAX_RESPONSE_COUNT: usize = 4_096;
 /// One response of the greatest size must not stop the stream.
@@ -16,6 +16,8 @@ const MAX_BYTE_COUNT: usize = 2 * MAX_MESSAGE_BYTES;
 pub struct Outbox {
     /// [`ReplyBatch::last_call_id`] of the next batch.
     pub last_call_id: Option<u64>,
+    /// [`ReplyBatch::batch_delay_us`] of the next batch.
+    pub batch_delay_us: u32,
     /// Call ids, each with the unsent rest of its response.
     responses: VecDeque<(u64, Bytes)>,
     byte_count: usize,
@@ -24,6 +26,12 @@ pub struct Outbox {
 impl Outbox {
     pub fn is_empty(&self) -> bool {
         self.responses.is_empty() && self.last_call_id.is_none()
+    }
+
+    /// Returns whether there are responses, but few enough to wait for further ones.
+    pub fn has_partial_batch(&self) -> bool {
+        (1..FULL_BATCH_CALL_COUNT).contains(&self.responses.len())
+            && self.byte_count < FULL_BATCH_BYTES
     }
 
     /// Returns whether the client reads so slowly that its further calls must wait.
@@ -58,6 +66,7 @@ impl Outbox {
         ReplyBatch {
             replies,
             last_call_id: self.last_call_id.take(),
+            batch_delay_us: self.batch_delay_us,
         }
     }
 }

@@ -1,12 +1,14 @@
 //! A client's record of the unanswered calls on one stream.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use raftvec_api::{Call, CallBatch, Reply};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use tonic::Status;
 
 use crate::{CallError, ELEMENT_FRAMING_BYTES, FULL_BATCH_BYTES};
@@ -26,6 +28,10 @@ pub struct PendingCalls {
     /// Once it is set, the stream takes no new call and sends nothing.
     pub is_closed: bool,
     pub last_call_id: u64,
+    /// The earliest send time of the unsent calls. Without it, they are sent at once.
+    pub send_time: Option<Instant>,
+    /// The delay that the oldest unsent call accepted.
+    max_reply_delay: Duration,
     /// No call with a greater id has left this record.
     last_sent_call_id: u64,
     calls: HashMap<u64, PendingCall>,
@@ -44,7 +50,18 @@ impl PendingCalls {
     }
 
     /// Queues a call and returns its id.
-    pub fn add_call(&mut self, request: Bytes, sender: ResponseSender) -> u64 {
+    pub fn add_call(
+        &mut self,
+        request: Bytes,
+        send_time: Option<Instant>,
+        sender: ResponseSender,
+    ) -> u64 {
+        if self.unsent_calls.is_empty() {
+            self.send_time = send_time;
+            self.max_reply_delay = send_time.map_or(Duration::ZERO, |time| time - Instant::now());
+        } else {
+            self.send_time = self.send_time.min(send_time);
+        }
         self.last_call_id += 1;
         let id = self.last_call_id;
         let call = PendingCall {
@@ -77,8 +94,10 @@ impl PendingCalls {
             calls.push(call);
         }
         let cancellation_count = MAX_BATCH_CANCELLATION_COUNT.min(self.unsent_cancellations.len());
+        self.send_time = None;
         CallBatch {
             calls,
+            max_reply_delay_us: self.max_reply_delay.as_micros() as u32,
             cancelled_call_ids: Vec::from_iter(
                 self.unsent_cancellations.drain(..cancellation_count),
             ),

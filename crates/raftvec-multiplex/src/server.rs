@@ -2,7 +2,9 @@
 
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, BoxFuture, abortable};
@@ -12,12 +14,13 @@ use hashbrown::HashMap;
 use raftvec_api::{Call, CallBatch, ReplyBatch};
 use tokio::sync::mpsc;
 use tokio::task::{unconstrained, yield_now};
+use tokio::time::{Sleep, sleep};
 use tokio_util::sync::{CancellationToken, PollSender};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use crate::ReplyStream;
 use crate::outbox::Outbox;
+use crate::{BatchAdvisor, MAX_BATCH_DELAY, ReplyStream};
 
 /// In one turn, the task starts this many bytes of calls and finishes as many of responses. Then
 /// all other tasks run. A flood of calls therefore does not starve the tasks that answer them, and
@@ -37,6 +40,7 @@ const QUEUED_BATCH_COUNT: usize = 4;
 pub fn serve_calls<F>(
     batches: impl Stream<Item = Result<CallBatch, Status>> + Send + 'static,
     stop: CancellationToken,
+    advisor: Arc<BatchAdvisor>,
     handle_call: impl Fn(Bytes) -> F + Send + 'static,
 ) -> ReplyStream
 where
@@ -50,6 +54,9 @@ where
         running_calls: FuturesUnordered::from_iter([pending().boxed()]),
         abort_handles: HashMap::new(),
         outbox: Outbox::default(),
+        advisor,
+        max_reply_delay: Duration::ZERO,
+        reply_timer: None,
         sender: PollSender::new(sender.clone()),
     };
     // The returned stream is not polled while the client does not read. Calls hold locks and
@@ -80,6 +87,10 @@ struct CallServer<S, H> {
     running_calls: FuturesUnordered<BoxFuture<'static, Option<(u64, Bytes)>>>,
     abort_handles: HashMap<u64, AbortHandle>,
     outbox: Outbox,
+    advisor: Arc<BatchAdvisor>,
+    max_reply_delay: Duration,
+    /// Runs while the responses in `outbox` wait for further ones.
+    reply_timer: Option<Pin<Box<Sleep>>>,
     sender: PollSender<Result<ReplyBatch, Status>>,
 }
 
@@ -100,7 +111,8 @@ where
         let was_full = self.outbox.is_full();
         let has_more_calls = !was_full && self.receive_batches(context)?;
         let has_more_responses = self.collect_responses(context);
-        while !self.outbox.is_empty() && self.sender.poll_reserve(context).is_ready() {
+        let may_send = self.poll_reply_delay(context).is_ready();
+        while may_send && !self.outbox.is_empty() && self.sender.poll_reserve(context).is_ready() {
             if self.sender.send_item(Ok(self.outbox.take_batch())).is_err() {
                 return Poll::Ready(Ok(TurnOutcome::StreamEnded));
             }
@@ -115,6 +127,19 @@ where
         }
     }
 
+    /// Is pending while the responses in the outbox should wait for the calls in progress.
+    fn poll_reply_delay(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let delay = self.max_reply_delay;
+        if !delay.is_zero() && !self.abort_handles.is_empty() && self.outbox.has_partial_batch() {
+            let timer = self
+                .reply_timer
+                .get_or_insert_with(|| Box::pin(sleep(delay)));
+            ready!(timer.poll_unpin(context));
+        }
+        self.reply_timer = None;
+        Poll::Ready(())
+    }
+
     /// Returns whether it stopped at the turn's limit.
     fn receive_batches(&mut self, context: &mut Context<'_>) -> Result<bool, Status> {
         let mut work_bytes = 0;
@@ -127,6 +152,11 @@ where
                 self.outbox.last_call_id = Some(self.last_call_id);
                 break;
             };
+            self.outbox.batch_delay_us = self.advisor.record_message().as_micros() as u32;
+            if !batch.calls.is_empty() {
+                let delay = Duration::from_micros(batch.max_reply_delay_us.into());
+                self.max_reply_delay = delay.min(MAX_BATCH_DELAY);
+            }
             work_bytes += (1 + batch.cancelled_call_ids.len()) * FIXED_WORK_BYTES;
             for call_id in batch.cancelled_call_ids {
                 if let Some(abort_handle) = self.abort_handles.remove(&call_id) {

@@ -11,13 +11,14 @@ use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::{Call, CallBatch};
 use raftvec_multiplex::{
-    CallError, MAX_CALL_BATCH_BYTES, MAX_CALL_BYTES, Multiplexer, serve_calls,
+    BatchAdvisor, CallError, MAX_CALL_BATCH_BYTES, MAX_CALL_BYTES, Multiplexer, serve_calls,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
 const LARGE_RESPONSE_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
@@ -57,9 +58,12 @@ fn connect() -> (Multiplexer, Arc<Mutex<Server>>) {
         state.stream_count += 1;
         let (recorder, handler) = (server.clone(), server.clone());
         let batches = batches.inspect(move |batch| recorder.lock().batches.push(batch.clone()));
-        let replies = serve_calls(batches.map(Ok), state.stop.clone(), move |request| {
-            answer_call(handler.clone(), request)
-        });
+        let replies = serve_calls(
+            batches.map(Ok),
+            state.stop.clone(),
+            BatchAdvisor::new(1).into(),
+            move |request| answer_call(handler.clone(), request),
+        );
         let replies = replies.take_until(state.disconnection.clone().cancelled_owned());
         let is_refused = state.is_refusing_streams;
         async move {
@@ -86,6 +90,49 @@ async fn concurrent_calls_share_a_batch_and_a_lone_call_waits_for_no_timer() {
         [1, 100]
     );
     assert_eq!(start.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_calls_are_sent_together_at_the_earliest_send_time() {
+    let (client, server) = connect();
+    client.call("first".into()).await.unwrap();
+    for (later_delay_ms, expected_ms) in [(Some(9), 4), (Some(2), 2), (None, 1)] {
+        let start = Instant::now();
+        let send_call = |delay_ms: Option<u32>| {
+            client.call_at("next".into(), delay_ms.map(|ms| start + ms * MILLISECOND))
+        };
+        let later_call = sleep(MILLISECOND).then(|()| send_call(later_delay_ms));
+        tokio::try_join!(send_call(Some(4)), later_call).unwrap();
+        assert_eq!(start.elapsed(), expected_ms * MILLISECOND);
+        assert_eq!(server.lock().batches.last().unwrap().calls.len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_waits_for_a_slow_call_no_longer_than_its_request_waited() {
+    let (client, _) = connect();
+    client.call("first".into()).await.unwrap();
+    for (delay_ms, expected_ms) in [(3, 6), (100, 105)] {
+        let start = Instant::now();
+        let send_time = Some(start + delay_ms * MILLISECOND);
+        tokio::select! {
+            _ = client.call_at("slow".into(), send_time) => panic!("the slow call finished first"),
+            result = client.call_at("quick".into(), send_time) => result.unwrap(),
+        };
+        assert_eq!(start.elapsed(), expected_ms * MILLISECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_advises_a_delay_only_while_it_receives_many_messages() {
+    let (client, _) = connect();
+    for (interval_ms, expected_ms) in [(4, 0), (1, 5), (4, 0)] {
+        for _ in 0..1_000 {
+            client.call("next".into()).await.unwrap();
+            sleep(interval_ms * MILLISECOND).await;
+        }
+        assert_eq!(client.get_batch_delay(), expected_ms * MILLISECOND);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -202,10 +249,14 @@ async fn repeated_call_id_ends_the_stream() {
             2
         ],
         cancelled_call_ids: vec![9],
+        max_reply_delay_us: u32::MAX,
     };
-    let mut replies = serve_calls(stream::iter([Ok(batch)]), CancellationToken::new(), |_| {
-        pending()
-    });
+    let mut replies = serve_calls(
+        stream::iter([Ok(batch)]),
+        CancellationToken::new(),
+        BatchAdvisor::new(1).into(),
+        |_| pending(),
+    );
     let status = replies.try_next().await.unwrap_err();
     assert_eq!(status.message(), "call id is 1; it must be greater than 1");
 }

@@ -1,6 +1,7 @@
 //! Lets the node forward requests with the client's routing code.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use raftvec_api::admin_client::AdminClient;
@@ -9,6 +10,7 @@ use raftvec_api::{
     WriteResponse,
 };
 use raftvec_client::{GrpcChannel, GrpcConnector, NodeConnector};
+use tokio::time::Instant;
 
 use crate::ClusterNode;
 use crate::admin_service::read_topology;
@@ -32,11 +34,24 @@ impl NodeConnector for ForwardingConnector {
         }
     }
 
-    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
+    async fn read(
+        &self,
+        node: &Node,
+        request: ReadRequest,
+        send_time: Option<Instant>,
+    ) -> Result<ReadResponse> {
         if self.is_local(node) {
             self.shards.read(request.into()).await
         } else {
-            self.peers.read(node, request).await
+            self.peers.read(node, request, send_time).await
+        }
+    }
+
+    fn get_batch_delay(&self, node: &Node) -> Duration {
+        if self.is_local(node) {
+            Duration::ZERO
+        } else {
+            self.peers.get_batch_delay(node)
         }
     }
 

@@ -20,6 +20,7 @@ use tonic::transport::{Server, ServerTlsConfig};
 use crate::NodeConfig;
 use crate::credentials::Credentials;
 
+/// The windows and the frame size apply to requests. The client sets those for responses.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const MAX_FRAME_BYTES: u32 = 256 << 10;

@@ -10,12 +10,13 @@ use raftvec_api::{
     CallBatch, DataRequest, DataResponse, Error, Result, data_request, data_response,
 };
 use raftvec_auth::Caller;
-use raftvec_multiplex::{MAX_CALL_BATCH_BYTES, ReplyStream, serve_calls};
+use raftvec_multiplex::{BatchAdvisor, MAX_CALL_BATCH_BYTES, ReplyStream, serve_calls};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::data_service::DataService;
+use crate::get_core_count;
 
 /// Streams that one port holds at a time.
 const MAX_STREAM_COUNT: usize = 8_192;
@@ -27,6 +28,7 @@ const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 pub struct StreamService {
     data_service: DataService,
     stop: CancellationToken,
+    batch_advisor: Arc<BatchAdvisor>,
     stream_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
 }
@@ -39,6 +41,7 @@ pub fn create_stream_service(
     DataStreamServer::new(StreamService {
         data_service,
         stop,
+        batch_advisor: Arc::new(BatchAdvisor::new(get_core_count())),
         stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
         byte_permits: Arc::new(Semaphore::new(CALL_BUDGET_BYTES)),
     })
@@ -66,6 +69,7 @@ impl DataStream for StreamService {
         Ok(Response::new(serve_calls(
             request.into_inner(),
             self.stop.child_token(),
+            self.batch_advisor.clone(),
             handle_call,
         )))
     }

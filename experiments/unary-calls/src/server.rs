@@ -108,6 +108,7 @@ impl DataStream for Executor {
         Ok(Response::new(serve_calls(
             request.into_inner(),
             CancellationToken::new(),
+            raftvec_multiplex::BatchAdvisor::new(1).into(),
             handle_call,
         )))
     }

@@ -1,5 +1,7 @@
-//! The latency of scheduled reads, in simulated time, while a node is silent.
+//! The latency of scheduled reads, in simulated time, while nodes are silent or busy.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use raftvec_api::read_request::Operation;
@@ -14,6 +16,14 @@ use crate::mock::*;
 const LATENCY_LIMIT: Duration = Duration::from_millis(50);
 const ELECTION_DURATION: Duration = Duration::from_millis(600);
 const PHASE_DURATION: Duration = Duration::from_secs(10);
+
+fn create_cluster(latency_ms: u64, batch_delay_ms: u64) -> Arc<MockCluster> {
+    let mut cluster =
+        MockCluster::new(1).script_reads(|_| Ok(ReadResult::Page(ItemPage::default())));
+    cluster.response_delay = Duration::from_millis(latency_ms);
+    cluster.batch_delay = Duration::from_millis(batch_delay_ms);
+    Arc::new(cluster)
+}
 
 /// Sends a read every `interval`, every fifth without a token. Returns each one's start time and
 /// latency.
@@ -45,12 +55,11 @@ async fn send_reads(client: &Client, interval: Duration) -> Vec<(Instant, Durati
 #[tokio::test(start_paused = true)]
 async fn silent_leader_delays_no_read_after_the_election_and_is_used_after_its_return() {
     let mut slow_counts = Vec::new();
-    for (interval_ms, latency_ms) in [(16, 3), (4, 3), (16, 12), (4, 12)] {
+    for (interval_ms, latency_ms, batch_delay_ms) in
+        [(16, 3, 0), (4, 3, 0), (16, 12, 0), (4, 12, 0), (4, 12, 5)]
+    {
         let interval = Duration::from_millis(interval_ms);
-        let mut cluster =
-            MockCluster::new(1).script_reads(|_| Ok(ReadResult::Page(ItemPage::default())));
-        cluster.response_delay = Duration::from_millis(latency_ms);
-        let (cluster, _) = cluster.open_session();
+        let cluster = create_cluster(latency_ms, batch_delay_ms);
         let clients = [(); 10].map(|()| Client::with_connector(["seed"], cluster.clone()));
         let run_phase = async || {
             let phases = clients.iter().map(|client| send_reads(client, interval));
@@ -70,5 +79,32 @@ async fn silent_leader_delays_no_read_after_the_election_and_is_used_after_its_r
         let read_count = run_phase().await.len();
         assert!(cluster.count_reads(1) > read_count / 5);
     }
-    assert_eq!(slow_counts, [0; 4]);
+    assert_eq!(slow_counts, [0; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_wait_for_each_other_only_if_they_overlap_on_a_busy_and_distant_node() {
+    for (interval_ms, latency_ms, batch_delay_ms, expected_batch_size, expected_max_ms) in [
+        (1, 4, 5, 5, 9),
+        (1, 4, 0, 1, 4),
+        (10, 4, 5, 1, 4),
+        (1, 1, 5, 1, 1),
+    ] {
+        let interval = Duration::from_millis(interval_ms);
+        let cluster = create_cluster(latency_ms, batch_delay_ms);
+        let client = Client::with_connector(["seed"], cluster.clone());
+        client.refresh_topology().await.unwrap();
+        let reads = send_reads(&client, interval).await;
+        let calls = cluster.reads.lock();
+        let messages: HashSet<_> = calls
+            .iter()
+            .map(|call| (call.node_id, call.arrival_time))
+            .collect();
+        let batch_size = reads.len().div_ceil(messages.len());
+        let max_ms = reads.iter().map(|(_, latency)| latency.as_millis()).max();
+        assert_eq!(
+            (batch_size, max_ms),
+            (expected_batch_size, Some(expected_max_ms))
+        );
+    }
 }

@@ -1,6 +1,6 @@
 //! Routing, retries and merging, against scripted nodes in virtual time.
 
+mod latency;
 mod mock;
-mod outage;
 mod reads;
 mod writes;

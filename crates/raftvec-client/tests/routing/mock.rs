@@ -20,6 +20,7 @@ pub struct Call<Request> {
     /// Counts the earlier calls of the same kind.
     pub index: usize,
     pub node_id: u64,
+    pub arrival_time: Instant,
     pub route: ShardRoute,
     pub request: Request,
 }
@@ -34,6 +35,7 @@ pub struct MockCluster {
     pub election_end_time: Mutex<Instant>,
     /// The latency of every response.
     pub response_delay: Duration,
+    pub batch_delay: Duration,
     pub writes: Mutex<Vec<Call<WriteRequest>>>,
     pub reads: Mutex<Vec<Call<ReadRequest>>>,
     pub has_catalog: bool,
@@ -74,6 +76,7 @@ impl MockCluster {
             silent_node_ids: Mutex::default(),
             read_index_delay: Duration::ZERO,
             election_end_time: Instant::now().into(),
+            batch_delay: Duration::ZERO,
             response_delay: Duration::from_millis(1),
             writes: Mutex::default(),
             reads: Mutex::default(),
@@ -140,6 +143,7 @@ impl MockCluster {
         let call = Call {
             index: calls.lock().len(),
             node_id: node.id,
+            arrival_time: Instant::now(),
             route,
             request,
         };
@@ -179,7 +183,15 @@ impl NodeConnector for MockCluster {
         })
     }
 
-    async fn read(&self, node: &Node, request: ReadRequest) -> Result<ReadResponse> {
+    async fn read(
+        &self,
+        node: &Node,
+        request: ReadRequest,
+        send_time: Option<Instant>,
+    ) -> Result<ReadResponse> {
+        if let Some(send_time) = send_time {
+            sleep_until(send_time).await;
+        }
         let (call, token) = self
             .receive_call(&self.reads, node, request.target.clone(), request)
             .await;
@@ -191,6 +203,10 @@ impl NodeConnector for MockCluster {
             token,
             result: Some((self.read_script)(&call)?),
         })
+    }
+
+    fn get_batch_delay(&self, _: &Node) -> Duration {
+        self.batch_delay
     }
 
     async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology> {

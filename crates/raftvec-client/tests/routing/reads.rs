@@ -210,6 +210,44 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_shard_that_may_hold_further_hits_is_asked_for_all() {
+    const SHARD_COUNT: u32 = 16;
+    // Shard 3 holds the nearest `skewed_count` items. The others are spread evenly.
+    for (skewed_count, expected_repeat_count) in [(0, 0), (5, 0), (20, 1), (100, 1)] {
+        let (cluster, session) = MockCluster::new(SHARD_COUNT)
+            .script_reads(move |call| {
+                let Some(Operation::Query(query)) = &call.request.operation else {
+                    panic!("expected a query")
+                };
+                let get_shard = |rank| {
+                    if rank < skewed_count {
+                        3
+                    } else {
+                        rank % SHARD_COUNT
+                    }
+                };
+                let ranks = (0..1_000).filter(|&rank| get_shard(rank) == call.route.shard_index);
+                let hits = ranks.map(|rank| Hit {
+                    item: None,
+                    score: rank as f32,
+                });
+                Ok(ReadResult::Query(QueryResult {
+                    generation: "v1".into(),
+                    metric: Metric::Euclidean.into(),
+                    hits: hits.take(query.k as usize).collect(),
+                }))
+            })
+            .open_session();
+        let hits = session.query(build_query(40)).await.unwrap().hits;
+        assert!(hits.iter().map(|hit| hit.score as u32).eq(0..40));
+        assert_eq!(
+            cluster.reads.lock().len() as u32,
+            SHARD_COUNT + expected_repeat_count
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn missing_counts_of_shards_are_summed() {
     let (_, session) = MockCluster::new(3)
         .script_reads(|_| {

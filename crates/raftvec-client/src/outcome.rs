@@ -1,0 +1,82 @@
+//! Decides whether a failed call to a shard was refused or has an unknown outcome.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use raftvec_api::{Error, ErrorCode, Result};
+
+use crate::batching::Dispatch;
+use crate::retry::ShardCall;
+use crate::routing::{Route, ShardState};
+use crate::selection::Destination;
+
+/// Calls `send` on replicas of `shard` until one gives a final answer or the deadline passes.
+pub(crate) async fn call_shard<T, F>(
+    route: &Route<'_>,
+    shard: &ShardState,
+    destination: Destination,
+    send: impl Fn(Dispatch) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    // Attempts that were sent and not refused. While there is one, a write may still apply.
+    let unresolved_count = AtomicU32::new(0);
+    let run_attempt = |dispatch: Dispatch| async {
+        let host = &dispatch.replica.host;
+        if !destination.is_write() && host.is_saturated(destination.class) {
+            return Err(Error::overloaded(format!(
+                "too many requests to node {} are in progress",
+                host.node.id
+            )));
+        }
+        // A write sent to a paused or cut-off node has an unknown outcome. One that is held back
+        // by a failed ping is refused.
+        if destination.is_write() && !host.has_responded_recently() {
+            route
+                .topology
+                .connector
+                .ping(&host.node)
+                .await
+                .map_err(convert_to_refusal)?;
+        }
+        unresolved_count.fetch_add(1, Relaxed);
+        let result = send(dispatch).await;
+        if result.as_ref().is_err_and(Error::is_refusal) {
+            unresolved_count.fetch_sub(1, Relaxed);
+        }
+        result
+    };
+    let result = ShardCall::new(route, shard, destination)
+        .run(run_attempt)
+        .await;
+    result.map_err(|error| {
+        let may_apply = destination.is_write() && unresolved_count.load(Relaxed) > 0;
+        if may_apply && !is_recorded_refusal(error.code()) {
+            Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
+        } else {
+            convert_to_refusal(error)
+        }
+    })
+}
+
+/// Returns whether only a shard's state machine produces `code`. It records that result under the
+/// write id, so no other attempt of the write has applied or will apply.
+fn is_recorded_refusal(code: ErrorCode) -> bool {
+    use ErrorCode::{
+        AlreadyExists, FailedPrecondition, GenerationIncomplete, NotFound, StaleLayout,
+    };
+    matches!(
+        code,
+        AlreadyExists | FailedPrecondition | GenerationIncomplete | NotFound | StaleLayout
+    )
+}
+
+/// Converts the error of a call that had no side effect, and therefore has no unknown outcome.
+pub(crate) fn convert_to_refusal(error: Error) -> Error {
+    if error.is_refusal() {
+        error
+    } else {
+        Error::unavailable(error.message)
+    }
+}

@@ -1,0 +1,85 @@
+//! Chooses the replica for an attempt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::NodeConnector;
+use crate::batching::{Dispatch, compute_max_delay};
+use crate::replica::{Replica, RequestClass};
+use crate::routing::ShardState;
+
+/// Which replicas may take a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Destination {
+    /// Only the leader takes a write. Any replica takes a read.
+    pub class: RequestClass,
+    /// Restricts the call to a single attempt on this node.
+    pub node_id: Option<u64>,
+}
+
+impl Destination {
+    pub fn is_write(self) -> bool {
+        self.class == RequestClass::Write
+    }
+}
+
+impl ShardState {
+    /// Returns the best of the replicas for `destination` whose node id `is_candidate` accepts.
+    pub fn choose_replica(
+        &self,
+        destination: Destination,
+        is_candidate: impl Fn(u64) -> bool,
+    ) -> Option<Arc<Replica>> {
+        let replicas = self.replicas.load();
+        let candidates = replicas.iter().filter(|replica| {
+            let node_id = replica.get_node_id();
+            destination.node_id.is_none_or(|id| id == node_id) && is_candidate(node_id)
+        });
+        let replica = if destination.is_write() {
+            let leader_node_id = *self.leader_node_id.lock();
+            candidates.min_by_key(|replica| {
+                let is_follower = Some(replica.get_node_id()) != leader_node_id;
+                (is_follower, replica.is_avoided())
+            })
+        } else {
+            candidates.min_by_key(|replica| {
+                let load = replica.host.get_load(destination.class);
+                (replica.is_avoided(), load, rand::random::<u32>())
+            })
+        };
+        replica.cloned()
+    }
+
+    /// Adds the first attempt of a call to a batch, if its class and the shard's latency allow that.
+    pub fn join_batch(
+        &self,
+        destination: Destination,
+        connector: &dyn NodeConnector,
+        now: Instant,
+    ) -> Option<Dispatch> {
+        if destination.node_id.is_some() || !RequestClass::LOOKUPS.contains(&destination.class) {
+            return None;
+        }
+        let mean_latency = self.hedge_policies[destination.class as usize].get_mean_latency();
+        let max_delay = compute_max_delay(mean_latency)?;
+        self.batcher.add_call(now, || {
+            let replica = self.choose_replica(destination, |_| true)?;
+            let delay = if self.has_lookups_in_flight() {
+                connector.get_batch_delay(&replica.host.node).min(max_delay)
+            } else {
+                Duration::ZERO
+            };
+            let send_time = (!delay.is_zero()).then(|| now + delay);
+            Some(Dispatch { replica, send_time })
+        })
+    }
+
+    fn has_lookups_in_flight(&self) -> bool {
+        self.replicas.load().iter().any(|replica| {
+            let mut classes = RequestClass::LOOKUPS.into_iter();
+            classes.any(|class| replica.host.get_in_flight_count(class) > 0)
+        })
+    }
+}
