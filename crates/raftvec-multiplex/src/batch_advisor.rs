@@ -41,7 +41,7 @@ impl BatchAdvisor {
     }
 
     /// Counts a received message, and returns the delay to advise.
-    pub(crate) fn record_message(&self) -> Duration {
+    pub fn record_message(&self) -> Duration {
         let now = Instant::now();
         let mut state = self.state.lock();
         state.message_count += 1;

@@ -6,9 +6,11 @@
 //! no timer. Requests and responses are opaque bytes.
 
 mod batch_advisor;
+mod call_pool;
 mod client;
 mod outbox;
 mod pending_calls;
+mod received_calls;
 mod server;
 
 use std::time::Duration;
@@ -17,7 +19,7 @@ use futures::stream::BoxStream;
 use raftvec_api::ReplyBatch;
 use tonic::Status;
 
-pub use batch_advisor::BatchAdvisor;
+pub use call_pool::CallPool;
 pub use client::{CallStream, Multiplexer};
 pub use server::serve_calls;
 

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use raftvec_api::Reply;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
-use raftvec_api::{Reply, ReplyBatch};
 
 use crate::{ELEMENT_FRAMING_BYTES, FULL_BATCH_BYTES, FULL_BATCH_CALL_COUNT};
 
@@ -14,10 +14,6 @@ const MAX_BYTE_COUNT: usize = 2 * MAX_MESSAGE_BYTES;
 
 #[derive(Default)]
 pub struct Outbox {
-    /// [`ReplyBatch::last_call_id`] of the next batch.
-    pub last_call_id: Option<u64>,
-    /// [`ReplyBatch::batch_delay_us`] of the next batch.
-    pub batch_delay_us: u32,
     /// Call ids, each with the unsent rest of its response.
     responses: VecDeque<(u64, Bytes)>,
     byte_count: usize,
@@ -25,13 +21,12 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn is_empty(&self) -> bool {
-        self.responses.is_empty() && self.last_call_id.is_none()
+        self.responses.is_empty()
     }
 
-    /// Returns whether there are responses, but few enough to wait for further ones.
-    pub fn has_partial_batch(&self) -> bool {
-        (1..FULL_BATCH_CALL_COUNT).contains(&self.responses.len())
-            && self.byte_count < FULL_BATCH_BYTES
+    /// Returns whether the responses need not wait for further ones.
+    pub fn has_full_batch(&self) -> bool {
+        self.responses.len() >= FULL_BATCH_CALL_COUNT || self.byte_count >= FULL_BATCH_BYTES
     }
 
     /// Returns whether the client reads so slowly that its further calls must wait.
@@ -45,7 +40,7 @@ impl Outbox {
     }
 
     /// Takes one fragment of each response in turn, until the batch is full.
-    pub fn take_batch(&mut self) -> ReplyBatch {
+    pub fn take_replies(&mut self) -> Vec<Reply> {
         let (mut replies, mut batch_bytes) = (Vec::new(), 0);
         while batch_bytes < FULL_BATCH_BYTES
             && let Some((call_id, mut rest)) = self.responses.pop_front()
@@ -63,10 +58,6 @@ impl Outbox {
                 has_more,
             });
         }
-        ReplyBatch {
-            replies,
-            last_call_id: self.last_call_id.take(),
-            batch_delay_us: self.batch_delay_us,
-        }
+        replies
     }
 }

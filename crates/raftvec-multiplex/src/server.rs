@@ -1,208 +1,151 @@
 //! The side that answers calls.
 
-use std::future::{pending, poll_fn};
-use std::pin::Pin;
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{AbortHandle, BoxFuture, abortable};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, Stream, StreamExt, stream};
-use hashbrown::HashMap;
-use raftvec_api::{Call, CallBatch, ReplyBatch};
-use tokio::sync::mpsc;
-use tokio::task::{unconstrained, yield_now};
-use tokio::time::{Sleep, sleep};
-use tokio_util::sync::{CancellationToken, PollSender};
-use tokio_util::task::AbortOnDropHandle;
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, Fuse};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use raftvec_api::{CallBatch, ReplyBatch};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use crate::outbox::Outbox;
-use crate::{BatchAdvisor, MAX_BATCH_DELAY, ReplyStream};
+use crate::call_pool::{FIXED_WORK_BYTES, get_work_bytes};
+use crate::received_calls::{Progress, ReceivedCalls};
+use crate::{CallPool, MAX_BATCH_DELAY, ReplyStream};
 
-/// In one turn, the task starts this many bytes of calls and finishes as many of responses. Then
-/// all other tasks run. A flood of calls therefore does not starve the tasks that answer them, and
-/// large responses do not leave new calls in the connection, where nothing can refuse them.
-const WORK_PER_TURN_BYTES: usize = 192 << 10;
-/// The fixed work for a message, a call or a response, as an equivalent size.
-const FIXED_WORK_BYTES: usize = 512;
-/// Covers the responses of one turn.
-const QUEUED_BATCH_COUNT: usize = 4;
+/// After receiving this much, a stream lets all other tasks run. A flood of calls therefore does
+/// not starve the tasks that answer them.
+const YIELD_INTERVAL_BYTES: usize = 192 << 10;
 
-/// Runs `handle_call` for each call in `batches`, concurrently, and returns the replies.
+/// Runs `handle_call` with the request and the arrival time of each call in `batches`,
+/// concurrently, and returns the replies. Calls are received only while the result is polled.
 ///
-/// All calls of the stream share one task, so `handle_call` must not block. It must also bound the
-/// number of calls in progress. Its future is dropped if the client cancels the call or
-/// disconnects. After `stop`, the calls in progress finish and the client learns that no later
-/// call has started.
+/// All later calls in `pool` may wait for the first poll of the handler's future, so that poll
+/// must be brief for a call that has already waited. The handler must also bound the number of
+/// calls in progress. Its future is dropped if the client cancels the call or disconnects. After
+/// `stop`, the calls in progress finish and the client learns that no later call has started.
 pub fn serve_calls<F>(
     batches: impl Stream<Item = Result<CallBatch, Status>> + Send + 'static,
     stop: CancellationToken,
-    advisor: Arc<BatchAdvisor>,
-    handle_call: impl Fn(Bytes) -> F + Send + 'static,
+    pool: Arc<CallPool>,
+    handle_call: impl Fn(Bytes, Instant) -> F + Send + Sync + 'static,
 ) -> ReplyStream
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
-    let (sender, mut receiver) = mpsc::channel(QUEUED_BATCH_COUNT);
+    let handle_call = move |request, arrival_time| handle_call(request, arrival_time).boxed();
     let server = CallServer {
-        batches: Some(Box::pin(batches.take_until(stop.cancelled_owned()))),
-        handle_call,
+        batches: batches.take_until(stop.cancelled_owned()).boxed().fuse(),
+        pool,
+        calls: Arc::new(ReceivedCalls::new(Box::new(handle_call))),
         last_call_id: 0,
-        running_calls: FuturesUnordered::from_iter([pending().boxed()]),
-        abort_handles: HashMap::new(),
-        outbox: Outbox::default(),
-        advisor,
-        max_reply_delay: Duration::ZERO,
-        reply_timer: None,
-        sender: PollSender::new(sender.clone()),
+        work_bytes: 0,
+        batch_delay: Duration::ZERO,
+        reply_delay: ReplyDelay::default(),
     };
-    // The returned stream is not polled while the client does not read. Calls hold locks and
-    // permits, so they need a task that continues meanwhile. Its turns replace tokio's budget.
-    let task = AbortOnDropHandle::new(tokio::spawn(async move {
-        if let Err(status) = unconstrained(server.run()).await {
-            _ = sender.send(Err(status)).await;
-        }
-    }));
-    Box::pin(stream::poll_fn(move |context| {
-        let _owned_task = &task;
-        receiver.poll_recv(context)
+    Box::pin(stream::try_unfold(Box::new(server), |mut server| async {
+        let batch = server.wait_for_replies().await?;
+        Ok(batch.map(|batch| (batch, server)))
     }))
 }
 
-enum TurnOutcome {
-    HasMoreWork,
-    StreamEnded,
-}
-
-struct CallServer<S, H> {
-    /// `None` once no further call may start.
-    batches: Option<Pin<Box<S>>>,
-    handle_call: H,
+struct CallServer {
+    batches: Fuse<BoxStream<'static, Result<CallBatch, Status>>>,
+    pool: Arc<CallPool>,
+    calls: Arc<ReceivedCalls>,
     last_call_id: u64,
-    /// Each returns its id and its response, unless it is cancelled. One further element never
-    /// wakes: after polling all its elements, the set would reschedule the task and wake a thread.
-    running_calls: FuturesUnordered<BoxFuture<'static, Option<(u64, Bytes)>>>,
-    abort_handles: HashMap<u64, AbortHandle>,
-    outbox: Outbox,
-    advisor: Arc<BatchAdvisor>,
-    max_reply_delay: Duration,
-    /// Runs while the responses in `outbox` wait for further ones.
-    reply_timer: Option<Pin<Box<Sleep>>>,
-    sender: PollSender<Result<ReplyBatch, Status>>,
+    /// Received since the last yield.
+    work_bytes: usize,
+    /// The advice to the client.
+    batch_delay: Duration,
+    reply_delay: ReplyDelay,
 }
 
-impl<S, H, F> CallServer<S, H>
-where
-    S: Stream<Item = Result<CallBatch, Status>>,
-    H: Fn(Bytes) -> F,
-    F: Future<Output = Bytes> + Send + 'static,
-{
-    async fn run(mut self) -> Result<(), Status> {
-        while let TurnOutcome::HasMoreWork = poll_fn(|context| self.poll_turn(context)).await? {
-            yield_now().await;
-        }
-        Ok(())
-    }
-
-    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<TurnOutcome, Status>> {
-        let was_full = self.outbox.is_full();
-        let has_more_calls = !was_full && self.receive_batches(context)?;
-        let has_more_responses = self.collect_responses(context);
-        let may_send = self.poll_reply_delay(context).is_ready();
-        while may_send && !self.outbox.is_empty() && self.sender.poll_reserve(context).is_ready() {
-            if self.sender.send_item(Ok(self.outbox.take_batch())).is_err() {
-                return Poll::Ready(Ok(TurnOutcome::StreamEnded));
-            }
-        }
-        if has_more_calls || has_more_responses || (was_full && !self.outbox.is_full()) {
-            Poll::Ready(Ok(TurnOutcome::HasMoreWork))
-        } else if self.batches.is_none() && self.abort_handles.is_empty() && self.outbox.is_empty()
-        {
-            Poll::Ready(Ok(TurnOutcome::StreamEnded))
-        } else {
-            Poll::Pending
-        }
-    }
-
-    /// Is pending while the responses in the outbox should wait for the calls in progress.
-    fn poll_reply_delay(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let delay = self.max_reply_delay;
-        if !delay.is_zero() && !self.abort_handles.is_empty() && self.outbox.has_partial_batch() {
-            let timer = self
-                .reply_timer
-                .get_or_insert_with(|| Box::pin(sleep(delay)));
-            ready!(timer.poll_unpin(context));
-        }
-        self.reply_timer = None;
-        Poll::Ready(())
-    }
-
-    /// Returns whether it stopped at the turn's limit.
-    fn receive_batches(&mut self, context: &mut Context<'_>) -> Result<bool, Status> {
-        let mut work_bytes = 0;
-        while work_bytes < WORK_PER_TURN_BYTES
-            && let Some(batches) = &mut self.batches
-            && let Poll::Ready(batch) = batches.poll_next_unpin(context)?
-        {
-            let Some(batch) = batch else {
-                self.batches = None;
-                self.outbox.last_call_id = Some(self.last_call_id);
-                break;
-            };
-            self.outbox.batch_delay_us = self.advisor.record_message().as_micros() as u32;
-            if !batch.calls.is_empty() {
-                let delay = Duration::from_micros(batch.max_reply_delay_us.into());
-                self.max_reply_delay = delay.min(MAX_BATCH_DELAY);
-            }
-            work_bytes += (1 + batch.cancelled_call_ids.len()) * FIXED_WORK_BYTES;
-            for call_id in batch.cancelled_call_ids {
-                if let Some(abort_handle) = self.abort_handles.remove(&call_id) {
-                    abort_handle.abort();
+impl CallServer {
+    /// Receives calls until there is a message to send. Returns `None` at the stream's end.
+    async fn wait_for_replies(&mut self) -> Result<Option<ReplyBatch>, Status> {
+        loop {
+            let is_receiving = !self.batches.is_done();
+            let has_replies = poll_fn(|context| match self.calls.watch_progress(context) {
+                Progress::Idle if !is_receiving => Poll::Ready(false),
+                Progress::Idle | Progress::NoResponse => Poll::Pending,
+                Progress::PartialBatch => self.reply_delay.poll_expiry(context).map(|()| true),
+                Progress::CompleteBatch => Poll::Ready(true),
+            });
+            tokio::select! {
+                has_replies = has_replies => return Ok(has_replies.then(|| self.take_batch(None))),
+                batch = self.batches.try_next(), if is_receiving && !self.calls.is_outbox_full() => {
+                    match batch? {
+                        Some(batch) => self.receive_batch(batch)?,
+                        None => return Ok(Some(self.take_batch(Some(self.last_call_id)))),
+                    }
                 }
             }
-            for call in batch.calls {
-                work_bytes += call.request.len() + FIXED_WORK_BYTES;
-                self.start_call(call)?;
+            if self.work_bytes >= YIELD_INTERVAL_BYTES {
+                self.work_bytes = 0;
+                yield_now().await;
             }
         }
-        Ok(work_bytes >= WORK_PER_TURN_BYTES)
     }
 
-    /// Polls the call at once, so that only calls that the handler has admitted are kept.
-    fn start_call(&mut self, Call { id, request }: Call) -> Result<(), Status> {
-        if id <= self.last_call_id {
-            return Err(Status::invalid_argument(format!(
-                "call id is {id}; it must be greater than {}",
-                self.last_call_id
-            )));
+    fn receive_batch(&mut self, batch: CallBatch) -> Result<(), Status> {
+        self.work_bytes += (1 + batch.cancelled_call_ids.len()) * FIXED_WORK_BYTES;
+        for call in &batch.calls {
+            if call.id <= self.last_call_id {
+                return Err(Status::invalid_argument(format!(
+                    "call id is {}; it must be greater than {}",
+                    call.id, self.last_call_id
+                )));
+            }
+            self.last_call_id = call.id;
+            self.work_bytes += get_work_bytes(call);
         }
-        self.last_call_id = id;
-        let (call, abort_handle) = abortable((self.handle_call)(request));
-        let mut call = call.map(move |response| Some((id, response.ok()?))).boxed();
-        if let Some((_, response)) = (&mut call).now_or_never().flatten() {
-            self.outbox.add_response(id, response);
-        } else {
-            self.abort_handles.insert(id, abort_handle);
-            self.running_calls.push(call);
+        self.batch_delay = self.pool.batch_advisor.record_message();
+        self.calls.register_batch(&batch);
+        if !batch.calls.is_empty() {
+            let max_reply_delay = Duration::from_micros(batch.max_reply_delay_us.into());
+            self.reply_delay.duration = max_reply_delay.min(MAX_BATCH_DELAY);
+            self.pool.submit_calls(&self.calls, batch.calls);
         }
         Ok(())
     }
 
-    /// Returns whether it stopped at the turn's limit.
-    fn collect_responses(&mut self, context: &mut Context<'_>) -> bool {
-        let mut work_bytes = 0;
-        while work_bytes < WORK_PER_TURN_BYTES
-            && let Poll::Ready(Some(output)) = self.running_calls.poll_next_unpin(context)
-        {
-            if let Some((call_id, response)) = output {
-                work_bytes += response.len() + FIXED_WORK_BYTES;
-                self.abort_handles.remove(&call_id);
-                self.outbox.add_response(call_id, response);
-            }
+    fn take_batch(&mut self, last_call_id: Option<u64>) -> ReplyBatch {
+        self.reply_delay.expiry = None;
+        ReplyBatch {
+            replies: self.calls.take_replies(),
+            last_call_id,
+            batch_delay_us: self.batch_delay.as_micros() as u32,
         }
-        work_bytes >= WORK_PER_TURN_BYTES
+    }
+}
+
+impl Drop for CallServer {
+    fn drop(&mut self) {
+        self.calls.cancel_calls();
+    }
+}
+
+/// The time that a partial batch of responses waits for further ones.
+#[derive(Default)]
+struct ReplyDelay {
+    /// If it is zero, the batch waits only for the tasks that are already runnable.
+    duration: Duration,
+    expiry: Option<BoxFuture<'static, ()>>,
+}
+
+impl ReplyDelay {
+    fn poll_expiry(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let expiry = self.expiry.get_or_insert_with(|| match self.duration {
+            Duration::ZERO => yield_now().boxed(),
+            duration => sleep(duration).boxed(),
+        });
+        expiry.poll_unpin(context)
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::{Call, CallBatch};
 use raftvec_multiplex::{
-    BatchAdvisor, CallError, MAX_CALL_BATCH_BYTES, MAX_CALL_BYTES, Multiplexer, serve_calls,
+    CallError, CallPool, MAX_CALL_BATCH_BYTES, MAX_CALL_BYTES, Multiplexer, serve_calls,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -61,8 +61,8 @@ fn connect() -> (Multiplexer, Arc<Mutex<Server>>) {
         let replies = serve_calls(
             batches.map(Ok),
             state.stop.clone(),
-            BatchAdvisor::new(1).into(),
-            move |request| answer_call(handler.clone(), request),
+            CallPool::new(1),
+            move |request, _| answer_call(handler.clone(), request),
         );
         let replies = replies.take_until(state.disconnection.clone().cancelled_owned());
         let is_refused = state.is_refusing_streams;
@@ -254,8 +254,8 @@ async fn repeated_call_id_ends_the_stream() {
     let mut replies = serve_calls(
         stream::iter([Ok(batch)]),
         CancellationToken::new(),
-        BatchAdvisor::new(1).into(),
-        |_| pending(),
+        CallPool::new(1),
+        |_, _| pending(),
     );
     let status = replies.try_next().await.unwrap_err();
     assert_eq!(status.message(), "call id is 1; it must be greater than 1");

@@ -9,6 +9,7 @@ use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
 
+use crate::read_pool::Arrival;
 use crate::shard_service::ShardService;
 
 /// Passes routed requests to the local replicas, and routes the others.
@@ -41,13 +42,14 @@ impl DataService {
         &self,
         caller: &Caller,
         request: Box<ReadRequest>,
+        arrival: Arrival,
     ) -> Result<ReadResponse> {
         caller.authorize_read(&request)?;
         if !has_route(&request.target) {
             return Box::pin(self.router.read(*request, RequestOptions::default())).await;
         }
         request.validate()?;
-        self.shards.read(request).await
+        self.shards.read(request, arrival).await
     }
 }
 
@@ -65,7 +67,7 @@ impl Data for DataService {
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<ReadResponse>, Status> {
         let caller = Caller::from_extensions(request.extensions())?;
         let response = self
-            .handle_read(&caller, request.into_inner().into())
+            .handle_read(&caller, request.into_inner().into(), Arrival::now())
             .await?;
         Ok(Response::new(response))
     }

@@ -47,7 +47,7 @@ impl LatencyCounts {
 
 pub struct LatencyTimer<'a> {
     counts: &'a LatencyCounts,
-    start_time: Instant,
+    pub start_time: Instant,
 }
 
 impl Drop for LatencyTimer<'_> {

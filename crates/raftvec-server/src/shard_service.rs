@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::link_throttle::VectorLoad;
 use crate::metrics::{RequestKind, RequestMetrics};
-use crate::read_pool::{ReadPool, ReadyRead};
+use crate::read_pool::{Arrival, ReadPool, ReadyRead};
 use crate::{ClusterNode, ShardReplica, get_core_count};
 
 const DEFAULT_MAX_STALENESS_MS: u64 = 2_000;
@@ -52,11 +52,10 @@ impl ShardService {
     /// Evaluates a validated read, once the replica is as current as the read requires.
     ///
     /// `request` is boxed because each nested future would hold its own copy.
-    pub async fn read(&self, request: Box<ReadRequest>) -> Result<ReadResponse> {
-        let arrival_time = Instant::now();
-        let result = self.evaluate_read(request, arrival_time).await;
+    pub async fn read(&self, request: Box<ReadRequest>, arrival: Arrival) -> Result<ReadResponse> {
+        let result = self.evaluate_read(request, arrival).await;
         self.metrics
-            .record_request(RequestKind::Read, arrival_time, &result);
+            .record_request(RequestKind::Read, arrival.time, &result);
         result
     }
 
@@ -87,11 +86,11 @@ impl ShardService {
     async fn evaluate_read(
         &self,
         request: Box<ReadRequest>,
-        arrival_time: Instant,
+        arrival: Arrival,
     ) -> Result<ReadResponse> {
         let shard = self.find_replica(&request.target)?;
         let machine = shard.machine.clone();
-        let _timer = machine.read_latency.start_timer();
+        let timer = machine.read_latency.start_timer();
         let permit = shard
             .replica
             .wait_for_read(select_consistency(&shard, &request), CATCH_UP_TIMEOUT)
@@ -102,7 +101,8 @@ impl ShardService {
             shard,
             request,
             _permit: permit,
-            arrival_time,
+            arrival,
+            start_time: timer.start_time,
         };
         self.read_pool.run_read(read).await
     }

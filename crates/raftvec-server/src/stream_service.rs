@@ -1,6 +1,7 @@
 //! The gRPC `DataStream` service. It does its own admission, since a stream's body has no end.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,13 +11,14 @@ use raftvec_api::{
     CallBatch, DataRequest, DataResponse, Error, Result, data_request, data_response,
 };
 use raftvec_auth::Caller;
-use raftvec_multiplex::{BatchAdvisor, MAX_CALL_BATCH_BYTES, ReplyStream, serve_calls};
+use raftvec_multiplex::{CallPool, MAX_CALL_BATCH_BYTES, ReplyStream, serve_calls};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::data_service::DataService;
 use crate::get_core_count;
+use crate::read_pool::Arrival;
 
 /// Streams that one port holds at a time.
 const MAX_STREAM_COUNT: usize = 8_192;
@@ -28,7 +30,7 @@ const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 pub struct StreamService {
     data_service: DataService,
     stop: CancellationToken,
-    batch_advisor: Arc<BatchAdvisor>,
+    call_pool: Arc<CallPool>,
     stream_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
 }
@@ -41,7 +43,7 @@ pub fn create_stream_service(
     DataStreamServer::new(StreamService {
         data_service,
         stop,
-        batch_advisor: Arc::new(BatchAdvisor::new(get_core_count())),
+        call_pool: CallPool::new(get_core_count()),
         stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
         byte_permits: Arc::new(Semaphore::new(CALL_BUDGET_BYTES)),
     })
@@ -65,11 +67,12 @@ impl DataStream for StreamService {
                 Error::overloaded(format!("the node has {MAX_STREAM_COUNT} open streams"))
             })?,
         });
-        let handle_call = move |request| handler.clone().answer_call(request);
+        let handle_call =
+            move |request, arrival_time| handler.clone().answer_call(request, arrival_time);
         Ok(Response::new(serve_calls(
             request.into_inner(),
             self.stop.child_token(),
-            self.batch_advisor.clone(),
+            self.call_pool.clone(),
             handle_call,
         )))
     }
@@ -84,15 +87,15 @@ struct CallHandler {
 }
 
 impl CallHandler {
-    async fn answer_call(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn answer_call(self: Arc<Self>, request: Bytes, arrival_time: Instant) -> Bytes {
         let kind = self
-            .run_call(request)
+            .run_call(request, arrival_time)
             .await
             .unwrap_or_else(data_response::Kind::Error);
         DataResponse { kind: Some(kind) }.encode_to_vec().into()
     }
 
-    async fn run_call(&self, request: Bytes) -> Result<data_response::Kind> {
+    async fn run_call(&self, request: Bytes, arrival_time: Instant) -> Result<data_response::Kind> {
         let byte_count = (request.len() + CALL_OVERHEAD_BYTES) as u32;
         let _permit = self
             .byte_permits
@@ -109,7 +112,8 @@ impl CallHandler {
         } = self;
         Ok(match decode_request(request)? {
             data_request::Kind::Read(request) => {
-                data_response::Kind::Read(data_service.handle_read(caller, request).await?)
+                let arrival = Arrival::from_call_pool(arrival_time);
+                data_response::Kind::Read(data_service.handle_read(caller, request, arrival).await?)
             }
             data_request::Kind::Write(request) => {
                 // Boxed, so that the future of each read is small.

@@ -108,8 +108,8 @@ impl DataStream for Executor {
         Ok(Response::new(serve_calls(
             request.into_inner(),
             CancellationToken::new(),
-            raftvec_multiplex::BatchAdvisor::new(1).into(),
-            handle_call,
+            raftvec_multiplex::CallPool::new(1),
+            move |request, _| handle_call(request),
         )))
     }
 }

@@ -1,18 +1,20 @@
 //! Evaluates reads, in three lanes by cost.
 //!
 //! Handing a query to another thread and back costs about as much as the query. Queries of a class
-//! that has been measured as cheap therefore run in batches on the runtime's own threads, which
-//! poll their sockets and run all other tasks between two batches. Every other read runs on a
-//! blocking thread, where the operating system can preempt it.
+//! that has been measured as cheap therefore run on the runtime's own threads: at once if the
+//! node has no backlog, and otherwise in batches, between which those threads run all other tasks.
+//! Every other read runs on a blocking thread, where the operating system can preempt it.
 
 mod cost_table;
 mod fair_queue;
 mod lane;
 
+use std::future::ready;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::Either;
 use hashbrown::DefaultHashBuilder;
 use parking_lot::Mutex;
 use raftvec_api::read_request::Operation;
@@ -26,6 +28,8 @@ use self::lane::{Batch, FULL_BATCH_COST, Lane, Scheduling};
 use crate::ShardReplica;
 
 const MAX_INLINE_COST: Duration = Duration::from_millis(1);
+/// A query that has waited longer needs a lane, where tenants are served fairly and refused.
+const MAX_DIRECT_WAIT: Duration = Duration::from_millis(10);
 /// A read that waited longer than this for the log counts as delayed.
 const MAX_LOG_WAIT: Duration = Duration::from_millis(30);
 const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -40,8 +44,34 @@ pub struct ReadyRead {
     pub _permit: ReadPermit,
     /// Whether the read may visit every item of its tenant.
     pub may_scan: bool,
+    pub arrival: Arrival,
     /// When the read began to wait for the log.
-    pub arrival_time: Instant,
+    pub start_time: Instant,
+}
+
+/// When and how a read reached the node.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub time: Instant,
+    /// Whether the time since then reveals the node's backlog. A unary call waits in the
+    /// scheduler, before its arrival is noticed.
+    measures_backlog: bool,
+}
+
+impl Arrival {
+    pub fn now() -> Self {
+        Self {
+            time: Instant::now(),
+            measures_backlog: false,
+        }
+    }
+
+    pub fn from_call_pool(time: Instant) -> Self {
+        Self {
+            time,
+            measures_backlog: true,
+        }
+    }
 }
 
 struct QueuedRead {
@@ -82,7 +112,7 @@ impl ReadPool {
         })
     }
 
-    /// Queues `read`. It is skipped if the returned future is dropped before its turn.
+    /// Evaluates or queues `read`. A queued read is skipped if the returned future is dropped.
     pub fn run_read(
         self: &Arc<Self>,
         read: ReadyRead,
@@ -90,7 +120,19 @@ impl ReadPool {
         let now = Instant::now();
         let tenant = self.hash_tenant(&read);
         let class = self.classify_query(&read, tenant);
-        let (kind, estimated_cost) = match class.and_then(|class| self.costs.estimate_cost(class)) {
+        let cost = class.and_then(|class| self.costs.estimate_cost(class));
+        if let Some((class, cost)) = class.zip(cost)
+            && cost <= FULL_BATCH_COST
+            && read.arrival.measures_backlog
+            && now - read.arrival.time <= MAX_DIRECT_WAIT
+        {
+            let result = read.shard.machine.shard.read(&read.request);
+            if result.is_ok() {
+                self.costs.record_cost(class, now.elapsed());
+            }
+            return Either::Left(ready(result));
+        }
+        let (kind, estimated_cost) = match cost {
             Some(cost) if cost <= MAX_INLINE_COST => (LaneKind::Inline, cost),
             _ if read.may_scan => (LaneKind::Scan, FULL_BATCH_COST),
             _ => (LaneKind::Lookup, FULL_BATCH_COST),
@@ -98,17 +140,28 @@ impl ReadPool {
         let scheduling = Scheduling {
             tenant,
             estimated_cost,
-            is_delayed: now - read.arrival_time > MAX_LOG_WAIT,
+            is_delayed: now - read.start_time > MAX_LOG_WAIT,
         };
+        Either::Right(self.queue_read(read, class, kind, scheduling))
+    }
+
+    fn queue_read(
+        self: &Arc<Self>,
+        read: ReadyRead,
+        class: Option<QueryClass>,
+        kind: LaneKind,
+        scheduling: Scheduling,
+    ) -> impl Future<Output = Result<ReadResponse>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let queued_read = QueuedRead {
             read,
             class,
             sender,
         };
-        let needs_worker = self.lanes[kind as usize]
-            .lock()
-            .add_read(queued_read, scheduling, now);
+        let needs_worker =
+            self.lanes[kind as usize]
+                .lock()
+                .add_read(queued_read, scheduling, Instant::now());
         if let Ok(true) = needs_worker {
             self.clone().start_worker(kind);
         }
