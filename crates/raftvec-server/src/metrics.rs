@@ -19,36 +19,44 @@ pub enum RequestKind {
     Write,
 }
 
+impl RequestKind {
+    fn get_label(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Read => ("kind", "read"),
+            Self::Write => ("kind", "write"),
+        }
+    }
+}
+
 type StaticLabels<const N: usize> = [(&'static str, &'static str); N];
 
 /// Counts the requests that reach this node's replicas.
 pub struct RequestMetrics {
     durations: Family<StaticLabels<1>, Histogram>,
+    /// The members of `durations`, in the order of [`RequestKind`].
+    histograms: [Histogram; 2],
     errors: Family<StaticLabels<2>, Counter>,
 }
 
 impl RequestMetrics {
     pub fn new() -> Self {
+        let durations = Family::<_, Histogram>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.0001, 2.0, 17))
+        });
         Self {
-            durations: Family::new_with_constructor(|| {
-                Histogram::new(exponential_buckets(0.0001, 2.0, 17))
-            }),
+            histograms: [RequestKind::Read, RequestKind::Write]
+                .map(|kind| durations.get_or_create(&[kind.get_label()]).clone()),
+            durations,
             errors: Family::default(),
         }
     }
 
     /// Records the duration and error code of a request that began at `start`.
     pub fn record_request<T>(&self, kind: RequestKind, start: Instant, result: &Result<T>) {
-        let kind_label = match kind {
-            RequestKind::Read => ("kind", "read"),
-            RequestKind::Write => ("kind", "write"),
-        };
-        self.durations
-            .get_or_create(&[kind_label])
-            .observe(start.elapsed().as_secs_f64());
+        self.histograms[kind as usize].observe(start.elapsed().as_secs_f64());
         if let Err(error) = result {
             self.errors
-                .get_or_create(&[kind_label, ("code", error.code().as_name())])
+                .get_or_create(&[kind.get_label(), ("code", error.code().as_name())])
                 .inc();
         }
     }
