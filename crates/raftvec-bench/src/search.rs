@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use raftvec_harness::{LatencySummary, LoadRates, OpenLoop, QueryMix, Workload};
 use serde::Serialize;
 
-use crate::closed_loop::run_closed_loop;
+use crate::closed_loop::saturate_with_queries;
 use crate::options::{ClusterSelection, CommonOptions};
 use crate::testbed::{Scenario, Testbed};
 
@@ -59,7 +59,7 @@ impl QueryLoad {
     pub async fn measure_queries(&self, testbed: &Testbed<'_>) -> Result<SearchFigures> {
         let (workload, duration) = (&testbed.workload, testbed.phase_duration);
         testbed.log_step("warming up");
-        self.send_queries(workload, duration / 5).await;
+        self.send_queries(workload, duration / 5).await?;
         // The first queries start a calibration, which would last into the measurement if it had
         // to share the cores with further queries.
         testbed.wait_until_idle().await?;
@@ -68,11 +68,11 @@ impl QueryLoad {
             operations_per_s: self.write_rate,
         };
         let writes = OpenLoop::start(workload, rates);
-        self.send_queries(workload, duration / 5).await;
+        self.send_queries(workload, duration / 5).await?;
 
         testbed.log_step("measuring queries");
         let initial_cpu_s = testbed.get_cpu_seconds()?;
-        let window = self.send_queries(workload, duration).await;
+        let window = self.send_queries(workload, duration).await?;
         let cpu_s = testbed
             .get_cpu_seconds()?
             .zip(initial_cpu_s)
@@ -93,9 +93,13 @@ impl QueryLoad {
     }
 
     /// Returns the time from before the first query until after the last response.
-    async fn send_queries(&self, workload: &Arc<Workload>, duration: Duration) -> Range<Duration> {
+    async fn send_queries(
+        &self,
+        workload: &Arc<Workload>,
+        duration: Duration,
+    ) -> Result<Range<Duration>> {
         let Some(queries_per_s) = self.query_rate else {
-            return run_closed_loop(workload, self.concurrency, duration, send_query).await;
+            return saturate_with_queries(workload, self.concurrency, duration).await;
         };
         let started_at = workload.get_time();
         let load = OpenLoop::start(
@@ -107,7 +111,7 @@ impl QueryLoad {
         );
         tokio::time::sleep(duration).await;
         load.stop().await;
-        started_at..workload.get_time()
+        Ok(started_at..workload.get_time())
     }
 }
 

@@ -75,6 +75,11 @@ pub trait Database: Send + Sync {
     fn get_replica_count(&self) -> usize;
     /// Returns a session whose token covers the writes acknowledged so far, and no later ones.
     fn fork_session(&self) -> Box<dyn Database>;
+    /// Returns this session on new connections, which the runtime of their first caller drives.
+    /// Returns `None` if the existing connections can saturate the database.
+    fn reconnect_session(&self) -> Result<Option<Box<dyn Database>>> {
+        Ok(None)
+    }
     /// Inserts or replaces `rows`.
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError>;
     /// Deletes the rows with `ids`.

@@ -28,11 +28,13 @@ const STRING_ID_PREFIX: &str = "help-center/passage-";
 /// A session on a raftvec collection.
 pub struct RaftvecDatabase {
     collection: Arc<Collection>,
-    token: Mutex<SessionToken>,
+    token: Arc<Mutex<SessionToken>>,
 }
 
+#[derive(Clone)]
 struct Collection {
     spec: CollectionSpec,
+    config: GrpcConfig,
     clients: Vec<Client>,
     replica_nodes: Vec<Node>,
     has_string_ids: bool,
@@ -92,11 +94,12 @@ impl RaftvecDatabase {
         let database = Self {
             collection: Arc::new(Collection {
                 spec,
+                config: config.clone(),
                 clients,
                 replica_nodes,
                 has_string_ids: dataset.has_payloads,
             }),
-            token: Mutex::new(SessionToken::new(&created.uuid, 0, 0)),
+            token: Arc::new(SessionToken::new(&created.uuid, 0, 0).into()),
         };
         if dataset.has_payloads {
             database.create_payload_indexes().await?;
@@ -129,7 +132,7 @@ impl RaftvecDatabase {
     pub(crate) fn copy_session(&self) -> Self {
         Self {
             collection: self.collection.clone(),
-            token: Mutex::new(self.get_token()),
+            token: Arc::new(self.get_token().into()),
         }
     }
 
@@ -310,6 +313,16 @@ impl Database for RaftvecDatabase {
 
     fn fork_session(&self) -> Box<dyn Database> {
         Box::new(self.copy_session())
+    }
+
+    fn reconnect_session(&self) -> Result<Option<Box<dyn Database>>> {
+        let mut collection = Collection::clone(&self.collection);
+        let addresses = self.list_nodes().iter().map(|node| &node.grpc_address);
+        collection.clients = vec![Client::new(addresses, collection.config.clone())?];
+        Ok(Some(Box::new(Self {
+            collection: Arc::new(collection),
+            token: self.token.clone(),
+        })))
     }
 
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError> {

@@ -299,8 +299,9 @@ impl Workload {
             .await
     }
 
-    /// The token of `session` must cover the writes acknowledged before `token_time`.
-    pub(crate) async fn send_query_in_session(
+    /// Like [`Self::send_query`]. The token of `session` must cover the writes acknowledged before
+    /// `token_time`.
+    pub async fn send_query_in_session(
         &self,
         plan: QueryPlan,
         session: &dyn Database,

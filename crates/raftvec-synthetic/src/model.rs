@@ -5,11 +5,16 @@ use std::array;
 use rand::RngExt;
 use rand_distr::StandardNormal;
 
-use crate::{Latent, Stream, compute_score, create_rng};
+use crate::{LATENT_DIMENSION, Latent, Stream, compute_score, create_rng};
+
+/// Output values that are summed together, in registers.
+const BLOCK_SIZE: usize = 32;
 
 /// A random projection. Vectors of models with different seeds are unrelated.
 pub struct Model {
     axes: Vec<Latent>,
+    /// The transpose of each [`BLOCK_SIZE`] axes, padded with zeros.
+    blocks: Vec<[[f32; BLOCK_SIZE]; LATENT_DIMENSION]>,
 }
 
 impl Model {
@@ -17,8 +22,15 @@ impl Model {
     pub fn new(seed: u64, dimension: usize) -> Self {
         let mut rng = create_rng(Stream::Model, &[seed]);
         let axes = (0..dimension).map(|_| array::from_fn(|_| rng.sample(StandardNormal)));
+        let axes: Vec<Latent> = axes.collect();
+        let transpose_block = |block: &[Latent]| {
+            array::from_fn(|column| {
+                array::from_fn(|row| block.get(row).map_or(0.0, |axis| axis[column]))
+            })
+        };
         Self {
-            axes: axes.collect(),
+            blocks: axes.chunks(BLOCK_SIZE).map(transpose_block).collect(),
+            axes,
         }
     }
 
@@ -29,12 +41,18 @@ impl Model {
 
     /// Returns the unit-length vector of `latent`.
     pub fn embed(&self, latent: &Latent) -> Vec<f32> {
-        normalize_vector(
-            self.axes
-                .iter()
-                .map(|axis| compute_score(axis, latent))
-                .collect(),
-        )
+        let mut vector = Vec::with_capacity(self.blocks.len() * BLOCK_SIZE);
+        for block in &self.blocks {
+            let mut sums = [0.0; BLOCK_SIZE];
+            for (weights, value) in block.iter().zip(latent) {
+                for row in 0..BLOCK_SIZE {
+                    sums[row] += weights[row] * value;
+                }
+            }
+            vector.extend(sums);
+        }
+        vector.truncate(self.get_dimension());
+        normalize_vector(vector)
     }
 
     /// Returns a uniformly random unit-length vector, the same for the same `latent`.
