@@ -2,7 +2,12 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CollectionSpec, ItemId, TenantLayout, item_id};
+use crate::{CollectionSpec, ItemId, Target, TenantLayout, item_id};
+
+/// Returns the tenant that a request's `target` names, or the empty name.
+pub fn get_tenant(target: &Option<Target>) -> &str {
+    target.as_ref().map_or("", |target| &target.tenant)
+}
 
 /// Returns the shard that holds the layout of `tenant`, and its items if it is not declared.
 pub fn get_home_shard(tenant: &str, shard_count: u32) -> u32 {

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use http::{Extensions, HeaderMap, header};
 use raftvec_api::limits::CLIENT_ID_BYTES;
-use raftvec_api::{
-    API_KEY_HEADER, Error, ErrorCode, ReadRequest, Result, Target, WriteId, WriteRequest,
-};
+use raftvec_api::sharding::get_tenant;
+use raftvec_api::{API_KEY_HEADER, Error, ErrorCode, ReadRequest, Result, WriteId, WriteRequest};
 
 use crate::key_store::{KeyHash, KeyState};
 use crate::{Action, KeyStore};
@@ -122,8 +121,4 @@ impl Caller {
             None => Ok(T::default()),
         }
     }
-}
-
-fn get_tenant(target: &Option<Target>) -> &str {
-    target.as_ref().map_or("", |target| &target.tenant)
 }

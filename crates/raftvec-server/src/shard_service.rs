@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prost::Message;
+use raftvec_api::sharding::get_tenant;
 use raftvec_api::{
     ConditionalUpsert, Error, ErrorCode, ReadRequest, ReadResponse, Result,
     SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, Target, Upsert, Vector,
@@ -150,10 +151,6 @@ fn convert_propose_error(error: ProposeError) -> Error {
         leader_node_id,
         ..Error::new(code, error.to_string())
     }
-}
-
-fn get_tenant(target: &Option<Target>) -> &str {
-    target.as_ref().map_or("", |target| &target.tenant)
 }
 
 fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsistency {

@@ -1,4 +1,4 @@
-//! A queue that serves tenants in turn, and bounds each one's delay separately.
+//! A queue that serves tenants round-robin, and bounds each one's delay separately.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -16,14 +16,21 @@ struct Waiter<T> {
     value: T,
 }
 
+/// A value that has left the queue.
+pub struct Dequeued<T> {
+    pub value: T,
+    /// It waited longer than the timeout, and must be refused.
+    pub is_expired: bool,
+}
+
 /// A tenant's next value waits for at most one value of each other tenant. A tenant that sends
 /// more than its share therefore delays, and is refused, alone.
 pub struct FairQueue<T> {
     timeout: Duration,
     /// No list is empty.
     waiters: HashMap<TenantKey, VecDeque<Waiter<T>>>,
-    /// The keys of `waiters`, in the order of their next turns.
-    turns: VecDeque<TenantKey>,
+    /// The keys of `waiters`, the next to be served first.
+    round_robin_order: VecDeque<TenantKey>,
 }
 
 impl<T> FairQueue<T> {
@@ -31,12 +38,12 @@ impl<T> FairQueue<T> {
         Self {
             timeout,
             waiters: HashMap::new(),
-            turns: VecDeque::new(),
+            round_robin_order: VecDeque::new(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.round_robin_order.is_empty()
     }
 
     /// Returns `value` as an error if the tenant's oldest value has waited too long.
@@ -47,7 +54,7 @@ impl<T> FairQueue<T> {
                 return Err(value);
             }
             Some(_) => {}
-            None => self.turns.push_back(tenant),
+            None => self.round_robin_order.push_back(tenant),
         }
         waiters.push_back(Waiter {
             arrival_time: now,
@@ -56,11 +63,11 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
-    /// Returns the next value, as an error if its timeout has expired. A tenant's last value does
-    /// not expire, so a tenant that sends one at a time is never refused.
-    pub fn pop(&mut self, now: Instant) -> Option<Result<T, T>> {
-        let Entry::Occupied(mut entry) = self.waiters.entry(*self.turns.front()?) else {
-            unreachable!("every tenant with a turn has waiters");
+    /// A tenant's last value does not expire, so a tenant that sends one at a time is never refused.
+    pub fn pop(&mut self, now: Instant) -> Option<Dequeued<T>> {
+        let Entry::Occupied(mut entry) = self.waiters.entry(*self.round_robin_order.front()?)
+        else {
+            unreachable!("every tenant in round_robin_order has waiters");
         };
         let Waiter {
             arrival_time,
@@ -69,11 +76,11 @@ impl<T> FairQueue<T> {
         let is_expired = now - arrival_time > self.timeout && !entry.get().is_empty();
         if entry.get().is_empty() {
             entry.remove();
-            self.turns.pop_front();
+            self.round_robin_order.pop_front();
         } else if !is_expired {
-            self.turns.rotate_left(1);
+            self.round_robin_order.rotate_left(1);
         }
-        Some(if is_expired { Err(value) } else { Ok(value) })
+        Some(Dequeued { value, is_expired })
     }
 }
 
@@ -84,12 +91,12 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(4);
 
     #[test]
-    fn tenants_are_served_in_turn() {
+    fn tenants_are_served_round_robin() {
         let (mut queue, now) = (FairQueue::new(TIMEOUT), Instant::now());
         for value in [10, 11, 12, 13, 20, 21, 30] {
             queue.push(value / 10, value, now).unwrap();
         }
-        let values = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).flatten());
+        let values = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).map(|next| next.value));
         assert_eq!(values, [10, 20, 30, 11, 21, 12, 13]);
         assert!(queue.is_empty());
     }
@@ -101,8 +108,9 @@ mod tests {
         assert_eq!(queue.push(1, 11, start), Ok(()));
         assert_eq!(queue.push(1, 12, start + TIMEOUT / 2), Err(12));
         assert_eq!(queue.push(2, 20, start + TIMEOUT / 2), Ok(()));
-        let results = Vec::from_iter(std::iter::from_fn(|| queue.pop(start + 2 * TIMEOUT)));
-        assert_eq!(results, [Err(10), Ok(11), Ok(20)]);
+        let results = std::iter::from_fn(|| queue.pop(start + 2 * TIMEOUT));
+        let results = Vec::from_iter(results.map(|next| (next.value, next.is_expired)));
+        assert_eq!(results, [(10, true), (11, false), (20, false)]);
         assert_eq!(queue.push(1, 13, start + 2 * TIMEOUT), Ok(()));
     }
 }

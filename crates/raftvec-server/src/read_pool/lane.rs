@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::fair_queue::{FairQueue, TenantKey};
+use super::fair_queue::{Dequeued, FairQueue, TenantKey};
 
 /// A batch takes no further read once its estimated cost reaches this.
 pub const FULL_BATCH_COST: Duration = Duration::from_micros(400);
@@ -13,8 +13,8 @@ const BACKLOG_PER_WORKER: Duration = Duration::from_micros(100);
 /// With this much waiting work for each worker, the cores count as saturated.
 const SATURATED_BACKLOG_PER_WORKER: Duration = Duration::from_millis(1);
 const DELAYED_QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
-/// Delayed reads get one in this many turns, and all that new reads leave.
-const DELAYED_TURN_INTERVAL: u64 = 16;
+/// Delayed reads have priority in one of this many dequeues.
+const DELAYED_DEQUEUE_PERIOD: u64 = 16;
 
 /// How a read is queued.
 #[derive(Clone, Copy)]
@@ -24,6 +24,15 @@ pub struct Scheduling {
     /// The reads that waited for an election all become ready at once. They use the spare
     /// capacity, so that they do not delay new reads.
     pub is_delayed: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Admission {
+    Queued,
+    /// The read is queued, and the caller must start a worker.
+    NeedsWorker,
+    /// The read has been dropped.
+    Refused,
 }
 
 pub struct Batch<T> {
@@ -38,7 +47,7 @@ pub struct Batch<T> {
 pub struct Lane<T> {
     new_reads: FairQueue<(T, Duration)>,
     delayed_reads: FairQueue<(T, Duration)>,
-    turn_count: u64,
+    dequeue_count: u64,
     waiting_cost: Duration,
     worker_count: u32,
     max_worker_count: u32,
@@ -49,15 +58,14 @@ impl<T> Lane<T> {
         Self {
             new_reads: FairQueue::new(queue_timeout),
             delayed_reads: FairQueue::new(DELAYED_QUEUE_TIMEOUT),
-            turn_count: 0,
+            dequeue_count: 0,
             waiting_cost: Duration::ZERO,
             worker_count: 0,
             max_worker_count: max_worker_count as u32,
         }
     }
 
-    /// Returns whether the caller must start a worker, or `read` as an error if it is refused.
-    pub fn add_read(&mut self, read: T, scheduling: Scheduling, now: Instant) -> Result<bool, T> {
+    pub fn add_read(&mut self, read: T, scheduling: Scheduling, now: Instant) -> Admission {
         let Scheduling {
             tenant,
             estimated_cost,
@@ -68,14 +76,17 @@ impl<T> Lane<T> {
         } else {
             &mut self.new_reads
         };
-        queue
-            .push(tenant, (read, estimated_cost), now)
-            .map_err(|(read, _)| read)?;
+        if queue.push(tenant, (read, estimated_cost), now).is_err() {
+            return Admission::Refused;
+        }
         self.waiting_cost += estimated_cost;
         let needs_worker = self.worker_count < self.max_worker_count
             && self.waiting_cost >= FULL_BATCH_COST.min(BACKLOG_PER_WORKER * self.worker_count);
-        self.worker_count += u32::from(needs_worker);
-        Ok(needs_worker)
+        if !needs_worker {
+            return Admission::Queued;
+        }
+        self.worker_count += 1;
+        Admission::NeedsWorker
     }
 
     /// Returns whether the calling worker must end, because no read waits.
@@ -96,23 +107,22 @@ impl<T> Lane<T> {
             && batch.reads.len() < MAX_BATCH_READ_COUNT
             && let Some(next) = self.pop_read(now)
         {
-            let (Ok((_, cost)) | Err((_, cost))) = next;
+            let (read, cost) = next.value;
             self.waiting_cost -= cost;
-            match next {
-                Ok((read, _)) => {
-                    batch_cost += cost;
-                    batch.reads.push(read);
-                }
-                Err((read, _)) => batch.expired_reads.push(read),
+            if next.is_expired {
+                batch.expired_reads.push(read);
+            } else {
+                batch_cost += cost;
+                batch.reads.push(read);
             }
         }
         batch
     }
 
-    fn pop_read(&mut self, now: Instant) -> Option<Result<(T, Duration), (T, Duration)>> {
-        self.turn_count += 1;
+    fn pop_read(&mut self, now: Instant) -> Option<Dequeued<(T, Duration)>> {
+        self.dequeue_count += 1;
         let mut queues = [&mut self.new_reads, &mut self.delayed_reads];
-        if self.turn_count.is_multiple_of(DELAYED_TURN_INTERVAL) {
+        if self.dequeue_count.is_multiple_of(DELAYED_DEQUEUE_PERIOD) {
             queues.reverse();
         }
         queues.into_iter().find_map(|queue| queue.pop(now))
@@ -133,13 +143,14 @@ mod tests {
     #[test]
     fn workers_start_with_the_backlog_and_end_without_it() {
         let (mut lane, now) = (Lane::new(3, TIMEOUT), Instant::now());
-        let starts = (0..10).filter(|&read| lane.add_read(read, CHEAP, now).unwrap());
+        let starts =
+            (0..10).filter(|&read| lane.add_read(read, CHEAP, now) == Admission::NeedsWorker);
         assert_eq!(Vec::from_iter(starts), [0, 1, 3]);
         assert_eq!(lane.take_batch(now).reads, Vec::from_iter(0..8));
         assert!(!lane.release_idle_worker());
         assert_eq!(lane.take_batch(now + 2 * TIMEOUT).expired_reads, [8]);
         assert!((0..3).all(|_| lane.release_idle_worker()));
-        assert_eq!(lane.add_read(10, CHEAP, now), Ok(true));
+        assert_eq!(lane.add_read(10, CHEAP, now), Admission::NeedsWorker);
     }
 
     #[test]
@@ -153,8 +164,7 @@ mod tests {
                     ..CHEAP
                 },
                 now,
-            )
-            .unwrap();
+            );
         }
         let reads = (0..4).flat_map(|_| lane.take_batch(now).reads);
         assert_eq!(reads.filter(|&is_delayed| is_delayed).count(), 2);

@@ -18,13 +18,14 @@ use futures::future::Either;
 use hashbrown::DefaultHashBuilder;
 use parking_lot::Mutex;
 use raftvec_api::read_request::Operation;
+use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Error, ReadRequest, ReadResponse, Result};
 use raftvec_replication::ReadPermit;
 use tokio::sync::oneshot;
 
 use self::cost_table::{CostTable, QueryClass};
 use self::fair_queue::TenantKey;
-use self::lane::{Batch, FULL_BATCH_COST, Lane, Scheduling};
+use self::lane::{Admission, Batch, FULL_BATCH_COST, Lane, Scheduling};
 use crate::ShardReplica;
 
 const MAX_INLINE_COST: Duration = Duration::from_millis(1);
@@ -158,11 +159,11 @@ impl ReadPool {
             class,
             sender,
         };
-        let needs_worker =
+        let admission =
             self.lanes[kind as usize]
                 .lock()
                 .add_read(queued_read, scheduling, Instant::now());
-        if let Ok(true) = needs_worker {
+        if admission == Admission::NeedsWorker {
             self.clone().start_worker(kind);
         }
         // A read is refused by dropping it, and with it the sender.
@@ -176,7 +177,7 @@ impl ReadPool {
     }
 
     fn hash_tenant(&self, read: &ReadyRead) -> TenantKey {
-        let tenant = read.request.target.as_ref().map(|target| &target.tenant);
+        let tenant = get_tenant(&read.request.target);
         self.hasher
             .hash_one((read.shard.replica.get_group_id(), tenant))
     }
