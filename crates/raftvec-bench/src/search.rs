@@ -35,7 +35,7 @@ pub struct Search {
 #[derive(clap::Args)]
 pub struct QueryLoad {
     /// Queries in flight
-    #[arg(long, default_value_t = 192, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 768, value_parser = clap::value_parser!(u16).range(1..))]
     pub concurrency: u16,
     /// Upserts and deletes per second beside the queries
     #[arg(long, default_value_t = 0)]
