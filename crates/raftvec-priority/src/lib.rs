@@ -4,6 +4,7 @@
 //! timer tick while a request waits for its core. And it gets a whole core whenever the threads that
 //! serve requests share the others. Background work therefore calls [`yield_if_due`] in its loops.
 
+mod backlog;
 mod page_faults;
 mod schedule;
 
@@ -12,9 +13,9 @@ use std::io;
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
+pub use crate::backlog::{has_query_backlog, report_query_backlog};
 pub use crate::page_faults::PageFaultPermit;
 use crate::schedule::Schedule;
-pub use crate::schedule::report_query_backlog;
 
 /// Gives a thread a quarter of a saturated core. An overloaded shard needs its returning replica
 /// most, so `SCHED_IDLE`, which would stop the recovery, is not used.

@@ -1,10 +1,8 @@
 //! When a background thread yields, and how long it sleeps.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::ThreadPriority;
+use crate::{ThreadPriority, has_query_backlog};
 
 /// The time between two yields while requests leave the core mostly idle.
 const MIN_YIELD_INTERVAL: Duration = Duration::from_micros(150);
@@ -16,14 +14,6 @@ const WAIT_TIME_PER_RUN_TIME: u32 = 3;
 const MIN_PERIOD: Duration = Duration::from_millis(1);
 /// The backlog may be gone long before a longer sleep would end.
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(100);
-
-static BACKLOG_REPORT_COUNT: AtomicU64 = AtomicU64::new(0);
-
-/// Limits all background threads of the process to the shares of their [`ThreadPriority`]. Call it
-/// about once per millisecond for as long as queries wait for a core.
-pub fn report_query_backlog() {
-    BACKLOG_REPORT_COUNT.fetch_add(1, Relaxed);
-}
 
 /// The state of one background thread.
 pub(crate) struct Schedule {
@@ -51,7 +41,9 @@ impl Schedule {
         // would starve the thread.
         let interval = start_time.elapsed() / WAIT_TIME_PER_RUN_TIME;
         if start_time - self.period_start.time >= MIN_PERIOD {
-            std::thread::sleep(self.get_sleep_duration(Sample::measure()));
+            if has_query_backlog() {
+                std::thread::sleep(self.get_sleep_duration(Sample::measure()));
+            }
             self.period_start = Sample::measure();
         }
         self.next_yield_time =
@@ -60,9 +52,6 @@ impl Schedule {
 
     fn get_sleep_duration(&self, period_end: Sample) -> Duration {
         let period_start = self.period_start;
-        if period_end.backlog_report_count == period_start.backlog_report_count {
-            return Duration::ZERO;
-        }
         let period_per_cpu_time = match self.priority {
             ThreadPriority::Low => 4,
             ThreadPriority::Lowest => 10,
@@ -77,7 +66,6 @@ impl Schedule {
 struct Sample {
     time: Instant,
     cpu_time: Duration,
-    backlog_report_count: u64,
 }
 
 impl Sample {
@@ -85,7 +73,6 @@ impl Sample {
         Self {
             time: Instant::now(),
             cpu_time: get_thread_cpu_time(),
-            backlog_report_count: BACKLOG_REPORT_COUNT.load(Relaxed),
         }
     }
 }
@@ -102,27 +89,20 @@ mod tests {
     use super::*;
     use crate::ThreadPriority::{Low, Lowest};
 
-    fn get_sleep_ms(
-        priority: ThreadPriority,
-        cpu_ms: u64,
-        elapsed_ms: u64,
-        report_count: u64,
-    ) -> u128 {
+    fn get_sleep_ms(priority: ThreadPriority, cpu_ms: u64, elapsed_ms: u64) -> u128 {
         let schedule = Schedule::new(priority);
         let mut period_end = schedule.period_start;
         period_end.cpu_time += Duration::from_millis(cpu_ms);
         period_end.time += Duration::from_millis(elapsed_ms);
-        period_end.backlog_report_count += report_count;
         schedule.get_sleep_duration(period_end).as_millis()
     }
 
     #[test]
-    fn thread_sleeps_only_if_it_exceeds_its_share_during_a_backlog() {
-        assert_eq!(get_sleep_ms(Lowest, 2, 2, 0), 0);
-        assert_eq!(get_sleep_ms(Lowest, 2, 2, 1), 18);
-        assert_eq!(get_sleep_ms(Low, 2, 2, 1), 6);
-        assert_eq!(get_sleep_ms(Low, 2, 5, 1), 3);
-        assert_eq!(get_sleep_ms(Low, 2, 9, 1), 0);
-        assert_eq!(get_sleep_ms(Low, 900, 900, 1), 100);
+    fn thread_sleeps_only_if_it_exceeds_its_share() {
+        assert_eq!(get_sleep_ms(Lowest, 2, 2), 18);
+        assert_eq!(get_sleep_ms(Low, 2, 2), 6);
+        assert_eq!(get_sleep_ms(Low, 2, 5), 3);
+        assert_eq!(get_sleep_ms(Low, 2, 9), 0);
+        assert_eq!(get_sleep_ms(Low, 900, 900), 100);
     }
 }

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use raftvec_priority::has_query_backlog;
 use raftvec_snapshot::{Block, Error, Repository, Snapshot};
 use raftvec_transport::{Handler, TransportError, decode_message, encode_message};
 use tokio::sync::Semaphore;
 
 use crate::BlockingExecutor;
+use crate::backlog_throttle::BacklogThrottle;
 use crate::lease::LeaseTable;
 use crate::protocol::{Offer, OfferRequest, Operation, Request, SnapshotId};
 
@@ -22,6 +24,7 @@ pub struct Donor {
     executor: BlockingExecutor,
     groups: Mutex<BTreeMap<u64, Group>>,
     read_permits: Semaphore,
+    throttle: BacklogThrottle,
 }
 
 impl Donor {
@@ -31,6 +34,7 @@ impl Donor {
             executor,
             groups: Mutex::default(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+            throttle: BacklogThrottle::default(),
         }
     }
 
@@ -59,7 +63,11 @@ impl Donor {
             Err(error) => Err(TransportError::Rejected(error.to_string())),
         };
         let _permit = self.read_permits.acquire().await;
-        self.executor.run(encode_block).await
+        let response = self.executor.run(encode_block).await?;
+        self.throttle
+            .wait_for_admission(response.len(), has_query_backlog)
+            .await;
+        Ok(response)
     }
 
     fn get_group(&self, cluster_id: u128, group_id: u64) -> Result<Group, TransportError> {

@@ -219,8 +219,8 @@ impl ReadPool {
             has_backlog,
         } = lane.lock().take_batch(Instant::now());
         drop(expired_reads);
-        // The queries of the other lanes may be slow because background work is outstanding.
-        if has_backlog && matches!(kind, LaneKind::Inline) {
+        // Scans have no latency target.
+        if has_backlog && !matches!(kind, LaneKind::Scan) {
             raftvec_priority::report_query_backlog();
         }
         reads.retain(|queued| !queued.sender.is_closed());
