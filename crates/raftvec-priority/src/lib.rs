@@ -17,17 +17,35 @@ pub use crate::backlog::{has_query_backlog, report_query_backlog};
 pub use crate::page_faults::PageFaultPermit;
 use crate::schedule::Schedule;
 
-/// Gives a thread a quarter of a saturated core. An overloaded shard needs its returning replica
-/// most, so `SCHED_IDLE`, which would stop the recovery, is not used.
-const NICE_INCREMENT: i32 = 5;
-
-/// The share of a core that a background thread keeps while queries have a backlog.
+/// The share of a core that a background thread keeps while queries have a backlog. An overloaded
+/// shard needs its returning replica most, so `SCHED_IDLE`, which would stop a recovery, is not used.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
-    /// A quarter, for work that makes queries cheaper or adds a replica.
+    /// 40%, for work that makes queries cheaper. With less, an overload can sustain itself.
+    Reduced,
+    /// 25%, for work that adds a replica.
     Low,
-    /// A tenth, for work that can wait for a few seconds.
+    /// 10%, for work that can wait for a few seconds.
     Lowest,
+}
+
+impl ThreadPriority {
+    fn get_core_percent(self) -> u32 {
+        match self {
+            Self::Reduced => 40,
+            Self::Low => 25,
+            Self::Lowest => 10,
+        }
+    }
+
+    /// The scheduler's weights give 39% and 25%. A higher value would let other processes starve
+    /// the thread.
+    fn get_nice_increment(self) -> i32 {
+        match self {
+            Self::Reduced => 2,
+            Self::Low | Self::Lowest => 5,
+        }
+    }
 }
 
 thread_local! {
@@ -38,14 +56,14 @@ thread_local! {
 /// Makes the calling thread a background thread. This cannot be undone.
 pub fn lower_thread_priority(priority: ThreadPriority) {
     SCHEDULE.set(Some(Schedule::new(priority)));
-    if let Err(error) = set_scheduling_attributes() {
+    if let Err(error) = set_scheduling_attributes(priority.get_nice_increment()) {
         tracing::warn!(%error, "cannot lower the priority of a thread");
     }
 }
 
 /// On Linux each thread has its own attributes, and the process id names the main thread.
-fn set_scheduling_attributes() -> io::Result<()> {
-    setpriority_process(None, getpriority_process(Some(getpid()))? + NICE_INCREMENT)?;
+fn set_scheduling_attributes(nice_increment: i32) -> io::Result<()> {
+    setpriority_process(None, getpriority_process(Some(getpid()))? + nice_increment)?;
     // A `SCHED_BATCH` thread preempts no other thread when it wakes.
     // SAFETY: `sched_param` consists of integers, and the call only reads it.
     match unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) } {
@@ -73,14 +91,14 @@ mod tests {
         let get_nice_value = || getpriority_process(None).unwrap();
         let initial_nice_value = get_nice_value();
         let run_in_background = move || {
-            lower_thread_priority(ThreadPriority::Low);
+            lower_thread_priority(ThreadPriority::Reduced);
             lower_thread_priority(ThreadPriority::Lowest);
             yield_if_due();
             get_nice_value()
         };
         assert_eq!(
             std::thread::spawn(run_in_background).join().unwrap(),
-            (initial_nice_value + NICE_INCREMENT).min(19)
+            (initial_nice_value + 5).min(19)
         );
         yield_if_due();
         assert_eq!(get_nice_value(), initial_nice_value);

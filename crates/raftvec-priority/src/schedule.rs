@@ -8,8 +8,6 @@ use crate::{ThreadPriority, has_query_backlog};
 const MIN_YIELD_INTERVAL: Duration = Duration::from_micros(150);
 /// Keeps a pause of the process from suspending the yields.
 const MAX_YIELD_INTERVAL: Duration = Duration::from_millis(10);
-/// The ratio of the scheduler's weights at the thread's nice value.
-const WAIT_TIME_PER_RUN_TIME: u32 = 3;
 /// The least time between two sleeps, each of which costs a timer interrupt.
 const MIN_PERIOD: Duration = Duration::from_millis(1);
 /// The backlog may be gone long before a longer sleep would end.
@@ -39,7 +37,8 @@ impl Schedule {
         std::thread::yield_now();
         // A yield forfeits the rest of the time slice, so with a fixed interval a saturated core
         // would starve the thread.
-        let interval = start_time.elapsed() / WAIT_TIME_PER_RUN_TIME;
+        let percent = self.priority.get_core_percent();
+        let interval = start_time.elapsed() * percent / (100 - percent);
         if start_time - self.period_start.time >= MIN_PERIOD {
             if has_query_backlog() {
                 std::thread::sleep(self.get_sleep_duration(Sample::measure()));
@@ -52,11 +51,7 @@ impl Schedule {
 
     fn get_sleep_duration(&self, period_end: Sample) -> Duration {
         let period_start = self.period_start;
-        let period_per_cpu_time = match self.priority {
-            ThreadPriority::Low => 4,
-            ThreadPriority::Lowest => 10,
-        };
-        ((period_end.cpu_time - period_start.cpu_time) * period_per_cpu_time)
+        ((period_end.cpu_time - period_start.cpu_time) * 100 / self.priority.get_core_percent())
             .saturating_sub(period_end.time - period_start.time)
             .min(MAX_SLEEP_DURATION)
     }

@@ -27,7 +27,7 @@ pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> s
 }
 
 fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex<()>) {
-    lower_thread_priority(ThreadPriority::Low);
+    lower_thread_priority(ThreadPriority::Reduced);
     while !stop.is_cancelled() {
         if !maintain_indexes(cluster) {
             // One idle worker polls. The others block here until it finds work.
