@@ -11,6 +11,8 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 /// A disk needs several outstanding reads for its throughput, however few cores the node has.
 const PREFETCH_THREAD_COUNT: usize = 8;
+/// One file in this many is checked to decide whether the cache is cold.
+const SAMPLING_INTERVAL: usize = 32;
 
 /// Page faults would read `file` into new huge pages, which in a virtual machine takes up to four
 /// times as long as this (journal 041).
@@ -20,27 +22,26 @@ pub(super) fn fill_page_cache(file: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Reads `paths` in the background. Any error is left to the reader that needs the file.
+/// Reads `paths` in the background, unless most are cached: the threads would then only delay the
+/// caller. Any error is left to the reader that needs the file.
 pub(super) fn spawn_prefetch(paths: Vec<PathBuf>) {
+    let sample = paths.iter().step_by(SAMPLING_INTERVAL);
+    if 2 * sample.clone().filter(|path| is_uncached(path)).count() <= sample.len() {
+        return;
+    }
     let queue = Arc::new(Mutex::new(paths.into_iter()));
     for _ in 0..PREFETCH_THREAD_COUNT {
         let queue = queue.clone();
-        let paths = std::iter::from_fn(move || queue.lock().next());
+        let files = std::iter::from_fn(move || queue.lock().next()).flat_map(File::open);
         let builder = thread::Builder::new().name("file-prefetch".into());
-        _ = builder.spawn(|| paths.for_each(|path| _ = prefetch_file(&path)));
+        _ = builder.spawn(|| files.for_each(|file| _ = fill_page_cache(&file)));
     }
 }
 
-/// Assumes that a file is cached if its first byte is.
-fn prefetch_file(path: &Path) -> io::Result<()> {
-    let file = File::open(path)?;
-    match preadv2(
-        &file,
-        &mut [IoSliceMut::new(&mut [0])],
-        0,
-        ReadWriteFlags::NOWAIT,
-    ) {
-        Err(Errno::AGAIN) => fill_page_cache(&file),
-        _ => Ok(()),
-    }
+/// Returns whether reading the file's first byte would wait for the disk.
+fn is_uncached(path: &Path) -> bool {
+    File::open(path).is_ok_and(|file| {
+        let flags = ReadWriteFlags::NOWAIT;
+        preadv2(file, &mut [IoSliceMut::new(&mut [0])], 0, flags) == Err(Errno::AGAIN)
+    })
 }
