@@ -1,5 +1,7 @@
 //! Execution of a query on one table.
 
+mod two_hop;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -20,9 +22,6 @@ const RANK_TOLERANCE_DIVISOR: usize = 4;
 const MAX_COST_IN_SCANS: usize = 2;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
-/// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
-/// a search for this many times `k` nodes.
-const MIN_SCAN_TO_TRIAL_RATIO: usize = 16;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -91,33 +90,40 @@ impl<R: RowSource> SearchRequest<'_, R> {
 impl<R: RowSource> TableSearch<'_, R> {
     /// `unlinked` is `None` if the graph must not be used.
     fn collect_rows(&mut self, unlinked: Option<&[u32]>) -> Collector {
-        let (mut collector, filter) = (Collector::new(self.k), self.filter);
+        let filter = self.filter;
         let scan = Scan {
             source: self.graph.slots,
             query: self.query,
             accepts: &|slot| filter.accepts_slot(slot),
         };
-        if let Some(unlinked) = unlinked
-            && let Some([accepted, untested]) = self.search_graph()
-        {
-            let accepts = &|_| true;
-            collector.scan_list(Scan { accepts, ..scan }, &accepted);
-            collector.scan_list(scan, &untested);
-            // A slot that was collected twice would count as two of the nearest `k`.
-            let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
-            let accepts = &|slot| filter.accepts_slot(slot) && is_new(slot);
-            collector.scan_list(Scan { accepts, ..scan }, unlinked);
-            self.cost += unlinked.len();
-        } else if let Some(estimate) = filter.candidate_scan
-            && let Some(scanned) = filter.scan_candidates(self.k, scan)
-        {
-            collector = scanned;
-            self.cost += estimate.cost;
-        } else {
-            collector.scan_table(scan, self.counters.slot_count);
-            self.cost += self.counters.slot_count as usize;
+        if let Some(collector) = unlinked.and_then(|slots| self.collect_from_graph(scan, slots)) {
+            return collector;
         }
-        collector
+        self.cost += self.get_scan_cost();
+        filter.scan_candidates(self.k, scan).unwrap_or_else(|| {
+            let mut collector = Collector::new(self.k);
+            collector.scan_table(scan, self.counters.slot_count);
+            collector
+        })
+    }
+
+    /// Returns `None` as soon as a scan is estimated to be cheaper.
+    fn collect_from_graph(&mut self, scan: Scan, unlinked: &[u32]) -> Option<Collector> {
+        if let Some(estimate) = self.filter.candidate_scan
+            && estimate.rows_per_candidate >= two_hop::MIN_ROWS_PER_CANDIDATE
+        {
+            return self.search_two_hops(scan, unlinked, estimate.rows_per_candidate);
+        }
+        let [accepted, untested] = self.search_graph()?;
+        let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
+        collector.scan_list(Scan { accepts, ..scan }, &accepted);
+        collector.scan_list(scan, &untested);
+        // A slot that was collected twice would count as two of the nearest `k`.
+        let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
+        let accepts = &|slot| (scan.accepts)(slot) && is_new(slot);
+        collector.scan_list(Scan { accepts, ..scan }, unlinked);
+        self.cost += unlinked.len();
+        Some(collector)
     }
 
     /// Returns the cost of the scan that is the alternative to the graph.
@@ -191,8 +197,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             .candidate_scan
             .map_or(0, |scan| scan.rows_per_candidate);
         if rows_per_match > 1 {
-            // The matches may be near the query, so a first beam is tried if it costs little.
-            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
+            self.find_effort(self.k * rows_per_match)?;
         }
         let mut search = BeamSearch::new(self.graph, self.query, &[]);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;

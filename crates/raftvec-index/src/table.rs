@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
 use crate::quantizer::Quantizer;
+use crate::rank_divisor::RankDivisor;
 use crate::record::Record;
 use crate::reuse_log::ReuseLog;
 use crate::shared_state::SharedState;
@@ -67,6 +68,7 @@ pub(crate) struct Table {
     pub unlinked: UnlinkedSet,
     pub reuse_log: RwLock<ReuseLog>,
     pub workload: Workload,
+    pub rank_divisor: RankDivisor,
 }
 
 #[derive(Default)]
@@ -144,6 +146,7 @@ impl Table {
             unlinked: UnlinkedSet::new(),
             reuse_log: RwLock::default(),
             workload: Workload::default(),
+            rank_divisor: RankDivisor::default(),
         }
     }
 

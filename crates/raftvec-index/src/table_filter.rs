@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::candidate_set::CandidateSet;
 use crate::collector::{Collector, Scan};
 use crate::shortlist::Shortlist;
 use crate::slots::Slots;
@@ -84,9 +85,20 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         }
     }
 
-    /// Scans the slots that may be accepted, if the filter has payload indexes.
-    pub fn scan_candidates(&self, k: usize, scan: Scan) -> Option<Collector> {
+    /// Returns the slots that may be accepted, if the filter has payload indexes.
+    pub fn create_candidate_set(&self) -> Option<CandidateSet> {
         let filter = self.slot_filter.as_ref()?;
+        let block_count = self.slot_count.div_ceil(SLOTS_PER_BLOCK) as usize;
+        let mut candidates = CandidateSet::new(block_count, |block_index, bitmap| {
+            filter.select_indexed_slots(block_index, bitmap);
+        });
+        candidates.insert_slots(&filter.list_unindexed_slots());
+        Some(candidates)
+    }
+
+    /// Scans the slots that may be accepted, unless a scan of all slots is cheaper.
+    pub fn scan_candidates(&self, k: usize, scan: Scan) -> Option<Collector> {
+        let filter = self.candidate_scan.and(self.slot_filter.as_ref())?;
         let (mut collector, _) = self.scan_likely_matches(k, scan, |consume| {
             self.visit_indexed_slots(&**filter, consume);
         });

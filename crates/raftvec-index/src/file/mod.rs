@@ -132,4 +132,5 @@ struct TableHeader {
     change_count: u64,
     checked_change_count: u64,
     calibrations: Calibrations,
+    rank_divisor: f32,
 }

@@ -12,3 +12,4 @@ mod linking;
 mod recall;
 mod scan;
 mod store;
+mod two_hop;
