@@ -112,10 +112,7 @@ impl View {
         if filter.is_none() {
             return Ok(tenant.item_count);
         }
-        Ok(self
-            .create_item_filter(&tenant, filter)?
-            .iter_matches()
-            .count() as u64)
+        Ok(self.create_item_filter(&tenant, filter)?.count_matches() as u64)
     }
 
     /// Returns whether the filter of a query costs about a millisecond at most.

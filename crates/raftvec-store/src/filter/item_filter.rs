@@ -59,6 +59,27 @@ impl<'a> ItemFilter<'a> {
         filters.flat_map(|(index, filter)| self.list_segment_matches(index, &filter))
     }
 
+    pub fn count_matches(&self) -> usize {
+        let count_segment = |(index, filter): (usize, &BlockFilter<'_>)| {
+            let segment = &self.view.items.segments[index];
+            if !filter.is_exact()
+                || filter.iter_unindexed_offsets().next().is_some()
+                || !self.is_only_tenant(&segment.rows)
+            {
+                return self.list_segment_matches(index, filter).count();
+            }
+            let mut bitmap = BlockBitmap::EMPTY;
+            filter.select_indexed_rows(&mut bitmap);
+            bitmap.combine_words(segment.liveness.as_dead_words(), |word, dead| word & !dead);
+            bitmap.0.iter().map(|word| word.count_ones() as usize).sum()
+        };
+        self.bind_segments()
+            .iter()
+            .enumerate()
+            .map(count_segment)
+            .sum()
+    }
+
     /// Lists the matches in ascending order. It uses all cores, because later writes wait for it.
     pub fn list_sorted_matches(&self) -> Vec<Location> {
         let filters = self.bind_segments();

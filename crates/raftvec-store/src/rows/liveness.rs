@@ -19,6 +19,10 @@ impl Liveness {
         word.is_none_or(|word| word & (1 << (offset % 64)) == 0)
     }
 
+    pub fn as_dead_words(&self) -> &[u64] {
+        &self.dead_words
+    }
+
     /// Starts loading what [`Self::mark_dead_rows`] uses: the bit, and the reference count before the words.
     #[inline]
     pub fn prefetch_bit(&self, offset: usize) {
