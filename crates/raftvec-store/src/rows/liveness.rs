@@ -13,6 +13,17 @@ pub(crate) struct Liveness {
 }
 
 impl Liveness {
+    /// Has the words that [`Self::mark_dead_rows`] gives for all offsets below `row_count`.
+    pub fn with_dead_rows(row_count: usize) -> Self {
+        let compute_word =
+            |index: usize| !u64::MAX.unbounded_shl(row_count.saturating_sub(index * 64) as u32);
+        Self {
+            dead_words: (0..row_count.div_ceil(64).next_power_of_two())
+                .map(compute_word)
+                .collect(),
+        }
+    }
+
     #[inline]
     pub fn is_live(&self, offset: usize) -> bool {
         let word = self.dead_words.get(offset / 64);

@@ -95,8 +95,12 @@ impl<R: Record> TableSegment<R> {
 
     /// Returns the totals of the rows, which must be live and distinct.
     #[inline]
-    fn delete_rows(&mut self, offsets: impl Iterator<Item = usize> + Clone) -> RowTotals {
+    fn delete_rows(&mut self, offsets: impl ExactSizeIterator<Item = usize> + Clone) -> RowTotals {
         debug_assert!(offsets.clone().all(|offset| self.liveness.is_live(offset)));
+        if offsets.len() == self.live.row_count && self.rows.is_sealed {
+            self.liveness = Liveness::with_dead_rows(self.rows.get_row_count());
+            return std::mem::take(&mut self.live);
+        }
         self.liveness.mark_dead_rows(offsets.clone());
         let totals = offsets
             .map(|offset| RowTotals::from_row(&self.rows, offset))
