@@ -110,7 +110,7 @@ impl<R: RowSource> TableSearch<'_, R> {
     /// Returns `None` as soon as a scan is estimated to be cheaper.
     fn collect_from_graph(&mut self, scan: Scan, unlinked: &[u32]) -> Option<Collector> {
         if let Some(estimate) = self.filter.candidate_scan
-            && estimate.rows_per_candidate >= two_hop::MIN_ROWS_PER_CANDIDATE
+            && two_hop::is_cheaper_than_beam(self.k, estimate.rows_per_candidate)
         {
             return self.search_two_hops(scan, unlinked, estimate.rows_per_candidate);
         }

@@ -11,10 +11,12 @@ use crate::collector::{Collector, Scan};
 use crate::graph::BeamSearch;
 
 /// With more candidates, too many neighbors are compared anyway.
-pub(super) const MIN_ROWS_PER_CANDIDATE: usize = 6;
+const MIN_ROWS_PER_CANDIDATE: usize = 6;
+/// A beam for a lower rank costs little more than the set of candidates.
+const MIN_RESULT_RANK: usize = 160;
 const LISTS_PER_BEAM_NODE: usize = 4;
 /// The cost of a two-hop search, relative to that of its beam.
-const COST_FACTOR: f32 = 1.5;
+const COST_FACTOR: f32 = 1.75;
 /// A search is continued if it turns out to need over this many times its rank.
 const RANK_TOLERANCE: f32 = 1.5;
 /// The rank of the first beam, which shows whether the matches are concentrated near the query.
@@ -27,6 +29,12 @@ const TRIAL_NODE_COUNT: usize = 24;
 const MIN_CONCENTRATED_COUNT: usize = 8;
 /// Each search scans the candidates among this many slots, to measure what it missed.
 const AUDITED_SLOT_COUNT: u32 = 4096;
+
+/// Returns whether two hops are likely to cost less than a beam that contains all `k` results.
+pub(super) fn is_cheaper_than_beam(k: usize, rows_per_candidate: usize) -> bool {
+    rows_per_candidate >= MIN_ROWS_PER_CANDIDATE
+        && k.saturating_mul(rows_per_candidate) >= MIN_RESULT_RANK
+}
 
 impl<R: RowSource> TableSearch<'_, R> {
     /// Returns `None` as soon as a scan is estimated to be cheaper.

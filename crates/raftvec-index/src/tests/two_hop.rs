@@ -61,7 +61,7 @@ fn get_rank_divisor(fixture: &Fixture) -> f32 {
 }
 
 fn check_selectivities(fixture: &Fixture, queries: &[Vec<f32>]) {
-    for (k, modulus) in [(10, 4), (40, 5), (10, 12), (1, 20), (40, 1_000)] {
+    for (k, modulus) in [(10, 4), (40, 7), (10, 20), (100, 8), (40, 1_000)] {
         let filter = IndexedFilter(|row: u64| row.is_multiple_of(modulus));
         fixture.assert_recall(queries, k, Some(&filter));
     }
@@ -122,6 +122,6 @@ fn recall_holds_for_distant_queries_and_correlated_filters_after_easy_queries() 
     for (axis, min_value) in [(0, 1.0), (3, 0.6), (20, 0.3)] {
         check_selectivities(&fixture, &queries);
         let filter = IndexedFilter(|row| fixture.rows.get_vector(row).unwrap()[axis] > min_value);
-        fixture.assert_recall(&queries, 10, Some(&filter));
+        fixture.assert_recall(&queries, 30, Some(&filter));
     }
 }
