@@ -60,6 +60,10 @@ async fn main() -> ExitCode {
 }
 
 async fn run_command() -> anyhow::Result<()> {
+    // Threads inherit their priority, so a background thread must not be the first to use the pool.
+    rayon::ThreadPoolBuilder::new()
+        .thread_name(|index| format!("parallel-{index}"))
+        .build_global()?;
     match option_sources::parse_command()? {
         Command::Demo(options) => demo::run_demo(options).await,
         Command::Dev(options) => dev::run_dev(options).await,
