@@ -60,3 +60,7 @@ hash, so a shard's share is binomial with mean m = k / shards. The client asks f
 10, or 9 of 40. If fewer than k merged hits are strictly nearer than a shard's last one, it asks that
 shard again for all k, and discards the first answer. By the binomial distribution, 0.3% and 1% of those
 queries repeat a call. Its CPU gain was not measured by itself.
+
+The first version checked for truncation once, which review found to be wrong. If deletes remove a
+shard's near hits between its two answers, another shard that seemed complete may now be truncated, and
+the result is short. The check now repeats until it replaces nothing, and a test covers that case.

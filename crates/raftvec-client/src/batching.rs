@@ -1,6 +1,6 @@
 //! Lets concurrent lookups of one shard share a message while their node is busy.
 //!
-//! A client of a large cluster has few calls for each node, so they rarely meet by chance. The
+//! A client of a large cluster has few calls for each node, so they rarely coincide. The
 //! lookups that begin within a short delay therefore all go to one replica, at the delay's end.
 
 use std::sync::Arc;

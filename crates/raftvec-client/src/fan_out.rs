@@ -1,7 +1,7 @@
-//! Asks each shard of a large tenant for only its likely share of a query's hits.
+//! Requests from each shard of a large tenant only its likely share of a query's hits.
 //!
 //! Items are spread by a hash of their ids, so a shard's share of the nearest k is binomial. A
-//! shard that may hold more than it was asked for is asked again, for all k.
+//! shard that may hold more than that gets a second request, for all k.
 
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{QueryResult, ReadResponse, Result};

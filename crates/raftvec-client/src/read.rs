@@ -45,17 +45,38 @@ impl Reader<'_> {
             .map(|(shard_index, part)| self.read_shard(*shard_index, part));
         let mut responses = join_all(reads).await;
         if let Operation::Query(query) = operation {
-            // A repeated answer replaces the first, so each shard's hits are from one log position.
-            let shard_k = compute_shard_k(query.k, parts.len());
-            let indexes = find_truncated_responses(&responses, query.k, shard_k);
+            self.repeat_truncated_queries(operation, query.k, &mut responses)
+                .await;
+        }
+        merge_read_results(operation, responses)
+    }
+
+    /// Replaces each response that may lack some of the nearest `k` hits, so each shard's hits are
+    /// from one log position. A replacement may have lost near hits to a delete, which makes room
+    /// for further hits of other shards. The check therefore repeats until nothing is replaced.
+    async fn repeat_truncated_queries(
+        &self,
+        operation: &Operation,
+        k: u32,
+        responses: &mut [Result<ReadResponse>],
+    ) {
+        let shard_indexes = &self.route.shard_indexes;
+        let shard_k = compute_shard_k(k, shard_indexes.len());
+        let mut replaced_indexes = Vec::new();
+        loop {
+            let mut indexes = find_truncated_responses(responses, k, shard_k);
+            indexes.retain(|index| !replaced_indexes.contains(index));
+            if indexes.is_empty() {
+                return;
+            }
             let reads = indexes
                 .iter()
-                .map(|&index| self.read_shard(parts[index].0, operation));
+                .map(|&index| self.read_shard(shard_indexes[index], operation));
             for (response, &index) in join_all(reads).await.into_iter().zip(&indexes) {
                 responses[index] = response;
             }
+            replaced_indexes.extend(indexes);
         }
-        merge_read_results(operation, responses)
     }
 
     fn split_operation(&self, operation: &Operation) -> Vec<(u32, Operation)> {

@@ -209,16 +209,29 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
     }
 }
 
+/// Answers for a shard whose items have the ascending `distances`.
+fn answer_query(request: &ReadRequest, distances: impl Iterator<Item = u32>) -> ReadResult {
+    let Some(Operation::Query(query)) = &request.operation else {
+        panic!("expected a query")
+    };
+    let hits = distances.map(|distance| Hit {
+        item: None,
+        score: distance as f32,
+    });
+    ReadResult::Query(QueryResult {
+        generation: "v1".into(),
+        metric: Metric::Euclidean.into(),
+        hits: hits.take(query.k as usize).collect(),
+    })
+}
+
 #[tokio::test(start_paused = true)]
-async fn only_a_shard_that_may_hold_further_hits_is_asked_for_all() {
+async fn query_is_repeated_only_on_a_shard_that_may_hold_further_hits() {
     const SHARD_COUNT: u32 = 16;
     // Shard 3 holds the nearest `skewed_count` items. The others are spread evenly.
     for (skewed_count, expected_repeat_count) in [(0, 0), (5, 0), (20, 1), (100, 1)] {
         let (cluster, session) = MockCluster::new(SHARD_COUNT)
             .script_reads(move |call| {
-                let Some(Operation::Query(query)) = &call.request.operation else {
-                    panic!("expected a query")
-                };
                 let get_shard = |rank| {
                     if rank < skewed_count {
                         3
@@ -227,15 +240,7 @@ async fn only_a_shard_that_may_hold_further_hits_is_asked_for_all() {
                     }
                 };
                 let ranks = (0..1_000).filter(|&rank| get_shard(rank) == call.route.shard_index);
-                let hits = ranks.map(|rank| Hit {
-                    item: None,
-                    score: rank as f32,
-                });
-                Ok(ReadResult::Query(QueryResult {
-                    generation: "v1".into(),
-                    metric: Metric::Euclidean.into(),
-                    hits: hits.take(query.k as usize).collect(),
-                }))
+                Ok(answer_query(&call.request, ranks))
             })
             .open_session();
         let hits = session.query(build_query(40)).await.unwrap().hits;
@@ -245,6 +250,22 @@ async fn only_a_shard_that_may_hold_further_hits_is_asked_for_all() {
             SHARD_COUNT + expected_repeat_count
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_between_two_calls_to_a_shard_do_not_shorten_the_result() {
+    const SHARD_COUNT: u32 = 16;
+    // Each shard's items are nearer than the next one's. Shards 0 and 1 are emptied after one call.
+    let (_, session) = MockCluster::new(SHARD_COUNT)
+        .script_reads(|call| {
+            let shard_index = call.route.shard_index;
+            let is_empty = shard_index < 2 && call.index >= SHARD_COUNT as usize;
+            let ranks = shard_index * 100..(shard_index + 1) * 100;
+            Ok(answer_query(&call.request, ranks.filter(|_| !is_empty)))
+        })
+        .open_session();
+    let hits = session.query(build_query(40)).await.unwrap().hits;
+    assert!(hits.iter().map(|hit| hit.score as u32).eq(200..240));
 }
 
 #[tokio::test(start_paused = true)]
