@@ -255,17 +255,18 @@ async fn query_is_repeated_only_on_a_shard_that_may_hold_further_hits() {
 #[tokio::test(start_paused = true)]
 async fn deletes_between_two_calls_to_a_shard_do_not_shorten_the_result() {
     const SHARD_COUNT: u32 = 16;
-    // Each shard's items are nearer than the next one's. Shards 0 and 1 are emptied after one call.
+    // Each shard's items are nearer than the next one's. The five shards whose first answers hold
+    // the nearest 40 are then emptied.
     let (_, session) = MockCluster::new(SHARD_COUNT)
         .script_reads(|call| {
             let shard_index = call.route.shard_index;
-            let is_empty = shard_index < 2 && call.index >= SHARD_COUNT as usize;
+            let is_empty = shard_index < 5 && call.index >= SHARD_COUNT as usize;
             let ranks = shard_index * 100..(shard_index + 1) * 100;
             Ok(answer_query(&call.request, ranks.filter(|_| !is_empty)))
         })
         .open_session();
     let hits = session.query(build_query(40)).await.unwrap().hits;
-    assert!(hits.iter().map(|hit| hit.score as u32).eq(200..240));
+    assert!(hits.iter().map(|hit| hit.score as u32).eq(500..540));
 }
 
 #[tokio::test(start_paused = true)]
