@@ -5,7 +5,6 @@
 //! former. If the logs of such a quorum also end with that entry, and none of them may have lost
 //! entries, then no later entry was committed before they were polled.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -14,13 +13,13 @@ use raftvec_rejoin::{DiskState, ReplicaReport};
 use tokio::time::{sleep, timeout};
 
 use crate::instance::Instance;
-use crate::raft::{LogPosition, get_log_position};
+use crate::raft::{LogPosition, get_log_position, has_quorum};
 
 /// How long a round waits for the leader alone.
 const LEADER_DELAY: Duration = Duration::from_millis(20);
 /// Bounds the messages that a slow leader causes.
 const ROUND_INTERVAL: Duration = Duration::from_millis(2);
-const RETRY_DELAY: Duration = Duration::from_millis(25);
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(25);
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Instance {
@@ -36,7 +35,7 @@ impl Instance {
                     sleep(ROUND_INTERVAL).await;
                     rounds.wait_for_arrival().await;
                 }
-                _ => sleep(RETRY_DELAY).await,
+                _ => sleep(POLL_RETRY_DELAY).await,
             }
         }
     }
@@ -46,14 +45,14 @@ impl Instance {
         let (group, summary) = (&self.group, self.log.get_summary());
         let (node_id, leader) = (group.host.node_id, group.get_leader());
         let committed = summary.get_committed()?;
-        let is_witness = |report: &ReplicaReport<LogPosition>| {
+        let has_same_log_end = |report: &ReplicaReport<LogPosition>| {
             report.disk_state == DiskState::Confirmed
                 && report.last_log_id == Some(get_log_position(committed))
         };
         // Only a leader's answer opens the gate, since it also reveals a second history.
         if !group.gate.is_open()
             || leader == Some(node_id)
-            || !is_witness(&group.create_report(&self.log))
+            || !has_same_log_end(&group.create_report(&self.log))
         {
             return None;
         }
@@ -62,12 +61,10 @@ impl Instance {
             .voter_ids()
             .filter(|&voter| voter != node_id && Some(voter) != leader);
         let mut responses = group.poll_peers(peers.collect());
-        let mut witnesses = BTreeSet::from([node_id]);
+        let mut confirming_voters = vec![node_id];
         while let Some((peer, response)) = responses.next().await {
-            witnesses.extend(is_witness(&response.report).then_some(peer));
-            let has_majority =
-                |voters: &BTreeSet<_>| voters.intersection(&witnesses).count() > voters.len() / 2;
-            if membership.get_joint_config().iter().all(has_majority) {
+            confirming_voters.extend(has_same_log_end(&response.report).then_some(peer));
+            if has_quorum(membership.membership(), &confirming_voters) {
                 return Some(committed.index);
             }
         }

@@ -9,8 +9,10 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::group::{create_closed_tracker, wait_for_value};
 
-/// Without a read index for this long, reads with the default staleness limit fail.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The staleness limit of a session read that does not set one.
+pub const DEFAULT_MAX_STALENESS: Duration = Duration::from_secs(2);
+/// A replica does not count as serving once such reads fail for lack of a read index.
+const CONTACT_TIMEOUT: Duration = DEFAULT_MAX_STALENESS;
 
 /// Delays `restore` and `reset` of the state machine, which could otherwise replace the state
 /// between the consistency check and the read. It does not delay `apply`.

@@ -12,7 +12,7 @@ use raftvec_api::{
     shard_command_result, write_request,
 };
 use raftvec_mutation::Mutation;
-use raftvec_replication::{ProposeError, ReadConsistency, Refusal};
+use raftvec_replication::{DEFAULT_MAX_STALENESS, ProposeError, ReadConsistency, Refusal};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::link_throttle::VectorLoad;
@@ -20,7 +20,6 @@ use crate::metrics::{RequestKind, RequestMetrics};
 use crate::read_pool::{Arrival, ReadPool, ReadyRead};
 use crate::{ClusterNode, ShardReplica, get_core_count};
 
-const DEFAULT_MAX_STALENESS_MS: u64 = 2_000;
 /// Time that a read waits for its replica to catch up before it is refused.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time that a write waits for a majority before its outcome is reported as unknown.
@@ -165,9 +164,9 @@ fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsis
             } else {
                 index
             },
-            max_staleness: Duration::from_millis(
-                request.max_staleness_ms.unwrap_or(DEFAULT_MAX_STALENESS_MS),
-            ),
+            max_staleness: request
+                .max_staleness_ms
+                .map_or(DEFAULT_MAX_STALENESS, Duration::from_millis),
         },
         _ => ReadConsistency::Linearizable,
     }

@@ -69,21 +69,24 @@ impl NodeObservation {
 pub(crate) struct Observations {
     pub nodes: BTreeMap<NodeId, NodeObservation>,
     /// For each group, a live node that claims to lead it.
-    claimants: BTreeMap<GroupId, NodeId>,
+    reported_leaders: BTreeMap<GroupId, NodeId>,
 }
 
 impl Observations {
     pub fn new(nodes: BTreeMap<NodeId, NodeObservation>) -> Self {
-        let mut claimants = BTreeMap::new();
+        let mut reported_leaders = BTreeMap::new();
         for (&node_id, node) in &nodes {
             let reports = node.get_live_report().into_iter();
             for (&group_id, replica) in reports.flat_map(|report| &report.replicas) {
                 if replica.leadership.is_some() {
-                    claimants.entry(group_id).or_insert(node_id);
+                    reported_leaders.entry(group_id).or_insert(node_id);
                 }
             }
         }
-        Self { nodes, claimants }
+        Self {
+            nodes,
+            reported_leaders,
+        }
     }
 
     /// Returns the report of a live node.
@@ -168,6 +171,6 @@ impl Observations {
             .filter_map(get_claim)
             .max_by_key(|(_, claim)| claim.term);
         // After a delayed membership change, the leader can be outside the placement.
-        member_claim.or_else(|| get_claim(*self.claimants.get(&group.id)?))
+        member_claim.or_else(|| get_claim(*self.reported_leaders.get(&group.id)?))
     }
 }

@@ -30,6 +30,9 @@ use crate::{NodeId, ReplicationConfig};
 /// Size limit of the entries in one append request or one read of the log. A larger entry is alone.
 pub(crate) const MAX_BATCH_BYTES: u64 = 2 << 20;
 const MAX_BATCH_ENTRY_COUNT: u64 = 8192;
+/// An answered request suppresses heartbeats for this share of the longest time that openraft allows.
+/// With the default settings, the leader's periodic ReadIndex rounds then replace them all.
+const HEARTBEAT_SUPPRESSION_PERCENT: u64 = 75;
 
 type Runtime = DeterministicRng<TokioRuntime>;
 
@@ -92,6 +95,14 @@ pub(crate) fn get_log_position(log_id: LogId) -> LogPosition {
     (log_id.leader_id.term, log_id.index)
 }
 
+/// Returns whether `node_ids` include a majority of each voter set of `membership`.
+pub(crate) fn has_quorum(membership: &Membership, node_ids: &[NodeId]) -> bool {
+    membership.get_joint_config().iter().all(|voters| {
+        let included_voters = voters.iter().filter(|voter| node_ids.contains(voter));
+        included_voters.count() > voters.len() / 2
+    })
+}
+
 pub(crate) async fn start_raft(
     group: &Arc<Group>,
     log: &Arc<RaftLog>,
@@ -127,10 +138,10 @@ fn create_raft_config(config: &ReplicationConfig) -> Config {
     let heartbeat_interval_ms = config.heartbeat_interval.as_millis() as u64;
     Config {
         heartbeat_interval: heartbeat_interval_ms,
-        // Appends and the leader's periodic ReadIndex round make a heartbeat redundant. With the
-        // default settings, this just exceeds the interval of those rounds.
         heartbeat_min_interval: Some(
-            election_timeout_ms.saturating_sub(heartbeat_interval_ms) * 3 / 4,
+            election_timeout_ms.saturating_sub(heartbeat_interval_ms)
+                * HEARTBEAT_SUPPRESSION_PERCENT
+                / 100,
         ),
         election_timeout_min: election_timeout_ms,
         election_timeout_max: election_timeout_ms * 2,

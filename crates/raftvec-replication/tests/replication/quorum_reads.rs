@@ -43,7 +43,7 @@ async fn follower_that_missed_a_write_waits_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restored_disk_is_no_witness() {
+async fn restored_disk_does_not_confirm_a_read() {
     for is_rebooted in [false, true] {
         let (mut cluster, [leader, follower, restored]) = start_idle_cluster().await;
         let image = cluster.copy_disk(restored);
