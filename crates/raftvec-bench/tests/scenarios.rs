@@ -186,7 +186,8 @@ async fn scale_report_covers_all_load_generators() {
         for (index, path) in paths.iter().enumerate() {
             let arguments = format!(
                 "scale --addresses {addresses} --rows 3000 --shards 2 --tenants 30 --phase-s 0.5 \
-                 --generator-count 2 --generator-index {index} --trace-file {path} {LIGHT_LOAD}"
+                 --generator-count 2 --generator-index {index} --trace-file {path} \
+                 --query-rate 100,200 --write-rate 400"
             );
             scope.spawn(move || {
                 let output = run_bench(&arguments);
@@ -196,7 +197,9 @@ async fn scale_report_covers_all_load_generators() {
     });
 
     let output = run_bench(&format!("scale-report --json {}", paths.join(" ")));
-    assert_correct(&serde_json::from_slice(&output.stdout).unwrap());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_correct(&report);
+    assert_positive(&report["check"], &["partly_checked_answer_count"]);
     let output = run_bench(&format!("scale-report {}", paths[0]));
     assert!(
         String::from_utf8_lossy(&output.stderr).contains("generator_count"),

@@ -24,7 +24,7 @@ mod wait;
 mod workload;
 mod write_stream;
 
-pub use check::{Recall, Verdict, check_run};
+pub use check::{Recall, Verdict, check_read_only_run, check_run};
 pub use database::{Answer, Database, QueryRequest, ReplicaState, Row, WriteError};
 pub use dataset::{Dataset, Distribution, Generation};
 pub use http_database::HttpDatabase;

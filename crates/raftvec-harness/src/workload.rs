@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use raftvec_synthetic::Passage;
 
 use crate::dataset::QuerySource;
@@ -43,7 +43,8 @@ pub struct Workload {
     pub database: Box<dyn Database>,
     pub(crate) record: Mutex<Record>,
     created_at: Instant,
-    write_stream: Mutex<WriteStream>,
+    /// `None` in a read-only workload.
+    write_stream: Option<Mutex<WriteStream>>,
     next_query_index: AtomicU64,
     query_mix: RwLock<QueryMix>,
     migrated_tenants: Vec<AtomicBool>,
@@ -55,7 +56,19 @@ impl Workload {
     /// Creates a workload on an empty collection.
     pub fn new(dataset: Dataset, database: Box<dyn Database>) -> Arc<Self> {
         Arc::new(Self {
-            write_stream: Mutex::new(WriteStream::new(dataset.seed, &dataset.corpus)),
+            write_stream: Some(Mutex::new(WriteStream::new(dataset.seed, &dataset.corpus))),
+            ..Self::new_read_only(dataset, database, 0)
+        })
+    }
+
+    /// Creates a workload that only sends the dataset's queries, from `first_query_index` on.
+    pub fn new_read_only(
+        dataset: Dataset,
+        database: Box<dyn Database>,
+        first_query_index: u64,
+    ) -> Self {
+        Self {
+            write_stream: None,
             migrated_tenants: (0..dataset.corpus.get_tenant_count())
                 .map(|_| false.into())
                 .collect(),
@@ -63,10 +76,15 @@ impl Workload {
             database,
             record: Mutex::default(),
             created_at: Instant::now(),
-            next_query_index: AtomicU64::new(0),
+            next_query_index: AtomicU64::new(first_query_index),
             query_mix: RwLock::default(),
             last_superseded: Mutex::default(),
-        })
+        }
+    }
+
+    fn lock_write_stream(&self) -> MutexGuard<'_, WriteStream> {
+        let stream = self.write_stream.as_ref();
+        stream.expect("the workload is not read-only").lock()
     }
 
     /// Returns the time on the clock of the record.
@@ -98,7 +116,7 @@ impl Workload {
     /// Gives every live row a new vector, in random order, and returns their number.
     pub async fn replace_all_rows(self: &Arc<Self>) -> Result<usize> {
         let batch_size = BULK_BATCH_BYTES / self.dataset.get_row_bytes();
-        let batches = self.write_stream.lock().generate_replacements(batch_size);
+        let batches = self.lock_write_stream().generate_replacements(batch_size);
         let row_count = batches.iter().map(WriteBatch::get_operation_count).sum();
         self.send_batches(batches.into_iter(), BULK_CONCURRENCY, |_| {})
             .await
@@ -207,15 +225,13 @@ impl Workload {
 
     /// Returns the next batch of the mix of 80% upserts and 20% deletes.
     pub fn plan_mixed_write(&self) -> WriteBatch {
-        self.write_stream
-            .lock()
+        self.lock_write_stream()
             .generate_mixed_batch(&self.dataset.corpus)
     }
 
     /// Returns an upsert of one row.
     pub fn plan_single_upsert(&self) -> WriteBatch {
-        self.write_stream
-            .lock()
+        self.lock_write_stream()
             .generate_single_upsert(&self.dataset.corpus)
     }
 

@@ -29,6 +29,7 @@ pub struct Passage {
     pub revision: u32,
 }
 
+#[derive(Clone)]
 struct Tenant {
     row_count: u64,
     topics: Vec<Latent>,
@@ -36,6 +37,7 @@ struct Tenant {
 }
 
 /// A seeded source of passages and queries.
+#[derive(Clone)]
 pub struct Corpus {
     seed: u64,
     tenants: Vec<Tenant>,

@@ -103,12 +103,15 @@ impl Scale {
             index < count && count <= tenants as usize,
             "--generator-count={count} must be above --generator-index={index} and at most --tenants={tenants}"
         );
-        let dataset = Dataset {
+        Runtime::new()?.block_on(self.run_on_cluster(self.create_dataset()?))
+    }
+
+    fn create_dataset(&self) -> Result<Dataset> {
+        Ok(Dataset {
             has_payloads: true,
             is_migrating: true,
             ..Dataset::new(self.seed, self.rows, self.tenants, self.dimension, 2)?
-        };
-        Runtime::new()?.block_on(self.run_on_cluster(dataset))
+        })
     }
 
     async fn run_on_cluster(&self, dataset: Dataset) -> Result<()> {

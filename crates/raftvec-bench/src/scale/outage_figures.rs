@@ -1,6 +1,6 @@
 //! Groups the nodes that failed into outages, and summarizes each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raftvec_harness::LatencySummary;
@@ -67,7 +67,7 @@ fn summarize_outage(traces: &TraceSet, returns: &[NodeReturn]) -> OutageFigures 
     OutageFigures {
         failed_at_s: traces.get_offset_s(failed_at),
         returned_at_s: traces.get_offset_s(returned_at),
-        node_count: returns.len(),
+        node_count: BTreeSet::from_iter(returns.iter().map(|event| event.node_index)).len(),
         has_kept_majorities,
         time_to_serve_s: times_to_serve.last().map(Duration::as_secs_f64),
         median_time_to_serve_s: times_to_serve

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use raftvec_client::Client;
 use raftvec_harness::{
-    Dataset, LoadRates, LocalNode, Migration, MigrationProgress, OpenLoop, ShardedDatabase,
-    Workload, check_run, wait_until,
+    Database, Dataset, LoadRates, LocalNode, Migration, MigrationProgress, OpenLoop,
+    ShardedDatabase, Verdict, Workload, check_read_only_run, check_run, wait_until,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -24,11 +24,18 @@ const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const BULK_BATCHES_PER_SHARD: f64 = 2.0;
 /// The share of the rows that gets the second generation.
 const MIGRATED_FRACTION: f64 = 0.25;
+/// Keeps the query vectors of the workloads apart.
+const QUERIES_PER_WORKLOAD: u64 = 1 << 40;
+/// Other load generators may have written for this much longer.
+const MAX_START_DIFFERENCE: Duration = Duration::from_mins(1);
 
 pub struct ScaleRun<'a> {
     options: &'a Scale,
     database: ShardedDatabase,
     workload: Arc<Workload>,
+    /// Sends an equal share of the queries beyond the first rate, to all tenants. One machine could
+    /// not send all of those of the largest tenant.
+    read_only_workload: Arc<Workload>,
     monitor: Arc<Monitor>,
     /// This load generator's share of the rows, and so of the rates.
     share: f64,
@@ -49,12 +56,18 @@ impl<'a> ScaleRun<'a> {
             .select_partition(options.generator_index, options.generator_count);
         let share = dataset.corpus.get_total_row_count() as f64 / options.rows as f64;
         let workload = Workload::new(dataset, Box::new(database.clone()));
+        let read_only_workload = Arc::new(Workload::new_read_only(
+            options.create_dataset()?,
+            database.fork_session(),
+            (options.generator_index as u64 + 1) * QUERIES_PER_WORKLOAD,
+        ));
         let client = Client::new(addresses, config)?;
         let monitor = Monitor::new(client, &workload, &database, options.get_phase_duration());
         Ok(Self {
             options,
             database,
             workload,
+            read_only_workload,
             monitor,
             share,
         })
@@ -86,7 +99,7 @@ impl<'a> ScaleRun<'a> {
         };
         self.monitor.wait_until_healthy().await?;
         drop(watchers);
-        let seconds = collect_seconds(&self.monitor, &migration_times);
+        let seconds = collect_seconds(&self.monitor, &self.read_only_workload, &migration_times);
         let returns = self.monitor.observations.read().returns.clone();
 
         self.workload
@@ -95,13 +108,26 @@ impl<'a> ScaleRun<'a> {
             version: TRACE_VERSION,
             options: self.options.clone(),
             load_duration,
-            check: check_run(&self.workload, &[]).await?,
+            check: self.check_workloads().await?,
             migration: migration.progress,
             idle,
             stages,
             returns,
             seconds,
         })
+    }
+
+    async fn check_workloads(&self) -> Result<Verdict> {
+        let write_duration = self.workload.get_time() + MAX_START_DIFFERENCE;
+        let operation_count = write_duration.as_secs() * u64::from(self.options.get_write_rate());
+        let mut verdict = check_run(&self.workload, &[]).await?;
+        let generator_count = self.options.generator_count;
+        verdict.merge(&check_read_only_run(
+            &self.read_only_workload,
+            generator_count,
+            operation_count,
+        ));
+        Ok(verdict)
     }
 
     /// Returns once the rows of all load generators are indexed.
@@ -164,7 +190,7 @@ impl<'a> ScaleRun<'a> {
         let mut skip_signal = signal(SignalKind::user_defined1())?;
         for (index, query_rate) in self.options.list_query_rates().into_iter().enumerate() {
             let (started_at, meter) = (self.monitor.get_time(), UsageMeter::start(nodes).await?);
-            let load = self.start_load(query_rate);
+            let loads = self.start_loads(query_rate);
             _ = timeout(self.options.get_stage_duration(index), skip_signal.recv()).await;
             stages.push(Stage {
                 query_rate,
@@ -175,23 +201,35 @@ impl<'a> ScaleRun<'a> {
                 self.apply_outages(nodes).await?;
             }
             // Waiting for the last answers here would shift the load generators against each other.
-            stopping_loads.spawn(load.stop());
+            stopping_loads.extend(loads.map(OpenLoop::stop));
         }
         stopping_loads.join_all().await;
         Ok(stages)
     }
 
-    fn start_load(&self, query_rate: u32) -> OpenLoop {
+    fn start_loads(&self, query_rate: u32) -> [OpenLoop; 2] {
         self.workload
             .log_step(&format!("sending query_rate={query_rate}"));
+        let generator_count = self.options.generator_count as u32;
+        let read_only_rate = match generator_count {
+            1 => 0,
+            _ => query_rate.saturating_sub(self.options.list_query_rates()[0]),
+        };
         let take_share = |rate: u32| (f64::from(rate) * self.share).ceil() as u32;
         let rates = LoadRates {
-            queries_per_s: take_share(query_rate),
+            queries_per_s: take_share(query_rate - read_only_rate),
             operations_per_s: take_share(self.options.get_write_rate()),
         };
         let (load, monitor) = (OpenLoop::start(&self.workload, rates), self.monitor.clone());
         load.set_routing(move |tenant, tick| monitor.select_replica(tenant, tick));
-        load
+        let read_only_rates = LoadRates {
+            queries_per_s: read_only_rate.div_ceil(generator_count),
+            operations_per_s: 0,
+        };
+        [
+            load,
+            OpenLoop::start(&self.read_only_workload, read_only_rates),
+        ]
     }
 
     async fn apply_outages(&self, nodes: &mut [LocalNode]) -> Result<()> {

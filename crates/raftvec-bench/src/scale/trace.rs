@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use raftvec_harness::{MigrationProgress, Verdict};
+use raftvec_harness::{MigrationProgress, Verdict, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::Scale;
@@ -69,21 +69,30 @@ pub struct Second {
     pub migrated_tenant_count: u32,
 }
 
-/// `migration_times` are on the workload's clock.
-pub fn collect_seconds(monitor: &Monitor, migration_times: &[Duration]) -> BTreeMap<u64, Second> {
+/// `migration_times` are on the clock of the monitor's workload.
+pub fn collect_seconds(
+    monitor: &Monitor,
+    read_only_workload: &Workload,
+    migration_times: &[Duration],
+) -> BTreeMap<u64, Second> {
     let mut seconds = BTreeMap::<u64, Second>::new();
     let get_key = |time: Duration| (monitor.origin + time).as_secs();
-    monitor.workload.visit_queries(|sample| {
-        let second = seconds.entry(get_key(sample.scheduled_at)).or_default();
-        second.queries.record(&sample);
-        for &shard in monitor.database.get_tenant_shards(sample.tenant) {
-            second
-                .shard_queries
-                .entry(shard)
-                .or_default()
-                .record(&sample);
-        }
-    });
+    for workload in [&monitor.workload, read_only_workload] {
+        let origin = monitor.get_time() - workload.get_time();
+        workload.visit_queries(|sample| {
+            let second = seconds
+                .entry((origin + sample.scheduled_at).as_secs())
+                .or_default();
+            second.queries.record(&sample);
+            for &shard in monitor.database.get_tenant_shards(sample.tenant) {
+                second
+                    .shard_queries
+                    .entry(shard)
+                    .or_default()
+                    .record(&sample);
+            }
+        });
+    }
     monitor.workload.visit_writes(|sample| {
         let second = seconds.entry(get_key(sample.scheduled_at)).or_default();
         second.writes.record(&sample);

@@ -9,13 +9,23 @@ use rayon::prelude::*;
 
 use super::{Evidence, FLOAT_TOLERANCE};
 use crate::record::QueryRecord;
-use crate::{Answer, Payload, hash_payload};
+use crate::{Answer, Dataset, Payload, hash_payload};
 
 /// Describes each incorrect answer.
 pub fn find_incorrect_answers(evidence: &Evidence) -> Vec<String> {
-    let violations = evidence.queries.par_iter().filter_map(|query| {
+    find_violations(evidence.queries, |query, answer| {
+        check_answer(evidence, query, answer)
+    })
+}
+
+/// Describes each answer that `check_answer` rejects.
+pub fn find_violations(
+    queries: &[QueryRecord],
+    check_answer: impl Fn(&QueryRecord, &Answer) -> Result<()> + Sync,
+) -> Vec<String> {
+    let violations = queries.par_iter().filter_map(|query| {
         let answer = query.result.as_ref().ok()?;
-        let error = check_answer(evidence, query, answer).err()?;
+        let error = check_answer(query, answer).err()?;
         Some(format!(
             "{error} (tenant={}, interval={:?}, {:?})",
             query.tenant, query.interval, query.plan
@@ -25,30 +35,40 @@ pub fn find_incorrect_answers(evidence: &Evidence) -> Vec<String> {
 }
 
 fn check_answer(evidence: &Evidence, query: &QueryRecord, answer: &Answer) -> Result<()> {
-    let (hits, parameters) = (&answer.hits, query.plan.parameters);
+    let hit_count = answer.hits.len();
     ensure!(
-        is_hit_count_possible(evidence, query, hits.len()),
-        "the answer has {} hits",
-        hits.len()
+        is_hit_count_possible(evidence, query, hit_count),
+        "the answer has {hit_count} hits"
     );
+    check_hits(evidence.dataset, query, answer, |id| {
+        let versions = evidence.versions.get_row_versions(query.tenant, id);
+        versions
+            .filter(|version| version.is_possible(&query.interval))
+            .filter_map(|version| version.get_passage(query.tenant))
+            .collect()
+    })
+}
+
+/// `list_passages` returns the contents that an id may have had during the query.
+pub fn check_hits(
+    dataset: &Dataset,
+    query: &QueryRecord,
+    answer: &Answer,
+    list_passages: impl Fn(u64) -> Vec<Passage>,
+) -> Result<()> {
+    let (hits, parameters) = (&answer.hits, query.plan.parameters);
     ensure!(
         hits.is_sorted_by(|left, right| left.score >= right.score),
         "the hits are not sorted by score"
     );
     let generation_index = query.plan.generation_index;
-    let (tenant, vector) = evidence
-        .dataset
-        .embed_query(query.plan.source, generation_index);
+    let (_, vector) = dataset.embed_query(query.plan.source, generation_index);
     for (index, &Neighbor { id, score }) in hits.iter().enumerate() {
         ensure!(
             hits[..index].iter().all(|hit| hit.id != id),
             "id={id} is returned twice"
         );
-        let versions = evidence.versions.get_row_versions(tenant, id);
-        let mut passages: Vec<_> = versions
-            .filter(|version| version.is_possible(&query.interval))
-            .filter_map(|version| version.get_passage(tenant))
-            .collect();
+        let mut passages = list_passages(id);
         ensure!(!passages.is_empty(), "id={id} is returned but is not live");
         passages.retain(|&passage| parameters.matches_filter(passage));
         ensure!(
@@ -56,10 +76,7 @@ fn check_answer(evidence: &Evidence, query: &QueryRecord, answer: &Answer) -> Re
             "id={id} is returned but does not match the filter"
         );
         let score_passage = |&passage: &_| {
-            compute_score(
-                &vector,
-                &evidence.dataset.embed_passage(passage, generation_index),
-            )
+            compute_score(&vector, &dataset.embed_passage(passage, generation_index))
         };
         let passage = passages.iter().find(|passage| {
             (score_passage(passage) - score).abs() <= FLOAT_TOLERANCE

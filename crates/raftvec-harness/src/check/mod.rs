@@ -2,6 +2,7 @@
 
 mod answers;
 mod contents;
+mod read_only;
 mod recall;
 mod versions;
 
@@ -11,6 +12,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use self::contents::ContentCheck;
+pub use self::read_only::check_read_only_run;
 pub use self::recall::Recall;
 use self::versions::VersionIndex;
 use crate::record::QueryRecord;
@@ -22,7 +24,7 @@ const FLOAT_TOLERANCE: f32 = 2e-5;
 const REPORTED_VIOLATION_COUNT: usize = 10;
 
 /// The result of [`check_run`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
     /// Incorrect answers, counts and stored rows.
     pub violation_count: usize,
@@ -34,6 +36,8 @@ pub struct Verdict {
     pub failed_write_count: usize,
     /// Answers whose hits were checked.
     pub checked_answer_count: usize,
+    /// Answers that only [`check_read_only_run`] checked.
+    pub partly_checked_answer_count: usize,
     /// Ids that were looked up on every replica.
     pub checked_row_count: usize,
     /// By tenant size, and for each returning replica.
@@ -133,6 +137,7 @@ pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<V
             .filter(|write| write.result.is_err())
             .count(),
         checked_answer_count: queries.iter().filter(|query| query.result.is_ok()).count(),
+        partly_checked_answer_count: 0,
         checked_row_count: contents.checked_row_count,
         recall: recall::measure_recall(&evidence, recoveries),
     };
