@@ -5,7 +5,10 @@ use bytemuck::{Pod, Zeroable};
 use crate::SLOTS_PER_BLOCK;
 use crate::kernels::Kernel;
 
-const WORD_COUNT: usize = (SLOTS_PER_BLOCK / u64::BITS) as usize;
+const WORD_BITS: usize = u64::BITS as usize;
+const WORD_COUNT: usize = SLOTS_PER_BLOCK as usize / WORD_BITS;
+/// Offsets are listed on the stack, and appended to the output about this many at a time.
+const BUFFER_LENGTH: usize = 4 * WORD_BITS;
 /// The bits of a word are listed in groups, so that few branches depend on their number.
 const GROUP_BIT_COUNT: usize = 4;
 
@@ -22,8 +25,8 @@ impl BlockBitmap {
     #[inline]
     pub fn combine_offsets(&mut self, offsets: &[u16], combine: impl Fn(u64, u64) -> u64) {
         for &offset in offsets {
-            let word = &mut self.0[usize::from(offset / 64)];
-            *word = combine(*word, 1 << (offset % 64));
+            let word = &mut self.0[usize::from(offset) / WORD_BITS];
+            *word = combine(*word, 1 << (usize::from(offset) % WORD_BITS));
         }
     }
 
@@ -37,8 +40,8 @@ impl BlockBitmap {
 
     /// Removes the offsets from `end` on.
     pub fn truncate(&mut self, end: usize) {
-        if let Some((word, later_words)) = self.0[end / 64..].split_first_mut() {
-            *word &= (1 << (end % 64)) - 1;
+        if let Some((word, later_words)) = self.0[end / WORD_BITS..].split_first_mut() {
+            *word &= (1 << (end % WORD_BITS)) - 1;
             later_words.fill(0);
         }
     }
@@ -58,12 +61,15 @@ impl BlockBitmap {
             word_indexes[word_count % WORD_COUNT] = index;
             word_count += usize::from(word != 0);
         }
-        let (mut buffer, mut count) = ([0; 256], 0);
+        let (mut buffer, mut count) = ([0; BUFFER_LENGTH], 0);
         for &index in &word_indexes[..word_count] {
-            if count + 64 + GROUP_BIT_COUNT > buffer.len() {
+            if count + WORD_BITS + GROUP_BIT_COUNT > buffer.len() {
                 output.extend(&buffer[..std::mem::take(&mut count)]);
             }
-            let (mut word, first) = (self.0[usize::from(index)], base + 64 * u32::from(index));
+            let (mut word, first) = (
+                self.0[usize::from(index)],
+                base + u64::BITS * u32::from(index),
+            );
             let end = count + word.count_ones() as usize;
             while count < end {
                 for value in &mut buffer[count..][..GROUP_BIT_COUNT] {

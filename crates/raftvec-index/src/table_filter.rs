@@ -9,7 +9,7 @@ use crate::slots::Slots;
 use crate::table::Table;
 use crate::{BlockBitmap, RowFilter, RowSource, SLOTS_PER_BLOCK, SlotBlock, SlotFilter};
 
-/// Cost of evaluating payload indexes, for each slot, in the planner's unit at 128 dimensions.
+/// Cost of evaluating payload indexes, for each slot, in the planner's unit.
 const SELECTION_COST: f32 = 0.01;
 /// Cost of scanning one row at a scattered address.
 const CANDIDATE_COST: f32 = 1.25;
@@ -181,8 +181,7 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
 fn estimate_candidate_scan(table: &Table, filter: &dyn SlotFilter) -> Option<CandidateScan> {
     let candidate_count = filter.estimate_candidate_count();
     let slot_count = table.state.get_counters().slot_count as f32;
-    let selection_cost = SELECTION_COST * 128.0 / table.context.config.dimension.max(128) as f32;
-    let cost = selection_cost * slot_count + CANDIDATE_COST * candidate_count;
+    let cost = SELECTION_COST * slot_count + CANDIDATE_COST * candidate_count;
     (cost < slot_count).then_some(CandidateScan {
         cost: cost as usize,
         rows_per_candidate: (slot_count / candidate_count.max(1.0)).round() as usize,

@@ -17,8 +17,9 @@ const MIN_RESULT_RANK: usize = 160;
 const LISTS_PER_BEAM_NODE: usize = 4;
 /// The cost of a two-hop search, relative to that of its beam.
 const COST_FACTOR: f32 = 1.75;
-/// A search is continued if it turns out to need over this many times its rank.
-const RANK_TOLERANCE: f32 = 1.5;
+/// A search is continued if the rank that it needs exceeds its own by this many standard deviations
+/// of that of an uncorrelated filter.
+const RANK_DEVIATION_COUNT: f32 = 3.0;
 /// The rank of the first beam, which shows whether the matches are concentrated near the query.
 const TRIAL_RANK: usize = 10;
 /// Where a scan is expected to be cheaper, the first beam costs at most one part in this many of it.
@@ -48,6 +49,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         let mut rank = self.plan_rank(&mut search, rows_per_candidate)?;
         let mut candidates = self.filter.create_candidate_set()?;
         let unlinked = candidates.take_slots(unlinked.to_vec());
+        let tolerance = 1.0 + RANK_DEVIATION_COUNT / (self.k as f32).sqrt();
         let mut slots = Vec::new();
         loop {
             self.expand_search(&mut search, rank)?;
@@ -59,7 +61,7 @@ impl<R: RowSource> TableSearch<'_, R> {
                 self.filter
                     .scan_likely_matches(self.k, scan, |consume| consume(&slots));
             let required_rank = self.measure_required_rank(&search, &collector);
-            if required_rank as f32 <= RANK_TOLERANCE * rank as f32 {
+            if required_rank as f32 <= tolerance * rank as f32 {
                 let mut neighbors = Vec::new();
                 search.append_neighbors(&candidates, &nearest_slots, &mut neighbors);
                 collector.scan_list(scan, &candidates.take_slots(neighbors));
@@ -67,7 +69,7 @@ impl<R: RowSource> TableSearch<'_, R> {
                 self.audit_result(scan, &candidates, &mut collector);
                 return collector.get_threshold().is_finite().then_some(collector);
             }
-            rank = self.accept_rank(required_rank)?;
+            rank += self.accept_rank(required_rank - rank)?;
         }
     }
 

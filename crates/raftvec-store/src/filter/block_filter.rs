@@ -6,7 +6,7 @@ use std::ops::{BitAnd, BitOr, Range};
 use raftvec_api::{Condition, PayloadPath, ValueTest};
 use raftvec_index::BlockBitmap;
 
-use super::dictionary::{CodeSet, is_indexable};
+use super::dictionary::{CodeSet, RangeHint, is_indexable};
 use super::value_index::ValueIndex;
 use crate::tenant::Tenant;
 use crate::view::View;
@@ -19,6 +19,7 @@ pub(super) enum IndexedCondition {
         field_index: usize,
         test: ValueTest,
         is_negated: bool,
+        hint: RangeHint,
     },
     Unknown,
 }
@@ -44,6 +45,7 @@ impl IndexedCondition {
                     field_index,
                     test: test.clone(),
                     is_negated: false,
+                    hint: RangeHint::default(),
                 })
             }
             Condition::HasVector(name) => match view.find_generation(name) {
@@ -62,10 +64,12 @@ impl IndexedCondition {
                 field_index,
                 test,
                 is_negated,
+                hint,
             } => Self::Values {
                 field_index,
                 test,
                 is_negated: !is_negated,
+                hint,
             },
             Self::Unknown => Self::Unknown,
         }
@@ -93,15 +97,15 @@ impl<'a> Node<'a> {
                 field_index,
                 test,
                 is_negated,
+                hint,
             } => indexes[*field_index].map_or(Self::Unknown, |index| {
-                Self::from_test(index, test, *is_negated)
+                Self::from_codes(index, index.dictionary.find_codes(test, hint), *is_negated)
             }),
             IndexedCondition::Unknown => Self::Unknown,
         }
     }
 
-    fn from_test(index: &'a ValueIndex, test: &ValueTest, is_negated: bool) -> Self {
-        let codes = index.dictionary.find_codes(test);
+    fn from_codes(index: &'a ValueIndex, codes: CodeSet, is_negated: bool) -> Self {
         if !is_negated {
             return Self::HasAnyCode(index, codes);
         }

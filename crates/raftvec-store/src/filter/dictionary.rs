@@ -1,6 +1,8 @@
 //! A compact list of payload values. A value's *code* is its index in the list.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
 use raftvec_api::{ExactNumber, PayloadValue, ValueTest};
@@ -10,6 +12,10 @@ use crate::rows::{Column, ParseResult, ensure};
 
 /// A longer text is stored as an object: a value that exists, and equals no value of a filter.
 const MAX_TEXT_BYTES: usize = 256;
+
+/// The range that a test had in the previous block. A key with few values has the same dictionary in
+/// most blocks, and checking a range takes fewer cache misses than searching for it.
+pub(super) type RangeHint = Range<AtomicU32>;
 
 /// Ascending ranges of codes that are neither empty nor adjacent.
 #[derive(Default)]
@@ -71,9 +77,9 @@ pub(super) fn to_stored_value(value: PayloadValue<&str>) -> PayloadValue<&str> {
 #[repr(C, packed(4))]
 pub(super) struct Entry {
     /// A text's start, a number's first part, or a boolean.
-    first: i64,
+    wide_field: i64,
     /// A text's length, or a number's second part.
-    second: i16,
+    narrow_field: i16,
     kind: u16,
 }
 
@@ -84,15 +90,15 @@ impl Entry {
     const OBJECT: u16 = 3;
 
     fn from_value(value: PayloadValue<Range<usize>>) -> Self {
-        let (kind, (first, second)) = match value {
+        let (kind, (wide_field, narrow_field)) = match value {
             PayloadValue::Text(range) => (Self::TEXT, (range.start as i64, range.len() as i16)),
             PayloadValue::Number(number) => (Self::NUMBER, number.to_parts()),
             PayloadValue::Boolean(boolean) => (Self::BOOLEAN, (boolean.into(), 0)),
             PayloadValue::Object => (Self::OBJECT, (0, 0)),
         };
         Self {
-            first,
-            second,
+            wide_field,
+            narrow_field,
             kind,
         }
     }
@@ -101,11 +107,13 @@ impl Entry {
     fn to_value(self) -> PayloadValue<Range<usize>> {
         match self.kind {
             Self::TEXT => {
-                let start = self.first as u32 as usize;
-                PayloadValue::Text(start..start + usize::from(self.second as u16))
+                let start = self.wide_field as u32 as usize;
+                PayloadValue::Text(start..start + usize::from(self.narrow_field as u16))
             }
-            Self::NUMBER => PayloadValue::Number(ExactNumber::from_parts(self.first, self.second)),
-            Self::BOOLEAN => PayloadValue::Boolean(self.first != 0),
+            Self::NUMBER => {
+                PayloadValue::Number(ExactNumber::from_parts(self.wide_field, self.narrow_field))
+            }
+            Self::BOOLEAN => PayloadValue::Boolean(self.wide_field != 0),
             _ => PayloadValue::Object,
         }
     }
@@ -190,7 +198,7 @@ impl Dictionary {
     }
 
     /// Returns the codes of the values that pass `test`. The dictionary must be sorted.
-    pub fn find_codes(&self, test: &ValueTest) -> CodeSet {
+    pub fn find_codes(&self, test: &ValueTest, hint: &RangeHint) -> CodeSet {
         match test {
             ValueTest::In(values) | ValueTest::NotIn(values)
                 if values.len() > self.entries.len() =>
@@ -198,11 +206,13 @@ impl Dictionary {
                 let codes = (0..self.len()).filter(|&code| test.matches(self.get_value(code)));
                 codes.map(|code| code..code + 1).collect()
             }
-            ValueTest::In(values) => self.find_values(values),
-            ValueTest::NotIn(values) => self.find_values(values).compute_complement(self.len()),
+            ValueTest::In(values) => self.find_values(values, hint),
+            ValueTest::NotIn(values) => self
+                .find_values(values, hint)
+                .compute_complement(self.len()),
             ValueTest::Range(range) => {
                 let [first, last] = [*range.start(), *range.end()].map(PayloadValue::Number);
-                CodeSet::from_iter([self.find_range(first, last)])
+                CodeSet::from_iter([self.find_range(first, last, hint)])
             }
         }
     }
@@ -211,16 +221,36 @@ impl Dictionary {
         size_of_val(&*self.entries) + self.texts.len()
     }
 
-    fn find_values(&self, values: &[PayloadValue<String>]) -> CodeSet {
+    fn find_values(&self, values: &[PayloadValue<String>], hint: &RangeHint) -> CodeSet {
         let values = values.iter().map(PayloadValue::as_borrowed);
-        values.map(|value| self.find_range(value, value)).collect()
+        values
+            .map(|value| self.find_range(value, value, hint))
+            .collect()
     }
 
-    fn find_range(&self, first: PayloadValue<&str>, last: PayloadValue<&str>) -> Range<u32> {
-        let entries = &self.entries;
-        let start = entries.partition_point(|entry| self.resolve_entry(entry) < first);
-        let end = entries.partition_point(|entry| self.resolve_entry(entry) <= last);
-        start as u32..end as u32
+    fn find_range(
+        &self,
+        first: PayloadValue<&str>,
+        last: PayloadValue<&str>,
+        hint: &RangeHint,
+    ) -> Range<u32> {
+        self.find_partition_point(&hint.start, |value| value < first)
+            ..self.find_partition_point(&hint.end, |value| value <= last)
+    }
+
+    fn find_partition_point(
+        &self,
+        hint: &AtomicU32,
+        is_before: impl Fn(PayloadValue<&str>) -> bool,
+    ) -> u32 {
+        let is_before = |entry: &Entry| is_before(self.resolve_entry(entry));
+        let mut point = hint.load(Relaxed).min(self.len());
+        let (earlier, later) = self.entries.split_at(point as usize);
+        if !earlier.last().is_none_or(is_before) || later.first().is_some_and(is_before) {
+            point = self.entries.partition_point(is_before) as u32;
+            hint.store(point, Relaxed);
+        }
+        point
     }
 
     fn resolve_entry(&self, entry: &Entry) -> PayloadValue<&str> {
