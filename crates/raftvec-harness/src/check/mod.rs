@@ -54,6 +54,7 @@ impl Verdict {
         self.acknowledged_operation_count += other.acknowledged_operation_count;
         self.failed_write_count += other.failed_write_count;
         self.checked_answer_count += other.checked_answer_count;
+        self.partly_checked_answer_count += other.partly_checked_answer_count;
         self.checked_row_count += other.checked_row_count;
         for (group, added) in &other.recall {
             let recall = self.recall.entry(group.clone()).or_default();
