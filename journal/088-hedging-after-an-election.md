@@ -33,3 +33,7 @@ the election and took 50 ms or more. The two changes were not measured separatel
 
 No client can hide the wait of a linearizable read during the election itself. Quorum reads among the
 followers remove that.
+
+With quorum reads, we also paused each of three real nodes in turn for 3 s of a 5 s phase, in the setup
+of 089: 16 clients, a round trip of 2.5 ms, no TLS. No query failed. The p99 of all queries was 20 to
+22 ms at 1,000 queries/s, and 22 to 24 ms at 6,000.

@@ -62,3 +62,4 @@ core that an index thread occupies.
 The request path was therefore not tuned for writes. Background threads now yield (100). With that and
 all other changes up to `6d17856`, the rate at 200,000 rows rose from 17,600, 19,400 and 17,400 to 24,500,
 25,800 and 21,400. At 3,000,000 rows on four-core nodes it is 25,000, 24,300 and 23,700, in phases of 6 s.
+Qdrant reached 1,280 in one later run on the same cores.

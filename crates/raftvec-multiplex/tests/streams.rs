@@ -211,6 +211,8 @@ async fn disconnection_interrupts_a_sent_call() {
     });
     assert!(matches!(result, Err(CallError::Interrupted(_))));
     assert_eq!(client.call("next".into()).await.unwrap(), "next");
+    sleep(2 * SECOND).await;
+    assert_eq!(server.lock().finished_requests, ["next"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -60,7 +60,7 @@ async fn send_queries(connector: Arc<GrpcConnector>) -> Result<u32> {
     };
     let (node, start, mut query_count) = (build_node(), Instant::now(), 0);
     while start.elapsed() < DURATION {
-        connector.read(&node, request.clone()).await?;
+        connector.read(&node, request.clone(), None).await?;
         query_count += 1;
     }
     Ok(query_count)
@@ -68,7 +68,7 @@ async fn send_queries(connector: Arc<GrpcConnector>) -> Result<u32> {
 
 async fn fetch_server_cpu_time(connector: &GrpcConnector) -> Result<Duration> {
     match connector
-        .read(&build_node(), ReadRequest::default())
+        .read(&build_node(), ReadRequest::default(), None)
         .await?
         .result
     {
