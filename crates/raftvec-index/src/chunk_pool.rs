@@ -1,7 +1,8 @@
 //! Zeroed memory for the chunks of columns.
 //!
 //! Random reads are up to three times faster from huge pages, but most chunks are smaller than one.
-//! The chunks of all tables therefore share regions of huge pages.
+//! The chunks of all tables therefore share regions of huge pages. In the heap, small chunks would also
+//! keep the freed buffers around them resident.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::BTreeMap;
@@ -10,8 +11,6 @@ use std::sync::{Arc, Weak};
 use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
-/// Smaller chunks come from the heap, so that a process with only tiny tables maps no region.
-const MIN_POOLED_BYTES: usize = 16 << 10;
 /// Chunks of this size have a region of their own.
 const MIN_UNSHARED_BYTES: usize = 4 << 20;
 const SHARED_REGION_BYTES: usize = 32 << 20;
@@ -65,8 +64,7 @@ pub(crate) struct CacheLine([u8; 64]);
 
 /// Memory that is initially zero and aligned to a cache line.
 pub(crate) enum Chunk {
-    Heap(Vec<CacheLine>),
-    Pooled(Box<PooledChunk>),
+    Pooled(PooledChunk),
     Unshared(MmapRaw),
 }
 
@@ -79,11 +77,7 @@ pub(crate) struct PooledChunk {
 
 impl Chunk {
     pub fn new(slot_count: usize, bytes_per_slot: usize) -> Self {
-        let line_count = (slot_count * bytes_per_slot).div_ceil(size_of::<CacheLine>());
-        let byte_count = line_count * size_of::<CacheLine>();
-        if byte_count < MIN_POOLED_BYTES {
-            return Self::Heap(vec![CacheLine([0; 64]); line_count]);
-        }
+        let byte_count = (slot_count * bytes_per_slot).next_multiple_of(size_of::<CacheLine>());
         if byte_count >= MIN_UNSHARED_BYTES {
             return Self::Unshared(map_region(byte_count));
         }
@@ -92,17 +86,16 @@ impl Chunk {
         let (region, offset) = pool
             .take_dropped(byte_count)
             .unwrap_or_else(|| pool.take_unused(byte_count));
-        Self::Pooled(Box::new(PooledChunk {
+        Self::Pooled(PooledChunk {
             region,
             offset,
             byte_count,
             bytes_per_slot,
-        }))
+        })
     }
 
     pub fn as_mut_ptr(&mut self) -> *mut u8 {
         match self {
-            Self::Heap(lines) => lines.as_mut_ptr().cast(),
             Self::Pooled(chunk) => chunk.as_mut_ptr(),
             Self::Unshared(region) => region.as_mut_ptr(),
         }

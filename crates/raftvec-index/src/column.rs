@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 
 use crate::chunk_pool::Chunk;
 
-const FIRST_CHUNK_SLOT_COUNT: usize = 4;
+const FIRST_CHUNK_SLOT_COUNT: usize = 16;
 /// The size of the chunks doubles after this many. The unused part of the last chunk is resident if
-/// it shares a huge page, and averages 4% of the column.
-const CHUNKS_PER_SIZE: usize = 8;
+/// it shares a huge page, and averages 2% of the column.
+const CHUNKS_PER_SIZE: usize = 16;
 const SLOT_BIAS: usize = FIRST_CHUNK_SLOT_COUNT * CHUNKS_PER_SIZE;
 /// Just under 2^30, which leaves two bits of a u32 for flags.
 pub(crate) const MAX_SLOT_COUNT: u32 = (1 << 30) - SLOT_BIAS as u32;

@@ -1,8 +1,9 @@
 //! Low-priority threads that link, repair and calibrate the indexes of all local replicas.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use raftvec_priority::{ThreadPriority, lower_thread_priority, yield_if_due};
 use raftvec_replication::{Replica, ReplicaPhase};
 use tokio_util::sync::CancellationToken;
@@ -13,33 +14,62 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without work, polls are [`LONG_IDLE_INTERVAL`] apart.
 const LONG_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
 const LONG_IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A worker that has been blocked for this long after doing work moves to a new thread.
+const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Starts one worker for each core. They run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
     let poll_lock = Arc::new(Mutex::new(()));
-    for worker_index in 0..get_core_count() {
-        let (cluster, stop, poll_lock) = (cluster.clone(), stop.clone(), poll_lock.clone());
-        std::thread::Builder::new()
-            .name(format!("index-{worker_index}"))
-            .spawn(move || run_worker(&cluster, &stop, &poll_lock))?;
-    }
-    Ok(())
+    (0..get_core_count()).try_for_each(|worker_index| {
+        let worker = Worker {
+            worker_index,
+            cluster: cluster.clone(),
+            stop: stop.clone(),
+            poll_lock: poll_lock.clone(),
+        };
+        worker.spawn_thread()
+    })
 }
 
-fn run_worker(cluster: &ClusterNode, stop: &CancellationToken, poll_lock: &Mutex<()>) {
-    lower_thread_priority(ThreadPriority::Reduced);
-    while !stop.is_cancelled() {
-        if !maintain_indexes(cluster) {
-            // One idle worker polls. The others block here until it finds work.
-            let _guard = poll_lock.lock();
-            let idle_since = Instant::now();
-            while !stop.is_cancelled() && !maintain_indexes(cluster) {
-                std::thread::sleep(if idle_since.elapsed() < LONG_IDLE_THRESHOLD {
-                    IDLE_INTERVAL
-                } else {
-                    LONG_IDLE_INTERVAL
-                });
+#[derive(Clone)]
+struct Worker {
+    worker_index: usize,
+    cluster: ClusterNode,
+    stop: CancellationToken,
+    /// One idle worker holds it and polls. The others are blocked until that one finds work.
+    poll_lock: Arc<Mutex<()>>,
+}
+
+impl Worker {
+    fn spawn_thread(self) -> std::io::Result<()> {
+        let builder = std::thread::Builder::new().name(format!("index-{}", self.worker_index));
+        builder.spawn(move || self.run_thread()).map(drop)
+    }
+
+    /// Only the end of a thread frees its search buffers and the allocator's cache for it, which
+    /// are megabytes after a bulk load.
+    fn run_thread(&self) {
+        lower_thread_priority(ThreadPriority::Reduced);
+        let mut timeout = Duration::MAX;
+        while !self.stop.is_cancelled() {
+            match self.poll_lock.try_lock_for(timeout) {
+                Some(_guard) => self.poll_for_work(),
+                None if self.clone().spawn_thread().is_ok() => return,
+                None => {}
             }
+            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster) {}
+            timeout = THREAD_IDLE_TIMEOUT;
+        }
+    }
+
+    fn poll_for_work(&self) {
+        let idle_since = Instant::now();
+        while !self.stop.is_cancelled() && !maintain_indexes(&self.cluster) {
+            std::thread::sleep(if idle_since.elapsed() < LONG_IDLE_THRESHOLD {
+                IDLE_INTERVAL
+            } else {
+                LONG_IDLE_INTERVAL
+            });
         }
     }
 }
