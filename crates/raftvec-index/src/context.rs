@@ -1,6 +1,7 @@
 //! State that all tenants of one index share.
 
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -14,6 +15,8 @@ pub(crate) struct Context {
     /// The bits of the f32 that multiplies the calibrated margins.
     pub effort_factor: AtomicU32,
     pub file_sizes: FileSizes,
+    /// A bulk linking session frees its partition after this long without a batch.
+    pub bulk_idle_timeout: Duration,
     pub next_table_id: AtomicU64,
     /// Locked for the duration of a save.
     pub save_history: Mutex<SaveHistory>,
@@ -34,6 +37,7 @@ impl Context {
             cost_model: CostModel::new(config.dimension),
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
+            bulk_idle_timeout: Duration::from_secs(5),
             next_table_id: AtomicU64::new(0),
             save_history: Mutex::default(),
             unlinked_count: AtomicU64::new(0),

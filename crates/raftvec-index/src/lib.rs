@@ -21,6 +21,7 @@ mod graph;
 mod kernels;
 mod maintenance;
 mod metric;
+mod pin;
 mod planner;
 mod products;
 mod quantizer;

@@ -12,7 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::calibration::Calibrations;
 use crate::file::InPlaceView;
 use crate::graph::EntryPoints;
-use crate::table::{Pin, TableState};
+use crate::pin::Pin;
+use crate::table::TableState;
 
 /// The fields of a [`TableState`] that rarely change. Holding it is holding a [`Pin`].
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! The per-row arrays of a table. A slot is an index into all of them.
 //!
 //! Records are read with plain SIMD loads, so they must not be written while anyone reads them.
-//! The crate keeps this *reuse invariant*: a reader holds a [`Pin`](crate::table::Pin), and reads
+//! The crate keeps this *reuse invariant*: a reader holds a [`Pin`](crate::pin::Pin), and reads
 //! only the records of slots that it saw in a searchable state, in the link queue, among the entry
 //! points or as the target of an edge while holding it. The sweep frees a slot only after it has
 //! removed all those references and every earlier pin has been dropped. Records are written under

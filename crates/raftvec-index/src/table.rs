@@ -1,8 +1,8 @@
 //! A tenant's encoded rows under one quantizer, with their graph and its bookkeeping.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{Ordering, fence};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use hashbrown::HashSet;
 use parking_lot::RwLock;
@@ -14,6 +14,7 @@ use crate::calibration::Calibrations;
 use crate::context::Context;
 use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
+use crate::pin::Pin;
 use crate::quantizer::Quantizer;
 use crate::rank_divisor::RankDivisor;
 use crate::record::Record;
@@ -24,34 +25,6 @@ use crate::unlinked_set::UnlinkedSet;
 use crate::workload::Workload;
 
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
-
-/// While a pin is alive, no slot that its holder can reach is freed, and no row that is removed
-/// after its creation is marked as deleted.
-#[derive(Clone, Default)]
-pub(crate) struct Pin(Arc<()>);
-
-impl Pin {
-    pub fn is_same(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-
-    /// Replaces the pin that holders clone. Its previous grace period must have ended.
-    pub fn start_grace_period(&mut self) -> GracePeriod {
-        GracePeriod(Arc::downgrade(&std::mem::take(self).0))
-    }
-}
-
-/// Ends when the pins created since the start of the previous grace period have been dropped.
-pub(crate) struct GracePeriod(Weak<()>);
-
-impl GracePeriod {
-    pub fn has_ended(&self) -> bool {
-        let has_ended = self.0.strong_count() == 0;
-        // Pairs with the release decrement in `Arc::drop`: the holders' reads happen before reuse.
-        fence(Ordering::Acquire);
-        has_ended
-    }
-}
 
 pub(crate) struct Table {
     /// Unique within the index, and kept by a save and a load.

@@ -1,35 +1,33 @@
 //! Finds the neighbor candidates of thousands of queued rows at once.
 //!
-//! While a table has a large backlog, its slots are kept in a [`Partition`]. A batch of queued rows
+//! While a table has a large backlog, its slots are kept in a partition. A batch of queued rows
 //! is compared with the members of each row's nearest clusters, one cluster at a time, so that the
 //! work is dense multiplication in cache instead of random reads. The result is only a hint: rows
 //! stay in the link queue, and one without usable candidates is linked by a full search.
 
 mod partition;
+mod refinement;
+mod session;
 
-use std::sync::Arc;
-
-use hashbrown::HashMap;
 use parking_lot::Mutex;
-use partition::Partition;
+use partition::Hints;
+use refinement::Refinement;
+use session::{Batch, Session, get_min_batch_size};
 
 use crate::dense::CodeMatrix;
 use crate::graph::SlotSet;
 use crate::table::{Table, TableState};
 
-/// A batch reads every record of the table once, so its size grows with the table.
-const SLOTS_PER_BATCH_ROW: usize = 192;
-const MIN_BATCH_SIZE: usize = 512;
-const MAX_BATCH_SIZE: usize = 16_384;
-/// Limits the memory of the candidates.
-const MAX_PREPARED_COUNT: usize = 1 << 17;
 /// A partition costs time for every slot. It is therefore built only for a backlog of one row per
 /// this many slots, which the rows of a short downtime do not reach.
 const SLOTS_PER_BACKLOG_ROW: usize = 4;
 
-/// Locked before the table's state.
 #[derive(Default)]
-pub(crate) struct BulkLinker(Mutex<BulkState>);
+pub(crate) struct BulkLinker {
+    /// Locked before the table's state.
+    state: Mutex<BulkState>,
+    pub refinement: Refinement,
+}
 
 #[derive(Default)]
 struct BulkState {
@@ -38,164 +36,120 @@ struct BulkState {
     searched_count: usize,
 }
 
-/// Lasts from the start of a large backlog until many rows have been linked without one.
-struct Session {
-    partition: Arc<Partition>,
-    /// Slots that have left the link queue and are not in `partition`.
-    unassigned_slots: Vec<u32>,
-    /// Has the slots of a prefix of the link queue. A value is empty until it is computed.
-    candidates: HashMap<u32, Box<[u32]>>,
-}
-
-struct Batch {
-    partition: Arc<Partition>,
-    unassigned_slots: Vec<u32>,
-    queued_slots: Vec<u32>,
-}
-
-fn get_batch_size(state: &TableState) -> usize {
-    (state.slot_count as usize / SLOTS_PER_BATCH_ROW).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE)
-}
-
 impl BulkLinker {
-    /// Finds the candidates of one batch. Returns false if the backlog does not justify that.
+    /// Finds the hints of one batch. Returns false if the backlog does not justify that.
     pub fn prepare_batch(&self, table: &Table) -> bool {
         let _pin = table.state.lock().pin.clone();
-        let Some(mut batch) = self.0.lock().take_batch(table) else {
+        let Some(batch) = self.state.lock().take_batch(table) else {
             return false;
         };
         let mut codes = CodeMatrix::default();
-        for slots in [&mut batch.unassigned_slots, &mut batch.queued_slots] {
-            slots.retain(|&slot| table.slots.get_state(slot).is_searchable());
-            codes.load_slots(&table.slots, slots);
-            batch.partition.add_slots(&table.slots, slots, &codes);
-        }
-        let results = batch.partition.find_candidates(&table.slots, &codes);
-        if let Some(session) = &mut self.0.lock().session {
-            for (slot, result) in batch.queued_slots.iter().zip(results) {
-                if let Some(candidates) = session.candidates.get_mut(slot) {
-                    *candidates = result;
-                }
-            }
+        let [_, live_slots] = [&batch.unassigned_slots, &batch.queued_slots].map(|slots| {
+            let live_slots = select_live_slots(table, slots);
+            codes.load_slots(&table.slots, &live_slots);
+            batch.partition.add_slots(&table.slots, &live_slots, &codes);
+            live_slots
+        });
+        let hints = batch.partition.find_hints(&table.slots, &codes);
+        if let Some(session) = &mut self.state.lock().session {
+            session.finish_batch(batch, live_slots.into_iter().zip(hints));
         }
         true
     }
 
-    /// Returns the slots that `dequeue_slots` removes from the front of the link queue, each with its
-    /// candidates. Those may be absent, and may have been deleted or reused.
-    pub fn take_candidates(
+    /// Calls `dequeue_slots`, which removes up to the given number of slots from the front of the link
+    /// queue and returns those to link. Returns each of these with its hints, which may be empty, and
+    /// may have been deleted or reused.
+    ///
+    /// Returns `None` if the queue is empty, or its first slot is about to get hints.
+    pub fn take_hints(
         &self,
         table: &Table,
-        dequeue_slots: impl FnOnce(&mut TableState) -> Vec<u32>,
-    ) -> Vec<(u32, Box<[u32]>)> {
-        let mut bulk = self.0.lock();
+        max_count: usize,
+        dequeue_slots: impl FnOnce(&mut TableState, usize) -> Vec<u32>,
+    ) -> Option<Vec<(u32, Hints)>> {
+        let mut bulk = self.state.lock();
         let mut state = table.state.lock();
-        let slots = dequeue_slots(&mut state);
-        let has_backlog = state.link_queue.len() >= get_batch_size(&state);
-        let max_unassigned_count = state.slot_count as usize / SLOTS_PER_BACKLOG_ROW;
+        let count = max_count.min(state.link_queue.len());
+        let Some(session) = &mut bulk.session else {
+            let slots = dequeue_slots(&mut state, count);
+            bulk.searched_count =
+                usize::from(has_backlog(&state)) * (bulk.searched_count + slots.len());
+            return (count > 0).then(|| {
+                slots
+                    .into_iter()
+                    .map(|slot| (slot, Hints::default()))
+                    .collect()
+            });
+        };
+        let count = session.count_ready_slots(&state, count);
+        let mut dequeued_slots = Vec::from_iter(state.link_queue.range(..count).copied());
+        let queue_length = state.link_queue.len();
+        let slots = dequeue_slots(&mut state, count);
+        dequeued_slots.truncate(queue_length - state.link_queue.len());
         drop(state);
-        bulk.session.take_if(|session| {
-            !has_backlog && session.unassigned_slots.len() > max_unassigned_count
+        let take_hints = |slot| (slot, session.take_hints(slot).unwrap_or_default());
+        let rows = slots.into_iter().map(take_hints).collect();
+        for slot in dequeued_slots {
+            session.discard_hints(slot);
+        }
+        (count > 0).then_some(rows)
+    }
+
+    /// Frees a session that has long had no backlog. Returns whether one remains.
+    pub fn retain_active_session(&self, table: &Table) -> bool {
+        let session = &mut self.state.lock().session;
+        session.take_if(|session| {
+            session.is_expired(table.context.bulk_idle_timeout) && !has_backlog(&table.state.lock())
         });
-        let is_searching = has_backlog && bulk.session.is_none();
-        bulk.searched_count = if is_searching {
-            bulk.searched_count + slots.len()
-        } else {
-            0
-        };
-        let take_candidates = |slot| {
-            let candidates = bulk
-                .session
-                .as_mut()
-                .and_then(|session| session.take_candidates(slot));
-            (slot, candidates.unwrap_or_default())
-        };
-        slots.into_iter().map(take_candidates).collect()
+        session.is_some()
     }
 
     /// Must be called before `deleted` are freed, and after the pins that saw them live are dropped.
-    pub fn remove_slots(&self, table: &Table, deleted: &SlotSet) {
-        let slot_count = table.state.lock().slot_count as usize;
-        let session = &mut self.0.lock().session;
-        session.take_if(|session| session.partition.is_fragmented(slot_count));
-        if let Some(session) = session {
-            session
-                .unassigned_slots
-                .retain(|&slot| !deleted.contains(slot));
-            session
-                .candidates
-                .retain(|&slot, _| !deleted.contains(slot));
-            session.partition.remove_slots(deleted);
-        }
+    pub fn remove_slots(&self, deleted: &SlotSet) {
+        self.state.lock().session.take_if(|session| {
+            session.remove_slots(deleted);
+            session.is_fragmented()
+        });
     }
 }
 
 impl BulkState {
     fn take_batch(&mut self, table: &Table) -> Option<Batch> {
         let state = table.state.lock();
-        let batch_size = get_batch_size(&state);
-        if state.link_queue.len() < batch_size {
+        if !has_backlog(&state) {
             return None;
         }
         if let Some(session) = &mut self.session {
-            return session.take_batch(table, &state, batch_size);
+            return session.take_batch(&state);
         }
-        let (slot_count, mut slots) = (state.slot_count, state.linking_slots.clone());
+        let slot_count = state.slot_count;
         if self.searched_count + state.link_queue.len()
-            >= slot_count as usize / SLOTS_PER_BACKLOG_ROW
+            < slot_count as usize / SLOTS_PER_BACKLOG_ROW
         {
-            drop(state);
-            slots.extend((0..slot_count).filter(|&slot| table.slots.is_linked(slot)));
-            self.session = Some(Box::new(Session {
-                partition: Partition::new(table.slots.get_code_length()).into(),
-                unassigned_slots: slots,
-                candidates: HashMap::new(),
-            }));
-            return self.take_batch(table);
+            return None;
         }
-        None
+        let mut slots = state.linking_slots.clone();
+        drop(state);
+        slots.extend((0..slot_count).filter(|&slot| table.slots.is_linked(slot)));
+        slots.sort();
+        slots.dedup();
+        self.session = Some(Box::new(Session::new(table.slots.get_code_length(), slots)));
+        self.searched_count = 0;
+        self.take_batch(table)
     }
 }
 
-impl Session {
-    fn take_batch(
-        &mut self,
-        table: &Table,
-        state: &TableState,
-        batch_size: usize,
-    ) -> Option<Batch> {
-        // A batch can take a second. One core keeps linking, because throttled writers wait for that.
-        let running_count = Arc::strong_count(&self.partition) - 1;
-        if running_count >= (rayon::current_num_threads() - 1).max(1) {
-            return None;
-        }
-        let remaining_count = self.unassigned_slots.len().saturating_sub(batch_size);
-        let mut queued_slots = Vec::new();
-        if remaining_count == 0 {
-            let queue = &state.link_queue;
-            let start = queue.partition_point(|slot| self.candidates.contains_key(slot));
-            if start + batch_size > queue.len().min(MAX_PREPARED_COUNT) {
-                return None;
-            }
-            queued_slots.extend(queue.range(start..start + batch_size));
-            self.candidates
-                .extend(queued_slots.iter().map(|&slot| (slot, Box::default())));
-            queued_slots.retain(|&slot| !state.removed_rows.contains(&table.slots.get_row(slot)));
-        }
-        Some(Batch {
-            partition: self.partition.clone(),
-            unassigned_slots: self.unassigned_slots.split_off(remaining_count),
-            queued_slots,
-        })
-    }
+fn has_backlog(state: &TableState) -> bool {
+    state.link_queue.len() >= get_min_batch_size(state.slot_count as usize)
+}
 
-    fn take_candidates(&mut self, slot: u32) -> Option<Box<[u32]>> {
-        let candidates = self.candidates.remove(&slot);
-        if candidates.is_none() {
-            self.unassigned_slots.push(slot);
-        } else if self.candidates.is_empty() {
-            self.candidates.shrink_to_fit();
-        }
-        candidates
+fn select_live_slots(table: &Table, slots: &[u32]) -> Vec<u32> {
+    let mut slots = slots.to_vec();
+    slots.retain(|&slot| table.slots.get_state(slot).is_searchable());
+    let state = table.state.lock();
+    if !state.removed_rows.is_empty() {
+        slots.retain(|&slot| !state.removed_rows.contains(&table.slots.get_row(slot)));
     }
+    slots
 }

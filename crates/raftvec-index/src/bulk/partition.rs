@@ -9,13 +9,16 @@ use crate::graph::SlotSet;
 use crate::kernels::LANE_COUNT;
 use crate::slots::Slots;
 
-const MAX_CLUSTER_SIZE: usize = 1024;
+/// Within these bounds, a cluster splits at the square root of the partition's size. Larger clusters
+/// cost more comparisons, and yield fewer distant neighbors.
+const MIN_CLUSTER_SIZE_LIMIT: usize = 128;
+const MAX_CLUSTER_SIZE_LIMIT: usize = 1024;
 /// The number of clusters that a row is compared with.
 const PROBE_COUNT: usize = 16;
-/// The number of candidates that are the nearest of all those clusters' members.
-const NEAREST_COUNT: usize = 24;
-/// Clusters never merge, so under drift the old ones become this small on average.
-const MIN_MEAN_CLUSTER_SIZE: usize = MAX_CLUSTER_SIZE / 8;
+/// The least number of hints that are the nearest of all those clusters' members.
+const NEAREST_COUNT: usize = 32;
+/// Clusters never merge, so under drift their mean size falls to the limit divided by this.
+const FRAGMENTATION_FACTOR: usize = 8;
 const K_MEANS_ITERATION_COUNT: usize = 3;
 
 /// The callers of all methods hold a pin that is older than their check of the slots' states, and
@@ -28,7 +31,14 @@ struct Clusters {
     /// Copied on write, so that it is scanned without the lock. A cluster keeps its index.
     centroids: Arc<CodeMatrix>,
     members: Vec<Vec<u32>>,
+    member_count: usize,
+    /// The size at which a cluster splits.
+    size_limit: usize,
 }
+
+/// The nearest members of a row's nearest clusters, and the nearest member of each of those. The
+/// latter lead to edges between clusters. They are distinct.
+pub(crate) type Hints = Box<[u32]>;
 
 impl Partition {
     pub fn new(code_length: usize) -> Self {
@@ -44,6 +54,11 @@ impl Partition {
         for (&slot, index) in slots.iter().zip(nearest) {
             clusters.members[index as usize].push(slot);
         }
+        clusters.member_count += slots.len();
+        clusters.size_limit = clusters
+            .member_count
+            .isqrt()
+            .clamp(MIN_CLUSTER_SIZE_LIMIT, MAX_CLUSTER_SIZE_LIMIT);
         let large =
             Vec::from_iter((0..clusters.members.len()).filter(|&index| clusters.is_large(index)));
         drop(clusters);
@@ -56,18 +71,20 @@ impl Partition {
         }
     }
 
-    /// Returns for each row of `codes` the nearest members of its nearest clusters, and then the
-    /// nearest member of each of those clusters. The latter lead to edges between clusters.
-    pub fn find_candidates(&self, source: &Slots, codes: &CodeMatrix) -> Vec<Box<[u32]>> {
+    /// Returns the hints of each row of `codes`.
+    pub fn find_hints(&self, source: &Slots, codes: &CodeMatrix) -> Vec<Hints> {
         // A copy, because a concurrent split would hide half of a cluster.
-        let Clusters { centroids, members } = self.0.read().clone();
+        let Clusters {
+            centroids, members, ..
+        } = self.0.read().clone();
         let mut probes = vec![Vec::new(); members.len()];
         let mut nearest_clusters = NearestSets::scan_all(codes, PROBE_COUNT, &centroids);
         for (query_index, clusters) in (0..).zip(nearest_clusters.iter_labels()) {
             clusters.for_each(|cluster| probes[cluster as usize].push(query_index));
         }
         let mut nearest = NearestSets::new(codes, NEAREST_COUNT);
-        let mut cluster_minima = vec![Vec::new(); codes.get_row_count()];
+        let mut cluster_minima = Vec::new();
+        cluster_minima.resize_with(codes.get_row_count(), || Vec::with_capacity(PROBE_COUNT));
         let mut member_codes = CodeMatrix::default();
         for (query_indexes, slots) in probes.iter().zip(&members) {
             if query_indexes.is_empty() || slots.is_empty() {
@@ -81,10 +98,18 @@ impl Partition {
                 }
             }
         }
-        let results = nearest.iter_labels().zip(cluster_minima);
-        results
-            .map(|(nearest, minima)| nearest.chain(minima).collect())
-            .collect()
+        let results = nearest.iter_unsorted_labels().zip(cluster_minima);
+        let build_hints = |(nearest, minima)| {
+            let mut slots = Vec::with_capacity(2 * NEAREST_COUNT + PROBE_COUNT);
+            slots.extend(nearest);
+            for slot in minima {
+                if !slots.contains(&slot) {
+                    slots.push(slot);
+                }
+            }
+            slots[..].into()
+        };
+        results.map(build_hints).collect()
     }
 
     fn find_nearest_clusters(&self, codes: &CodeMatrix) -> Vec<u32> {
@@ -109,21 +134,25 @@ impl Partition {
         }
     }
 
-    /// Returns whether a new partition of `slot_count` slots would have far fewer clusters.
-    pub fn is_fragmented(&self, slot_count: usize) -> bool {
-        self.0.read().members.len() > slot_count.div_ceil(MIN_MEAN_CLUSTER_SIZE)
+    /// Returns whether a new partition of the members would have far fewer clusters.
+    pub fn is_fragmented(&self) -> bool {
+        let clusters = self.0.read();
+        (clusters.members.len() - 1) * clusters.size_limit
+            > FRAGMENTATION_FACTOR * clusters.member_count
     }
 
     pub fn remove_slots(&self, deleted: &SlotSet) {
-        for members in &mut self.0.write().members {
+        let mut clusters = self.0.write();
+        for members in &mut clusters.members {
             members.retain(|&slot| !deleted.contains(slot));
         }
+        clusters.member_count = clusters.members.iter().map(Vec::len).sum();
     }
 }
 
 impl Clusters {
     fn is_large(&self, index: usize) -> bool {
-        self.members[index].len() >= MAX_CLUSTER_SIZE
+        self.members[index].len() >= self.size_limit
     }
 
     /// `index` is at most the number of clusters.
@@ -172,11 +201,8 @@ fn bisect_rows(codes: &CodeMatrix) -> [Vec<usize>; 2] {
             centroids.set_row(index, &compute_mean(codes, rows));
         }
         let mut next_parts = [Vec::new(), Vec::new()];
-        for (row, mut labels) in NearestSets::scan_all(codes, 1, &centroids)
-            .iter_labels()
-            .enumerate()
-        {
-            next_parts[labels.next().unwrap_or(0) as usize].push(row);
+        for (row, part) in codes.find_nearest_rows(&centroids).into_iter().enumerate() {
+            next_parts[part as usize].push(row);
         }
         if next_parts.iter().any(|rows| rows.len() < row_count / 8) {
             break;

@@ -111,6 +111,7 @@ impl CodeMatrix {
         let (mut panel, mut nearest) = (Panel::default(), Vec::new());
         let mut distances = vec![Lanes::default(); targets.get_row_count()];
         while nearest.len() < self.get_row_count() {
+            raftvec_priority::yield_if_due();
             panel.load_rows(self, nearest.len()..self.get_row_count());
             panel.compute_distances(targets, &mut distances);
             nearest.extend(find_minimum_indexes(&distances));
@@ -179,19 +180,6 @@ impl Panel {
     pub fn compute_distances(&self, matrix: &CodeMatrix, distances: &mut [Lanes<f32>]) {
         Kernel::get_fastest().compute_distances(self, matrix, distances);
     }
-}
-
-/// Lowers each of `minima` to its lane of `values`. Unlike `f32::min`, this is one instruction.
-#[inline(always)]
-pub(crate) fn lower_minima(minima: &mut Lanes<f32>, values: &Lanes<f32>) {
-    let (old, new) = (*minima, *values);
-    *minima = std::array::from_fn(|lane| {
-        if new[lane] < old[lane] {
-            new[lane]
-        } else {
-            old[lane]
-        }
-    });
 }
 
 /// Returns for each lane the index of a distance that is the least but for its lowest bits. Those

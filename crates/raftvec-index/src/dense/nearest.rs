@@ -62,6 +62,7 @@ impl<'a> NearestSets<'a> {
         matrix: &CodeMatrix,
         get_label: impl Fn(usize) -> u32,
     ) -> &[Lanes<f32>] {
+        raftvec_priority::yield_if_due();
         self.distances
             .resize(matrix.get_row_count(), Lanes::default());
         self.panel
@@ -90,6 +91,19 @@ impl<'a> NearestSets<'a> {
             limits[lane] = *limit;
         }
         limits
+    }
+
+    /// Like `iter_labels`, in any order and with up to as many of the next nearest rows.
+    pub fn iter_unsorted_labels(&self) -> impl Iterator<Item = impl Iterator<Item = u32>> {
+        let sets = self
+            .entries
+            .chunks_exact(2 * self.nearest_count)
+            .zip(&self.sets);
+        sets.map(|(entries, set)| {
+            entries[..set.entry_count as usize]
+                .iter()
+                .map(|&entry| entry as u32)
+        })
     }
 
     /// Returns the labels of each query, nearest first.

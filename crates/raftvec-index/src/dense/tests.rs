@@ -48,7 +48,11 @@ fn dense_kernels_agree_with_each_other_and_with_record_distances() {
                 .find_values_below(&distances, &distances[21], &mut Vec::new())
                 .to_vec();
             let keys = kernel.find_minimum_keys(&distances[LANE_COUNT..], !31);
-            (distances, near, keys)
+            let mut masks = [0; ROW_COUNT as usize];
+            kernel.mask_values_below(&distances, &distances[21], masks.iter_mut());
+            let mask_bit_count: u32 = masks.iter().map(|mask| mask.count_ones()).sum();
+            assert_eq!(mask_bit_count as usize, near.len());
+            (distances, (near, masks), keys)
         };
         let portable = run_kernel(Kernel::PORTABLE);
         for kernel in Kernel::list_accelerated() {
@@ -90,5 +94,16 @@ fn nearest_sets_agree_with_sorting() {
                     .all(|(actual, expected)| (actual - expected).abs() < 1e-4)
             );
         }
+    }
+}
+
+#[test]
+fn distinct_keys_are_sorted_at_every_length() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for length in 0..140 {
+        let mut expected = Vec::from_iter((0..length).map(|_| rng.random::<u64>()));
+        let actual = Kernel::get_fastest().sort_distinct_keys(expected.clone());
+        expected.sort_unstable();
+        assert_eq!(actual, expected);
     }
 }

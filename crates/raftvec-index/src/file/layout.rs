@@ -25,7 +25,7 @@ pub(super) struct Layout {
     pub base_files: BTreeMap<u32, FileId>,
     /// Each with the greatest sequence among its sections.
     pub delta_files: BTreeMap<FileId, u64>,
-    /// Base bytes that deltas have paid for and that are not rewritten yet.
+    /// The unused budget for rewriting base files, which each delta increases.
     rewrite_credit: u64,
 }
 
@@ -95,14 +95,14 @@ impl Layout {
         dense.sort_by_key(|&(_, usage)| usage);
         let outdated_bytes = dense.iter().map(|(_, (_, used_bytes))| used_bytes).sum();
         self.rewrite_credit = self.rewrite_credit.min(outdated_bytes);
-        let paid = dense.into_iter().map_while(|(file, (_, used_bytes))| {
+        let within_budget = dense.into_iter().map_while(|(file, (_, used_bytes))| {
             self.rewrite_credit = self.rewrite_credit.checked_sub(used_bytes)?;
             Some(file)
         });
         sparse
             .into_iter()
             .map(|(file, _)| file)
-            .chain(paid)
+            .chain(within_budget)
             .collect()
     }
 

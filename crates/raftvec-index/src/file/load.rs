@@ -24,6 +24,8 @@ use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
 
 const SLOTS_PER_TASK: usize = 1 << 14;
+/// The current table, and the previous one during a migration.
+const MAX_TENANT_TABLE_COUNT: usize = 2;
 /// A counter below this cannot overflow.
 const COUNTER_LIMIT: u64 = u64::MAX / 2;
 
@@ -154,7 +156,11 @@ impl<'a> LoadedTables<'a> {
             check_below("preceding tenant", pair[0][0].tenant, pair[1][0].tenant)?;
         }
         let tenants = groups.into_par_iter().map(|headers| {
-            check_below("table count of a tenant", headers.len(), 3)?;
+            check_below(
+                "table count of a tenant",
+                headers.len(),
+                MAX_TENANT_TABLE_COUNT + 1,
+            )?;
             Ok((
                 headers[0].tenant,
                 self.create_tenant(&headers[0], headers.get(1), rows),

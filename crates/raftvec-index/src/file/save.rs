@@ -11,8 +11,9 @@ use super::layout::{Layout, select_small_files};
 use super::section::{Section, SectionWriter, append_value, parse_sections};
 use super::{Content, FileId, FileStore, Root, SIGNATURE};
 use crate::context::Context;
+use crate::pin::Pin;
 use crate::slots::SlotState;
-use crate::table::{Pin, Table};
+use crate::table::Table;
 use crate::tenant::Tables;
 
 /// The result of [`IndexCapture::save`]. All its files are pinned.

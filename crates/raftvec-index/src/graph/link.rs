@@ -1,5 +1,6 @@
 //! Insertion of nodes, and the anchors that keep them reachable.
 
+use hashbrown::HashSet;
 use rand::prelude::*;
 
 use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
@@ -21,16 +22,14 @@ const MAX_ANCHOR_COUNT: usize = 8;
 const MAX_ANCHOR_DEPTH: usize = 64;
 /// A node at this multiple of the squared distance to near neighbors is in another cluster.
 const CLUSTER_DISTANCE_RATIO: f32 = 1.5;
+const NEIGHBORS_PER_NEAR_NEIGHBOR: usize = 4;
 
 impl Graph<'_> {
     /// Adds edges from and to `slot`. Returns false if no node can anchor it, in which case the
     /// caller makes it an entry point.
     ///
-    /// `hints` are slots that are probably near `slot`. They replace most of the search.
-    pub fn link_node(&self, slot: u32, hints: &[u32]) -> bool {
-        let nearest = self
-            .refine_hints(slot, hints)
-            .unwrap_or_else(|| self.search_candidates(slot));
+    /// `nearest` are linked nodes, nearest first.
+    pub fn link_node(&self, slot: u32, nearest: &[Candidate]) -> bool {
         let candidates = nearest
             .iter()
             .map(|node| (Edge::new(node.slot, false), node.distance));
@@ -39,7 +38,7 @@ impl Graph<'_> {
             self.adjacency.prefetch_for_write(edge.get_target());
         }
         self.adjacency.lock_list(slot).set_edges(&edges);
-        let is_anchored = self.add_anchor(slot, &nearest);
+        let is_anchored = self.add_anchor(slot, nearest);
         for owner in edges.into_iter().map(Edge::get_target) {
             if !self.adjacency.lock_list(owner).try_add_target(slot) {
                 self.add_edge(owner, Edge::new(slot, false));
@@ -79,7 +78,7 @@ impl Graph<'_> {
 
     /// Adds an anchor to `slot` if a narrow search for its own vector does not reach it.
     /// Returns false if that search ends in another cluster, so that `slot` should be an entry point.
-    pub fn ensure_findable(&self, slot: u32) -> bool {
+    pub fn ensure_reachable_by_search(&self, slot: u32) -> bool {
         let nearest = self.find_nearest_nodes(slot);
         let mut edges = nearest
             .iter()
@@ -94,15 +93,24 @@ impl Graph<'_> {
             .map(Edge::get_target)
             .collect();
         let neighbors = self.sort_by_distance(slot, &targets);
-        let pair = nearest.first().zip(neighbors.get(neighbors.len() / 4));
+        let pair = nearest
+            .first()
+            .zip(neighbors.get(neighbors.len() / NEIGHBORS_PER_NEAR_NEIGHBOR));
         pair.is_none_or(|(found, neighbor)| {
             found.distance <= CLUSTER_DISTANCE_RATIO * neighbor.distance
         })
     }
 
-    /// Returns the linked `hints`, and the nodes that a narrow search from them expands. Returns
-    /// `None` if they are too few or are mostly copies of one vector.
-    fn refine_hints(&self, slot: u32, hints: &[u32]) -> Option<Vec<Candidate>> {
+    /// Returns the linked `hints`, nearest first, or `None` if they are too few or are mostly copies
+    /// of one vector. `hints` are distinct slots that are probably near `slot`.
+    ///
+    /// If `should_refine` is set, the result includes the nodes that a search from them finds.
+    pub fn rank_hints(
+        &self,
+        slot: u32,
+        hints: &[u32],
+        should_refine: bool,
+    ) -> Option<Vec<Candidate>> {
         hints
             .iter()
             .for_each(|&hint| prefetch_slice(self.slots.states.get(hint)));
@@ -111,37 +119,43 @@ impl Graph<'_> {
         if seeds.len() < MIN_HINT_COUNT {
             return None;
         }
-        self.slots.prefetch_records(&seeds);
-        let nearest = self.run_search(slot, &seeds, |search| {
-            search.expand_beam(HINT_BEAM_WIDTH);
-            [
-                &search.list_nearest_visited(HINT_CANDIDATE_COUNT)[..],
-                &seeds,
-            ]
-            .concat()
-        });
+        let nearest = if should_refine {
+            self.search_from_seeds(slot, &seeds)
+        } else {
+            self.sort_by_distance(slot, &seeds)
+        };
         let distinct_count = nearest.chunk_by(|a, b| a.distance == b.distance).count();
         (2 * distinct_count > nearest.len()).then_some(nearest)
     }
 
-    fn search_candidates(&self, slot: u32) -> Vec<Candidate> {
+    fn search_from_seeds(&self, slot: u32, seeds: &[u32]) -> Vec<Candidate> {
+        self.slots.prefetch_records(seeds);
+        self.run_search(slot, seeds, |search| {
+            search.expand_beam(HINT_BEAM_WIDTH);
+            [&search.list_nearest_visited(HINT_CANDIDATE_COUNT), seeds].concat()
+        })
+    }
+
+    /// Returns the candidates of a slot that has no hints, nearest first.
+    pub fn search_candidates(&self, slot: u32) -> Vec<Candidate> {
         self.run_search(slot, &[], |search| {
             search.expand_beam(ANCHOR_BEAM_WIDTH);
-            let other_clusters = search.descend_from_entry_points();
+            let mut slots = search.descend_from_entry_points();
             search.expand_beam(LINK_BEAM_WIDTH);
-            other_clusters
+            slots.extend(search.iter_expanded());
+            slots
         })
     }
 
     fn find_nearest_nodes(&self, slot: u32) -> Vec<Candidate> {
         self.run_search(slot, &[], |search| {
             search.expand_beam(ANCHOR_BEAM_WIDTH);
-            Vec::new()
+            search.iter_expanded().collect()
         })
     }
 
-    /// Passes a search for `slot` that excludes it to `explore`. Returns the linked nodes that the
-    /// search expands or that `explore` returns, nearest first.
+    /// Passes a search for `slot` that excludes it to `explore`. Returns the linked nodes among the
+    /// result, nearest first.
     fn run_search(
         &self,
         slot: u32,
@@ -153,10 +167,12 @@ impl Graph<'_> {
         search.skip_duplicates();
         search.set_seeds(seeds);
         let mut slots = explore(&mut search);
-        slots.extend(search.iter_expanded());
-        slots.retain(|&slot| self.slots.is_linked(slot));
-        slots.sort_unstable();
-        slots.dedup();
+        for &slot in &slots {
+            prefetch_slice(self.slots.states.get(slot));
+        }
+        self.slots.prefetch_records(&slots);
+        let mut distinct_slots = HashSet::with_capacity(slots.len());
+        slots.retain(|&slot| distinct_slots.insert(slot) && self.slots.is_linked(slot));
         self.sort_by_distance(slot, &slots)
     }
 

@@ -21,7 +21,7 @@ use arc_swap::Guard;
 pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE, iter_set_bits};
 pub(crate) use beam::{BeamSearch, get_min_beam_width};
 pub(crate) use entry_points::EntryPoints;
-use frontier::Candidate;
+pub(crate) use frontier::Candidate;
 pub(crate) use slot_set::SlotSet;
 
 use crate::file::InPlaceView;

@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 
 use super::{Edge, Graph, MAX_DEGREE};
-use crate::dense::{CodeMatrix, Lanes, Panel, lower_minima};
-use crate::kernels::LANE_COUNT;
+use crate::dense::{CodeMatrix, Lanes, Panel};
+use crate::kernels::{Kernel, LANE_COUNT};
 use crate::query::EncodedQuery;
 use crate::slots::Slots;
 
@@ -15,56 +15,69 @@ const PRUNED_DEGREE: usize = 26;
 /// displace the long edges that leave it.
 const OCCLUSION_LIMITS: [f32; 2] = [1.0, 1.2];
 
-/// The squared distance from each candidate to each later one. The first candidate needs no lane,
-/// so a full list and one more edge fit in two panels.
+/// A bit for each candidate. Any further candidates are ignored.
+type CandidateSet = u128;
+/// A [`CandidateSet`] without the first candidate, as one mask per panel. That candidate is never
+/// occluded, so a full list and one more edge fit in two panels.
+type PanelMasks = [u16; CandidateSet::BITS as usize / LANE_COUNT];
+
+/// Which candidates occlude which. Selection from bit sets has no unpredictable branch.
 #[derive(Default)]
-struct PairDistances {
+struct Occlusions {
     codes: CodeMatrix,
     panel: Panel,
-    /// By the later candidate's group of lanes, then by the earlier candidate.
     distances: Vec<Lanes<f32>>,
-    /// For each candidate, the distance to the nearest earlier one that is an occluder.
-    minima: Vec<Lanes<f32>>,
+    /// By pass and occluder. Only the bits of the candidates after the occluder are meaningful.
+    masks: [Vec<PanelMasks>; OCCLUSION_LIMITS.len()],
 }
 
 thread_local! {
-    static PAIR_DISTANCES: RefCell<PairDistances> = RefCell::default();
+    static OCCLUSIONS: RefCell<Occlusions> = RefCell::default();
 }
 
-impl PairDistances {
-    fn compute_distances(&mut self, source: &Slots, slots: &[u32]) {
-        let (count, group_count) = (
-            slots.len(),
-            slots.len().saturating_sub(1).div_ceil(LANE_COUNT),
-        );
-        self.codes.load_slots(source, slots);
-        self.minima.resize(group_count, Lanes::default());
-        let length = self.distances.len().max(group_count * count);
-        self.distances.resize(length, Lanes::default());
-        for group in 0..group_count {
-            let lanes = 1 + group * LANE_COUNT..count.min(1 + (group + 1) * LANE_COUNT);
-            let distances = &mut self.distances[group * count..][..lanes.end - 1];
+impl Occlusions {
+    fn compare_candidates(&mut self, source: &Slots, candidates: &[(Edge, f32)]) {
+        let slots = Vec::from_iter(candidates.iter().map(|(edge, _)| edge.get_target()));
+        self.codes.load_slots(source, &slots);
+        self.distances
+            .resize(CandidateSet::BITS as usize, Lanes::default());
+        for masks in &mut self.masks {
+            masks.resize(CandidateSet::BITS as usize, PanelMasks::default());
+        }
+        for (panel_index, start) in (1..slots.len()).step_by(LANE_COUNT).enumerate() {
+            let lanes = start..slots.len().min(start + LANE_COUNT);
+            let mut owner_distances = Lanes::default();
+            for (distance, candidate) in owner_distances.iter_mut().zip(&candidates[start..]) {
+                *distance = candidate.1;
+            }
+            let distances = &mut self.distances[..lanes.end - 1];
             self.panel.load_rows(&self.codes, lanes);
             self.panel.compute_distances(&self.codes, distances);
+            for (masks, ratio) in self.masks.iter_mut().zip(OCCLUSION_LIMITS) {
+                // Positive, so that a copy of an occluder is always occluded.
+                let limits = owner_distances.map(|distance| distance / ratio + f32::MIN_POSITIVE);
+                let masks = masks.iter_mut().map(|masks| &mut masks[panel_index]);
+                Kernel::get_fastest().mask_values_below(distances, &limits, masks);
+            }
         }
     }
 
-    fn clear_occluders(&mut self) {
-        self.minima.fill([f32::INFINITY; LANE_COUNT]);
-    }
-
-    fn add_occluder(&mut self, index: usize) {
-        for group in index / LANE_COUNT..self.minima.len() {
-            let distances = &self.distances[group * self.codes.get_row_count() + index];
-            lower_minima(&mut self.minima[group], distances);
+    /// Adds unoccluded candidates to `selected`, nearest first, until it has `PRUNED_DEGREE`.
+    fn select_candidates(&self, mut selected: CandidateSet) -> CandidateSet {
+        let all = !CandidateSet::MAX.unbounded_shl(self.codes.get_row_count() as u32);
+        let mut selected_count = selected.count_ones() as usize;
+        for masks in &self.masks {
+            let mut remaining = all;
+            while remaining != 0 && selected_count < PRUNED_DEGREE {
+                let occluded = masks[remaining.trailing_zeros() as usize].map(u16::to_le);
+                let occluded = CandidateSet::from_le(bytemuck::must_cast(occluded)) << 1;
+                let nearest = remaining & remaining.wrapping_neg();
+                selected_count += usize::from(selected & nearest == 0);
+                remaining &= !nearest & (selected | !occluded);
+                selected |= nearest;
+            }
         }
-    }
-
-    /// All occluders must precede `index`. A copy of an occluder is always occluded.
-    fn is_occluded(&self, index: usize, owner_distance: f32, limit: f32) -> bool {
-        let lane = index.checked_sub(1);
-        let minimum = lane.map_or(f32::INFINITY, |lane| self.minima.as_flattened()[lane]);
-        (minimum == 0.0) | (owner_distance > limit * minimum)
+        selected
     }
 }
 
@@ -72,35 +85,19 @@ impl Graph<'_> {
     /// Returns all anchors and the least occluded other edges, at most `PRUNED_DEGREE` in total.
     /// `candidates` come with their squared distances from the owner, in ascending order.
     pub(super) fn select_edges(&self, candidates: &[(Edge, f32)]) -> Vec<Edge> {
-        let slots = Vec::from_iter(candidates.iter().map(|(edge, _)| edge.get_target()));
-        let mut selection = Vec::from_iter(candidates.iter().map(|(edge, _)| edge.is_anchor()));
-        let mut edges = Vec::with_capacity(MAX_DEGREE);
-        edges.extend(
-            candidates
-                .iter()
-                .map(|&(edge, _)| edge)
-                .filter(|edge| edge.is_anchor()),
-        );
-        PAIR_DISTANCES.with_borrow_mut(|pairs| {
-            pairs.compute_distances(self.slots, &slots);
-            for limit in OCCLUSION_LIMITS {
-                pairs.clear_occluders();
-                for (index, &(edge, distance)) in candidates.iter().enumerate() {
-                    if edges.len() >= PRUNED_DEGREE {
-                        return;
-                    }
-                    if !selection[index] {
-                        if pairs.is_occluded(index, distance, limit) {
-                            continue;
-                        }
-                        selection[index] = true;
-                        edges.push(edge);
-                    }
-                    pairs.add_occluder(index);
-                }
-            }
+        let candidates = &candidates[..candidates.len().min(CandidateSet::BITS as usize)];
+        let anchors = candidates.iter().rfold(0, |set, (edge, _)| {
+            set << 1 | CandidateSet::from(edge.is_anchor())
         });
-        edges.truncate(PRUNED_DEGREE);
+        let mut selected = OCCLUSIONS.with_borrow_mut(|occlusions| {
+            occlusions.compare_candidates(self.slots, candidates);
+            occlusions.select_candidates(anchors)
+        });
+        let mut edges = Vec::with_capacity(MAX_DEGREE);
+        while selected != 0 && edges.len() < PRUNED_DEGREE {
+            edges.push(candidates[selected.trailing_zeros() as usize].0);
+            selected &= selected - 1;
+        }
         edges
     }
 
@@ -129,8 +126,9 @@ impl Graph<'_> {
                     pairs.map(|(index, distance)| u64::from(distance.to_bits()) << 32 | index),
                 );
             });
-        keys.sort_unstable();
-        keys.into_iter()
+        Kernel::get_fastest()
+            .sort_distinct_keys(keys)
+            .into_iter()
             .map(|key| (key as u32 as usize, f32::from_bits((key >> 32) as u32)))
     }
 }

@@ -1,7 +1,8 @@
 //! The CPU-specific parts of [`crate::dense`]. All variants return identical results.
 
-use super::{InstructionSet, Kernel, LANE_COUNT};
+use super::{InstructionSet, Kernel, LANE_COUNT, gather_bits};
 use crate::dense::{Block, CodeMatrix, Header, Lanes, Panel};
+use crate::graph::iter_set_bits;
 use crate::query::FLOAT_TOLERANCE;
 
 /// The VNNI kernel multiplies this many rows at once, which hides the latency of `dpbusd`.
@@ -72,6 +73,34 @@ impl Kernel {
         minima
     }
 
+    /// Sets each of `masks` to the lanes of one of `distances` that are below their limit.
+    pub fn mask_values_below<'a>(
+        self,
+        distances: &[Lanes<f32>],
+        limits: &Lanes<f32>,
+        masks: impl Iterator<Item = &'a mut u16>,
+    ) {
+        #[cfg(target_arch = "x86_64")]
+        if let InstructionSet::Avx512(_) = self.0 {
+            // SAFETY: this variant exists only if the CPU has AVX-512.
+            return unsafe { x86::mask_values_below_avx512(distances, limits, masks) };
+        }
+        for (lanes, mask) in distances.iter().zip(masks) {
+            *mask = mask_lanes_below(lanes, limits) as u16;
+        }
+    }
+
+    /// Returns `keys`, no two of which are equal, in ascending order.
+    pub fn sort_distinct_keys(self, mut keys: Vec<u64>) -> Vec<u64> {
+        #[cfg(target_arch = "x86_64")]
+        if matches!(self.0, InstructionSet::Avx512(_)) && keys.len() <= x86::MAX_RANK_SORT_LENGTH {
+            // SAFETY: this variant exists only if the CPU has AVX-512.
+            return unsafe { x86::sort_by_rank_avx512(&keys) };
+        }
+        keys.sort_unstable();
+        keys
+    }
+
     /// Returns the indexes in the flattened `distances` of the values below their lane's limit.
     pub fn find_values_below<'a>(
         self,
@@ -88,13 +117,22 @@ impl Kernel {
         }
         let mut count = 0;
         for (first_index, lanes) in (0..).step_by(LANE_COUNT).zip(distances) {
-            for ((index, distance), limit) in (first_index..).zip(lanes).zip(limits) {
-                buffer[count] = index;
-                count += usize::from(distance < limit);
+            for lane in iter_set_bits(mask_lanes_below(lanes, limits)) {
+                buffer[count] = first_index + lane as u32;
+                count += 1;
             }
         }
         &buffer[..count]
     }
+}
+
+#[inline(always)]
+fn mask_lanes_below(lanes: &Lanes<f32>, limits: &Lanes<f32>) -> u32 {
+    let mut flags = [0; LANE_COUNT];
+    for ((flag, value), limit) in flags.iter_mut().zip(lanes).zip(limits) {
+        *flag = if value < limit { u8::MAX } else { 0 };
+    }
+    gather_bits::<7>(&flags)
 }
 
 #[inline(always)]
@@ -145,7 +183,10 @@ mod x86 {
     use bytemuck::must_cast;
 
     use super::*;
+    use crate::kernels::KEYS_PER_VECTOR;
 
+    /// Counting the lower keys of each key takes quadratic time, but has no unpredictable branch.
+    pub const MAX_RANK_SORT_LENGTH: usize = 128;
     const LANE_INDEXES: Lanes<u32> = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
     /// Selects the lower halves of two registers alternately.
     const INTERLEAVING: Lanes<u32> = [0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23];
@@ -245,6 +286,35 @@ mod x86 {
             minima = _mm512_min_epu32(minima, _mm512_or_si512(bits, _mm512_set1_epi32(index)));
         }
         must_cast(minima)
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn mask_values_below_avx512<'a>(
+        distances: &[Lanes<f32>],
+        limits: &Lanes<f32>,
+        masks: impl Iterator<Item = &'a mut u16>,
+    ) {
+        for (&lanes, mask) in distances.iter().zip(masks) {
+            *mask = _mm512_cmplt_ps_mask(must_cast(lanes), must_cast(*limits));
+        }
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    pub fn sort_by_rank_avx512(keys: &[u64]) -> Vec<u64> {
+        let mut padded = [u64::MAX; MAX_RANK_SORT_LENGTH];
+        padded[..keys.len()].copy_from_slice(keys);
+        let vectors =
+            &padded.as_chunks::<KEYS_PER_VECTOR>().0[..keys.len().div_ceil(KEYS_PER_VECTOR)];
+        let mut sorted = keys.to_vec();
+        for &key in keys {
+            let mut rank = 0;
+            for &others in vectors {
+                rank += _mm512_cmplt_epu64_mask(must_cast(others), _mm512_set1_epi64(key as i64))
+                    .count_ones();
+            }
+            sorted[rank as usize] = key;
+        }
+        sorted
     }
 
     /// Has no branch on the values, because few of them match and which ones is unpredictable.

@@ -11,11 +11,12 @@ const BATCH_SIZE: usize = 32;
 
 /// Links the oldest queued rows.
 pub(crate) fn link_batch(table: &Table) -> Progress {
+    let has_session = table.bulk_linker.retain_active_session(table);
     let state = table.state.lock();
-    if state.link_queue.is_empty() {
+    if state.link_queue.is_empty() && !has_session {
         return Progress::Idle;
     }
-    if is_first_batch_running(&state) {
+    if state.link_queue.is_empty() || is_first_batch_running(&state) {
         return Progress::Blocked;
     }
     let _pin = state.pin.clone();
@@ -23,15 +24,21 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
     if table.bulk_linker.prepare_batch(table) {
         return Progress::Advanced;
     }
-    let rows = table
+    let dequeue_slots = |state: &mut TableState, count| take_batch(table, state, count);
+    let Some(rows) = table
         .bulk_linker
-        .take_candidates(table, |state| take_batch(table, state));
+        .take_hints(table, BATCH_SIZE, dequeue_slots)
+    else {
+        return Progress::Blocked;
+    };
     let batch = Vec::from_iter(rows.iter().map(|&(slot, _)| slot));
 
     let mut graph = table.pin_graph();
-    for (slot, candidates) in rows {
+    let refinement = &table.bulk_linker.refinement;
+    for (index, (slot, hints)) in rows.into_iter().enumerate() {
         raftvec_priority::yield_if_due();
-        let is_anchored = graph.link_node(slot, &candidates);
+        let nearest = refinement.find_candidates(&graph, slot, &hints, index == 0);
+        let is_anchored = graph.link_node(slot, &nearest);
         if table.slots.mark_linked(slot) && !is_anchored {
             add_entry_point(table, &mut table.state.lock(), slot);
             graph = table.pin_graph();
@@ -60,11 +67,10 @@ fn is_first_batch_running(state: &TableState) -> bool {
 }
 
 /// Rows that were removed while queued, as frequently replaced items are, are never linked.
-fn take_batch(table: &Table, state: &mut TableState) -> Vec<u32> {
+fn take_batch(table: &Table, state: &mut TableState, count: usize) -> Vec<u32> {
     if is_first_batch_running(state) {
         return Vec::new();
     }
-    let count = state.link_queue.len().min(BATCH_SIZE);
     let mut batch: Vec<u32> = state.link_queue.drain(..count).collect();
     if state.link_queue.is_empty() {
         state.link_queue.shrink_to(BATCH_SIZE);

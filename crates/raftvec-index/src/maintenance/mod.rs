@@ -25,12 +25,15 @@ pub(crate) use sweep::count_overdue_slots;
 use sweep::{Sweep, SweepStep};
 
 use crate::RowSource;
+use crate::table::Table;
 use crate::tenant::Tenant;
 
 /// A sweep that is behind the writes runs this many steps per batch of linked rows. Under overload
 /// it is therefore the link backlog that grows, which throttles writers, and not the dead slots.
 /// Linking never stops, because throttled writers wait for it.
 const MAX_SWEEP_STEP_COUNT: usize = 4;
+/// A table is being loaded while more than one slot in this many is queued.
+const SLOTS_PER_LOADING_ROW: usize = 16;
 
 /// The result of a step. Of several results, the greatest describes them all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,6 +129,9 @@ impl SerialJobs {
     fn run_steps(&mut self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
         let table = &*tenant.get_tables().current;
         let migration = self.migration.run_step(tenant, rows);
+        if is_loading_without_queries(table) {
+            return migration;
+        }
         let reachability_check = run_job(
             &mut self.reachability_check,
             || ReachabilityCheck::start_if_due(table),
@@ -138,6 +144,13 @@ impl SerialJobs {
         );
         migration.max(reachability_check).max(measurement)
     }
+}
+
+/// A check or calibration of such a table would be outdated before a query used it.
+fn is_loading_without_queries(table: &Table) -> bool {
+    let state = table.state.lock();
+    state.link_queue.len() > state.slot_count as usize / SLOTS_PER_LOADING_ROW
+        && table.workload.get_sampled_count() == 0
 }
 
 fn run_job<T>(

@@ -76,7 +76,8 @@ impl ReachabilityCheck {
             if !is_checked || !table.slots.is_linked(slot) {
                 return 1;
             }
-            if !table.pin_graph().ensure_findable(slot) {
+            let is_cluster_reached = table.pin_graph().ensure_reachable_by_search(slot);
+            if !is_cluster_reached {
                 let mut state = table.state.lock();
                 if state.entry_points.get_slots().len() < max_entry_point_count {
                     add_entry_point(table, &mut state, slot);

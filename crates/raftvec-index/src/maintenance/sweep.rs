@@ -12,8 +12,9 @@ use super::linking::add_entry_point;
 use super::sweep_task::{DeletedSlots, SweepTask, TaskKind};
 use super::{LIST_COST, Progress, process_within_budget};
 use crate::graph::{Edge, EntryPoints};
+use crate::pin::GracePeriod;
 use crate::slots::SlotState;
-use crate::table::{GracePeriod, Table, TableState};
+use crate::table::{Table, TableState};
 
 /// A sweep starts when one slot in this many is dead.
 const SLOTS_PER_DEAD_SLOT: usize = 20;
@@ -141,7 +142,7 @@ impl Sweep {
         let deleted = &*self.deleted;
         let indexes = 0..deleted.slots.len() as u32;
         if matches!(self.phase, Phase::Drain) {
-            table.bulk_linker.remove_slots(table, &deleted.set);
+            table.bulk_linker.remove_slots(&deleted.set);
         }
         let mut state = table.state.lock();
         (self.phase, self.remaining) = match self.phase {

@@ -69,6 +69,7 @@ pub fn create_index(config: IndexConfig) -> GenerationIndex {
     GenerationIndex::with_context(Context {
         cost_model,
         file_sizes,
+        bulk_idle_timeout: std::time::Duration::MAX,
         ..Context::new(config)
     })
 }

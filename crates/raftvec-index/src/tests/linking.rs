@@ -29,11 +29,11 @@ fn bulk_candidates_include_the_nearest_rows_and_no_swept_ones() {
     let tenant = fixture.index.get_tenant(TENANT).unwrap();
     let table = &*tenant.get_tables().current;
     assert!(table.bulk_linker.prepare_batch(table));
-    let rows = table
-        .bulk_linker
-        .take_candidates(table, |state| state.link_queue.drain(..100).collect());
+    let rows = table.bulk_linker.take_hints(table, 100, |state, count| {
+        state.link_queue.drain(..count).collect()
+    });
     let mut found_count = 0;
-    for (slot, candidates) in rows {
+    for (slot, candidates) in rows.unwrap() {
         assert!(
             candidates
                 .iter()
@@ -91,4 +91,29 @@ fn rows_find_themselves_after_the_oldest_are_replaced_repeatedly() {
         "missed_count={}",
         missed_rows.len()
     );
+}
+
+#[test]
+fn partition_is_freed_after_the_idle_timeout_and_built_again_for_a_new_backlog() {
+    let mut generator = Generator::new(DIMENSION, 4);
+    let mut fixture = Fixture::new(DIMENSION, Metric::Euclidean);
+    let context = context::Context {
+        bulk_idle_timeout: std::time::Duration::ZERO,
+        ..context::Context::new(fixture.config)
+    };
+    fixture.index = GenerationIndex::with_context(context).into();
+    for _ in 0..2 {
+        fixture.append_vectors(generator.sample_clustered(8000));
+        let table = fixture
+            .index
+            .get_tenant(TENANT)
+            .unwrap()
+            .get_tables()
+            .current;
+        assert!(table.bulk_linker.prepare_batch(&table));
+        assert!(table.bulk_linker.retain_active_session(&table));
+        fixture.finish_maintenance();
+        assert!(!table.bulk_linker.retain_active_session(&table));
+        fixture.assert_graph_is_connected();
+    }
 }
