@@ -14,6 +14,7 @@ use crate::calibration::Calibrations;
 use crate::context::Context;
 use crate::file::InPlaceView;
 use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
+use crate::maintenance::count_overdue_slots;
 use crate::pin::Pin;
 use crate::quantizer::Quantizer;
 use crate::rank_divisor::RankDivisor;
@@ -62,6 +63,9 @@ pub(crate) struct TableState {
     /// Held by captures, which live for seconds but add no edges, so a repair need not wait for them.
     pub capture_pin: Pin,
     pub append_count: u64,
+    /// Consecutive appends during which sweeps were behind. Only such appends enlarge the table
+    /// needlessly, so a large deletion by itself does not slow writers.
+    pub overdue_append_count: usize,
     pub has_graph: bool,
     pub link_queue: VecDeque<u32>,
     /// Taken from `link_queue` by a thread that has not finished linking them.
@@ -149,6 +153,10 @@ impl Table {
         }
         state.filled_slots.insert(slot);
         state.append_count += 1;
+        state.overdue_append_count = match count_overdue_slots(state) {
+            0 => 0,
+            _ => state.overdue_append_count + 1,
+        };
         if state.has_graph {
             state.link_queue.push_back(slot);
             self.unlinked.insert(slot);

@@ -50,7 +50,8 @@ impl TenantState {
             current.get_unlinked_count() as u64,
             current.get_live_count() as u64,
         );
-        let mut overdue_count = count_overdue_slots(&current) as u64;
+        let mut overdue_count =
+            count_overdue_slots(&current).min(current.overdue_append_count) as u64;
         drop(current);
         if let Some(previous) = &tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);

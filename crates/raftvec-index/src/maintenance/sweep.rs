@@ -17,9 +17,9 @@ use crate::slots::SlotState;
 use crate::table::{Table, TableState};
 
 /// A sweep starts when one slot in this many is dead.
-const SLOTS_PER_DEAD_SLOT: usize = 20;
+const SLOTS_PER_DEAD_SLOT: usize = 40;
 /// A paced sweep is this many writes ahead, so that a small one runs without a pause.
-const PACING_LEAD_WRITE_COUNT: usize = 2048;
+const PACING_LEAD_WRITE_COUNT: usize = 1024;
 /// A sweep is not paced if one slot in this many is dead. A load that interrupts a paced sweep
 /// finds fewer.
 const SLOTS_PER_URGENT_DEAD_SLOT: usize = 5;

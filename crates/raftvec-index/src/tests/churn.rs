@@ -201,9 +201,11 @@ fn slots_that_a_capture_keeps_from_the_sweep_count_as_backlog() {
     let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(4000));
     let capture = fixture.index.capture(POSITION);
     fixture.remove_rows(0..1000);
+    fixture.finish_maintenance();
+    assert_eq!(fixture.index.get_backlog_count(), 0);
     fixture.append_vectors(generator.sample_clustered(1000));
     fixture.finish_maintenance();
-    assert_eq!(fixture.index.get_backlog_count(), 500);
+    assert_eq!(fixture.index.get_backlog_count(), 750);
     drop(capture);
     fixture.finish_maintenance();
     assert_eq!(fixture.index.get_backlog_count(), 0);

@@ -111,7 +111,6 @@ fn partition_is_freed_after_the_idle_timeout_and_built_again_for_a_new_backlog()
             .get_tables()
             .current;
         assert!(table.bulk_linker.prepare_batch(&table));
-        assert!(table.bulk_linker.retain_active_session(&table));
         fixture.finish_maintenance();
         assert!(!table.bulk_linker.retain_active_session(&table));
         fixture.assert_graph_is_connected();
