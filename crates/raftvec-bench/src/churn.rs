@@ -9,6 +9,9 @@ use crate::recovery::{DiskState, RecoveryOptions};
 use crate::search::QueryLoad;
 use crate::testbed::{Scenario, Testbed};
 
+/// Query CPU and time to serve vary by more than their limits allow, so each is a median.
+const SAMPLE_COUNT: usize = 3;
+
 #[derive(clap::Args)]
 pub struct Churn {
     #[command(flatten)]
@@ -52,24 +55,37 @@ impl Churn {
             write_rate: 0,
             query_rate: None,
         };
-        let search = load.measure_queries(testbed).await?;
+        let mut cpu_per_query_us = [0.0; SAMPLE_COUNT];
+        for sample in &mut cpu_per_query_us {
+            *sample = load
+                .measure_queries(testbed)
+                .await?
+                .cpu_per_query_us
+                .unwrap_or(f64::NAN);
+        }
         let mut resident_bytes = 0;
         for node in testbed.nodes.iter() {
             resident_bytes = resident_bytes.max(node.get_memory_usage()?.resident_bytes);
         }
         let disk_bytes = testbed.nodes.iter().map(LocalNode::get_disk_bytes).max();
-        let restart = self
-            .options
-            .measure_outage(testbed, DiskState::Warm)
-            .await?;
-        testbed.wait_until_recovered().await?;
+        let mut time_to_serve_s = [0.0; SAMPLE_COUNT];
+        for sample in &mut time_to_serve_s {
+            let restart = self.options.measure_outage(testbed, DiskState::Warm);
+            *sample = restart.await?.time_to_serve_s;
+            testbed.wait_until_recovered().await?;
+        }
         Ok(ShardCosts {
-            cpu_per_query_us: search.cpu_per_query_us.unwrap_or(f64::NAN),
+            cpu_per_query_us: compute_median(cpu_per_query_us),
             resident_bytes,
             disk_bytes: disk_bytes.unwrap_or(0),
-            time_to_serve_s: restart.time_to_serve_s,
+            time_to_serve_s: compute_median(time_to_serve_s),
         })
     }
+}
+
+fn compute_median(mut samples: [f64; SAMPLE_COUNT]) -> f64 {
+    samples.sort_by(f64::total_cmp);
+    samples[SAMPLE_COUNT / 2]
 }
 
 impl Scenario for Churn {
