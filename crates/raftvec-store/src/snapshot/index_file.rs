@@ -56,7 +56,7 @@ impl<'a> IndexFiles<'a> {
         }
     }
 
-    fn keep_handle(&self, handle: FileHandle) -> FileId {
+    fn retain_handle(&self, handle: FileHandle) -> FileId {
         let FileRef { hash, length } = handle.file_ref();
         let file = FileId { hash, length };
         self.handles.lock().insert(file, handle);
@@ -64,20 +64,24 @@ impl<'a> IndexFiles<'a> {
     }
 }
 
+fn convert_file_id(FileId { hash, length }: FileId) -> FileRef {
+    FileRef { hash, length }
+}
+
 impl FileStore for IndexFiles<'_> {
     type Error = Error;
 
-    fn pin_file(&self, FileId { hash, length }: FileId) -> bool {
-        let handle = self.repository.pin_existing_file(&FileRef { hash, length });
-        handle.map(|handle| self.keep_handle(handle)).is_some()
+    fn pin_file(&self, file: FileId) -> bool {
+        let handle = self.repository.pin_existing_file(&convert_file_id(file));
+        handle.map(|handle| self.retain_handle(handle)).is_some()
     }
 
-    fn read_file(&self, FileId { hash, length }: FileId) -> Result<Bytes> {
-        Ok(self.repository.load_file(&FileRef { hash, length })?.bytes)
+    fn read_file(&self, file: FileId) -> Result<Bytes> {
+        Ok(self.repository.load_file(&convert_file_id(file))?.bytes)
     }
 
     fn write_file(&self, bytes: &[u8]) -> Result<FileId> {
-        Ok(self.keep_handle(self.repository.write_file(&[bytes])?))
+        Ok(self.retain_handle(self.repository.write_file(&[bytes])?))
     }
 }
 
