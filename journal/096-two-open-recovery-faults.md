@@ -39,3 +39,11 @@ likely cause and not a proven one. The second has a window of seconds on a slow 
 A wrong guess: the comparison had paused that cluster for 100 s just before, and one link step across
 the pause would have inflated the planner's link rate enough to choose a transfer. But that rate is
 computed from a count of rows, not from a clock.
+
+## A second reading of two commits
+
+Nobody but their author had read `f12c4a7` (ids of an edit are checked in its log entry) and `07e831d`
+(alternative values of one key are merged). Reading them found no wrong answer. One case is awkward,
+and was not run: an edit that spans shards gets 404, the missing item is then created, and the edit is
+repeated with the same `Idempotency-Key`. One shard returns its recorded refusal and the others apply
+their parts, so the answer is 504, "partly applied". A new key completes the edit.
