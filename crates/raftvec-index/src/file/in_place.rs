@@ -8,7 +8,7 @@
 //! the two is in memory twice.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
@@ -25,14 +25,34 @@ const COPY_STRIDE: usize = 8;
 /// One content of a table's blocks. A block is `None` if the table already holds it.
 pub(crate) struct SavedBlocks<T> {
     block_slot_count: u32,
-    blocks: Vec<Option<T>>,
+    /// Each with whether it has been copied since. The table is several times faster to read.
+    blocks: Vec<(Option<T>, AtomicBool)>,
 }
 
 impl<T> SavedBlocks<T> {
+    fn new(table: &Table, blocks: Vec<Option<T>>) -> Arc<Self> {
+        Arc::new(Self {
+            block_slot_count: table.context.file_sizes.block_slot_count,
+            blocks: Vec::from_iter(blocks.into_iter().map(|block| (block, false.into()))),
+        })
+    }
+
+    fn find_entry(&self, slot: u32) -> Option<&(Option<T>, AtomicBool)> {
+        self.blocks.get((slot / self.block_slot_count) as usize)
+    }
+
     fn find_block(&self, slot: u32) -> Option<&T> {
-        self.blocks
-            .get((slot / self.block_slot_count) as usize)?
+        let (block, is_copied) = self.find_entry(slot)?;
+        block
             .as_ref()
+            .filter(|_| !is_copied.load(Ordering::Acquire))
+    }
+
+    fn copy_block(&self, slot: u32, copy_to_table: impl FnOnce(&T)) {
+        if let Some((Some(block), is_copied)) = self.find_entry(slot) {
+            copy_to_table(block);
+            is_copied.store(true, Ordering::Release);
+        }
     }
 }
 
@@ -160,16 +180,8 @@ impl InPlaceView {
         records: Vec<Option<SavedRecords>>,
         lists: Vec<Option<SavedLists>>,
     ) -> Self {
-        let block_slot_count = table.context.file_sizes.block_slot_count;
-        let records = Arc::new(SavedBlocks {
-            block_slot_count,
-            blocks: records,
-        });
-        let lists = Arc::new(SavedBlocks {
-            block_slot_count,
-            blocks: lists,
-        });
-        Self::from_blocks(table, records, Some(lists))
+        let lists = SavedBlocks::new(table, lists);
+        Self::from_blocks(table, SavedBlocks::new(table, records), Some(lists))
     }
 
     fn from_blocks(
@@ -197,17 +209,10 @@ impl InPlaceView {
     /// Waits if another thread is running the task.
     fn run_copy_task(&self, table: &Table, (slot, once): &(u32, Once)) {
         once.call_once(|| match &self.lists {
-            Some(lists) => {
-                _ = lists
-                    .find_block(*slot)
-                    .inspect(|block| block.copy_to_table(table))
-            }
-            None => {
-                _ = self
-                    .records
-                    .find_block(*slot)
-                    .inspect(|block| block.copy_to_table(table))
-            }
+            Some(lists) => lists.copy_block(*slot, |block| block.copy_to_table(table)),
+            None => self
+                .records
+                .copy_block(*slot, |block| block.copy_to_table(table)),
         });
     }
 
