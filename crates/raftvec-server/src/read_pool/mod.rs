@@ -31,6 +31,8 @@ use crate::ShardReplica;
 const MAX_INLINE_COST: Duration = Duration::from_millis(1);
 /// A query that has waited longer needs a lane, where tenants are served fairly and refused.
 const MAX_DIRECT_WAIT: Duration = Duration::from_millis(10);
+/// A read that waited longer than this for its stream's thread reveals a backlog.
+const MIN_BACKLOG_WAIT: Duration = Duration::from_millis(3);
 /// A read that waited longer than this for the log counts as delayed.
 const MAX_LOG_WAIT: Duration = Duration::from_millis(30);
 const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -119,6 +121,9 @@ impl ReadPool {
         read: ReadyRead,
     ) -> impl Future<Output = Result<ReadResponse>> + use<> {
         let now = Instant::now();
+        if read.start_time - read.arrival.time > MIN_BACKLOG_WAIT {
+            raftvec_priority::report_query_backlog();
+        }
         let tenant = self.hash_tenant(&read);
         let class = self.classify_query(&read, tenant);
         let cost = class.and_then(|class| self.costs.estimate_cost(class));
