@@ -197,11 +197,14 @@ impl EncodedQuery {
         }
     }
 
-    /// Removes the factor from `distance` that does not affect the order of the rows.
-    pub fn normalize_distance(&self, distance: f32) -> f32 {
+    /// Converts the excess of `record`'s distance over the ideal one to a squared distance. The order by inner
+    /// product does not depend on the query's norm, which therefore counts as that of the record.
+    pub fn convert_to_squared_distance(&self, excess: f32, record: Record) -> f32 {
         match self.objective {
-            Objective::SquaredDistance { .. } => distance,
-            Objective::InnerProduct { .. } => distance / self.squared_norm.sqrt(),
+            Objective::SquaredDistance { .. } => excess,
+            Objective::InnerProduct { .. } => {
+                2.0 * excess * record.get_squared_norm().sqrt() / self.squared_norm.sqrt()
+            }
         }
     }
 

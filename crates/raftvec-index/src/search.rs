@@ -153,34 +153,17 @@ impl<R: RowSource> TableSearch<'_, R> {
             .then_some(effort)
     }
 
-    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper: first with the least
-    /// margin, and then with that for the distance ratio which it has found.
-    ///
-    /// `RecallCurve::replay_search` must follow the same steps.
+    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper.
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
-        let least_effort = self.find_effort(rank)?;
-        self.apply_effort(search, rank, least_effort)?;
-        let effort = self.get_calibrated_effort(rank, search.compute_distance_ratio())?;
-        if effort.margin > least_effort.margin {
-            self.apply_effort(search, rank, effort)?;
-        }
-        if search.visit_opposite_region() {
-            self.apply_effort(search, rank, effort)?;
-        }
-        Some(())
-    }
-
-    /// Returns `None` if the beam becomes more expensive than a scan.
-    fn apply_effort(
-        &mut self,
-        search: &mut BeamSearch,
-        rank: usize,
-        effort: SearchEffort,
-    ) -> Option<()> {
+        self.find_effort(rank)?;
+        let effort = self.get_calibrated_effort(rank, search.assess_query())?;
         let cost_model = self.table.context.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
-        let is_complete =
-            search.expand_margin(rank, effort.margin, max_width.min(effort.max_width));
+        let max_width = max_width.min(effort.max_width);
+        let mut is_complete = search.expand_margin(rank, effort.margin, max_width);
+        while is_complete && search.visit_opposite_region() {
+            is_complete = search.expand_margin(rank, effort.margin, max_width);
+        }
         self.cost = search.get_width() * cost_model.expansion_cost;
         is_complete.then_some(())
     }

@@ -16,7 +16,7 @@ const MARGIN_RESOLUTION: f32 = 1.01;
 const NEAR_MARGIN_STEP: f32 = 1.08;
 /// The candidates for `near_ratio` and `far_ratio`, as quantiles of the stored rows' ratios. The
 /// first wins a tie.
-const RATIO_QUANTILES: [(f32, f32); 3] = [(0.95, 1.0), (0.8, 0.95), (0.6, 0.9)];
+const RATIO_QUANTILES: [(f32, f32); 4] = [(0.95, 1.0), (0.8, 0.95), (0.6, 0.9), (0.4, 0.8)];
 /// One stored row in this many, those with the widest beams, must also have sufficient recall by
 /// themselves, so that easy regions of the data do not hide a hard one.
 const ROWS_PER_HARD_ROW: usize = 5;
@@ -96,8 +96,7 @@ impl ProbeCurves<'_> {
     /// least far margin that compensates for it.
     fn list_profiles(&self) -> Option<Vec<MarginProfile>> {
         let min_margin = self.find_min_margin();
-        let final_points = self.rows.iter().filter_map(|row| row.observations.last());
-        let mut ratios = Vec::from_iter(final_points.map(|point| point.distance_ratio));
+        let mut ratios = Vec::from_iter(self.rows.iter().map(|row| row.distance_ratio));
         ratios.sort_unstable_by(f32::total_cmp);
 
         let mut profiles = Vec::new();
@@ -211,9 +210,9 @@ mod tests {
             width: 100.0 * margin,
             margin,
             recall,
-            distance_ratio,
         });
         let curve = RecallCurve {
+            distance_ratio,
             observations: observations.into(),
             is_saturated: true,
         };

@@ -36,9 +36,12 @@ const MAX_AGE: f32 = 0.5;
 const EXPIRY_AGE: f32 = 2.0;
 /// The margin grows by this times the squared age: little until a new measurement is due, and fast
 /// if that is late.
-const MARGIN_GROWTH: f32 = 0.3;
-/// A beam's width grows about with this power of its margin.
-const WIDTH_EXPONENT: i32 = 2;
+const MARGIN_GROWTH: f32 = 1.0;
+
+/// Returns how much a beam typically widens if its margin is multiplied by `margin_factor`.
+fn estimate_width_factor(margin_factor: f32) -> f32 {
+    margin_factor * margin_factor.sqrt()
+}
 
 /// Returns the number of queries per measured set. More narrow the confidence interval of the
 /// recall, and therefore the beams.
@@ -61,7 +64,7 @@ impl SearchEffort {
     pub fn scale_margin(self, factor: f32) -> Self {
         Self {
             margin: self.margin * factor,
-            mean_width: self.mean_width * factor.powi(WIDTH_EXPONENT),
+            mean_width: self.mean_width * estimate_width_factor(factor),
             ..self
         }
     }

@@ -1,6 +1,6 @@
 //! One query's recall at every beam width, from which a search with any margins can be replayed.
 
-use super::{MarginProfile, WIDTH_EXPONENT};
+use super::{MarginProfile, estimate_width_factor};
 
 /// The state of a search for one k at one beam width.
 #[derive(Clone, Copy)]
@@ -9,8 +9,6 @@ pub(crate) struct Observation {
     /// A search with at most this margin stops at `width` or earlier.
     pub margin: f32,
     pub recall: f32,
-    /// See [`MarginProfile`].
-    pub distance_ratio: f32,
 }
 
 /// How a replayed search ends.
@@ -21,8 +19,10 @@ pub(super) struct Outcome {
     pub recall: f32,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct RecallCurve {
+    /// See [`MarginProfile`].
+    pub(super) distance_ratio: f32,
     /// In ascending order of width and margin. The first has the least width for this k.
     pub(super) observations: Vec<Observation>,
     /// Whether the observations end because the search has found the nearest rows. Otherwise a
@@ -31,10 +31,22 @@ pub(crate) struct RecallCurve {
 }
 
 impl RecallCurve {
+    pub fn new(distance_ratio: f32) -> Self {
+        Self {
+            distance_ratio,
+            observations: Vec::new(),
+            is_saturated: false,
+        }
+    }
+
     pub fn add_observation(&mut self, mut observation: Observation) {
         let previous_margin = self.observations.last().map_or(0.0, |last| last.margin);
         observation.margin = observation.margin.max(previous_margin);
         self.observations.push(observation);
+    }
+
+    pub fn has_observations(&self) -> bool {
+        !self.observations.is_empty()
     }
 
     /// Returns the margin of the narrowest beam. The lower it is, the harder the query.
@@ -45,17 +57,15 @@ impl RecallCurve {
     /// Follows the steps of a real search, which scans once its beam exceeds `max_width`.
     pub(super) fn replay_search(&self, margins: MarginProfile, max_width: f32) -> Outcome {
         let points = &self.observations;
-        let find_end = |margin| points.partition_point(|point| point.margin < margin);
         let scan = Outcome {
             width: max_width + points.last().map_or(0.0, |last| last.width),
             recall: 1.0,
         };
-        let Some(first_end) = points.get(find_end(margins.near_margin)).or(points.last()) else {
+        let margin = margins.get_margin(self.distance_ratio);
+        let index = points.partition_point(|point| point.margin < margin);
+        let Some(before) = points.get(index.saturating_sub(1)) else {
             return scan;
         };
-        let margin = margins.get_margin(first_end.distance_ratio);
-        let index = find_end(margin);
-        let before = points[index.saturating_sub(1)];
         match points.get(index) {
             Some(after) => {
                 // At the first observation the quotient is negative or NaN, which `max` ignores.
@@ -66,7 +76,7 @@ impl RecallCurve {
                 }
             }
             None if self.is_saturated => Outcome {
-                width: (before.width * (margin / before.margin).powi(WIDTH_EXPONENT))
+                width: (before.width * estimate_width_factor(margin / before.margin))
                     .min(scan.width),
                 recall: before.recall,
             },

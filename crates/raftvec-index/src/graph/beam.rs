@@ -51,7 +51,10 @@ pub(crate) struct BeamSearch<'a> {
     frontier: Frontier,
     neighborhood: Option<Neighborhood>,
     has_visited_entry_points: bool,
-    has_visited_opposite_region: bool,
+    /// The result of `assess_query`.
+    distance_ratio: Option<f32>,
+    /// The last node whose mirror image was searched for.
+    reflected_slot: Option<u32>,
 }
 
 impl<'a> BeamSearch<'a> {
@@ -70,7 +73,8 @@ impl<'a> BeamSearch<'a> {
             frontier,
             neighborhood: None,
             has_visited_entry_points: false,
-            has_visited_opposite_region: false,
+            distance_ratio: None,
+            reflected_slot: None,
         }
     }
 
@@ -87,6 +91,14 @@ impl<'a> BeamSearch<'a> {
     /// Returns the number of nodes in the beam.
     pub fn get_width(&self) -> usize {
         self.frontier.beam.len()
+    }
+
+    /// Adds visited nodes to the beam until it has `width`, and expands none. `width` is positive.
+    pub fn widen_beam(&mut self, width: usize) {
+        self.frontier.set_extent(Extent {
+            min_width: width,
+            margin: None,
+        });
     }
 
     /// Continues until the nearest `width` visited nodes are expanded. `width` is positive.

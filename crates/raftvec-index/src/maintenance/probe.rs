@@ -25,6 +25,9 @@ const SCAN_BLOCK_LENGTH: usize = 256;
 /// Between observations, a beam grows by its width divided by this.
 const WIDTH_STEP_DIVISOR: usize = 3;
 
+/// One per `CALIBRATED_KS`.
+type Margins = [f32; CALIBRATED_KS.len()];
+
 pub(super) struct ProbeQuery {
     pub vector: Arc<[f32]>,
     /// Slots that count as absent.
@@ -61,26 +64,26 @@ impl Probe {
         let (metric, mut candidates) = (table.context.config.metric, Vec::new());
         self.nearest.append_rows(&mut candidates);
         let nearest = rerank_rows(metric, &self.query.vector, usize::MAX, candidates, rows);
-        let (graph, counters) = (table.pin_graph(), table.state.get_counters());
+        let graph = table.pin_graph();
+        let mut search = BeamSearch::new(&graph, &self.encoded_query, &self.query.excluded_slots);
         let mut recorder = CurveRecorder {
             slots: graph.slots,
             ranks: rank_rows(&nearest),
-            live_share: counters.live_share,
-            curves: vec![RecallCurve::default(); self.k_count],
+            live_share: table.state.get_counters().live_share,
+            curves: vec![RecallCurve::new(search.assess_query()); self.k_count],
         };
-        let mut search = BeamSearch::new(&graph, &self.encoded_query, &self.query.excluded_slots);
+        recorder.finish_step(&mut search, [f32::INFINITY; _]);
         while search.get_width() < max_width
             && let Some(width) = recorder.find_next_width(search.get_width())
         {
             raftvec_priority::yield_if_due();
-            search.expand_beam(width.min(max_width));
-            if search.get_width() < width.min(max_width) {
+            let width = width.min(max_width);
+            let sufficient_margins = recorder.bound_margins(&mut search, width);
+            search.expand_beam(width);
+            if search.get_width() < width {
                 break;
             }
-            recorder.observe_search(&search);
-            if !recorder.is_saturated() {
-                search.visit_opposite_region();
-            }
+            recorder.finish_step(&mut search, sufficient_margins);
         }
         recorder.curves
     }
@@ -97,10 +100,6 @@ struct CurveRecorder<'a> {
 }
 
 impl CurveRecorder<'_> {
-    fn is_saturated(&self) -> bool {
-        self.curves.iter().all(|curve| curve.is_saturated)
-    }
-
     /// Returns the next width after `width` at which a curve needs an observation.
     fn find_next_width(&self, width: usize) -> Option<usize> {
         let pairs = self.curves.iter().zip(CALIBRATED_KS);
@@ -113,12 +112,41 @@ impl CurveRecorder<'_> {
         widths.min()
     }
 
-    fn observe_search(&mut self, search: &BeamSearch) {
+    fn compute_margins(&self, search: &BeamSearch) -> Margins {
+        CALIBRATED_KS.map(|k| search.compute_margin((k as f32 / self.live_share) as usize))
+    }
+
+    /// Widens the beam without expanding it, and returns margins with which a search expands it all.
+    fn bound_margins(&self, search: &mut BeamSearch, width: usize) -> Margins {
+        // Allows twice for the decay of a margin during the expansion.
+        let growth = (width as f32 / search.get_width() as f32).sqrt();
+        search.widen_beam(width);
+        self.compute_margins(search).map(|margin| margin * growth)
+    }
+
+    /// Observes the beam, and what a search does before it stops there.
+    fn finish_step(&mut self, search: &mut BeamSearch, sufficient_margins: Margins) {
+        self.observe_search(search, sufficient_margins);
+        let width = search.get_width();
+        while self.find_next_width(width).is_some() && search.visit_opposite_region() {
+            search.expand_beam(width);
+            self.observe_search(search, [0.0; _]);
+        }
+    }
+
+    /// A step that finds a nearer cluster ends with a far greater margin than a search needs to take
+    /// that step, so its recall already counts from `sufficient_margins` on.
+    fn observe_search(&mut self, search: &BeamSearch, sufficient_margins: Margins) {
         let found_rows = search.iter_slots().map(|slot| self.slots.get_row(slot));
         let found_ranks =
             Vec::from_iter(found_rows.filter_map(|row| self.ranks.get(&row).copied()));
-        let (width, distance_ratio) = (search.get_width(), search.compute_distance_ratio());
-        for (curve, k) in self.curves.iter_mut().zip(CALIBRATED_KS) {
+        let width = search.get_width();
+        if width == 0 {
+            return;
+        }
+        let margins = self.compute_margins(search);
+        for (index, curve) in self.curves.iter_mut().enumerate() {
+            let k = CALIBRATED_KS[index];
             if width < get_min_beam_width(k) {
                 break;
             }
@@ -126,12 +154,15 @@ impl CurveRecorder<'_> {
             let expected_count = k.min(self.ranks.len()).max(1);
             let found_count = found_ranks.iter().filter(|&&rank| rank < k).count();
             let recall = found_count.min(expected_count) as f32 / expected_count as f32;
-            curve.add_observation(Observation {
-                width: width as f32,
-                margin: search.compute_margin((k as f32 / self.live_share) as usize),
-                recall,
-                distance_ratio,
-            });
+            let earlier_margin = Some(sufficient_margins[index])
+                .filter(|&margin| margin < margins[index] && curve.has_observations());
+            for margin in earlier_margin.into_iter().chain([margins[index]]) {
+                curve.add_observation(Observation {
+                    width: width as f32,
+                    margin,
+                    recall,
+                });
+            }
             curve.is_saturated = recall >= SATURATED_RECALL;
         }
     }

@@ -4,7 +4,7 @@
 //! get no edges to other clusters, or none to their own, and the graph loses its navigability as
 //! they replace the nodes that were linked while it was sparse.
 
-use super::{BeamSearch, Extent};
+use super::BeamSearch;
 
 const MAX_DESCENT_LENGTH: usize = 2;
 
@@ -17,10 +17,7 @@ impl BeamSearch<'_> {
 
     /// Returns the nearest `count` visited nodes, expanded or not.
     pub(in crate::graph) fn list_nearest_visited(&mut self, count: usize) -> Vec<u32> {
-        self.frontier.set_extent(Extent {
-            min_width: count,
-            margin: None,
-        });
+        self.widen_beam(count);
         self.iter_slots().collect()
     }
 }

@@ -9,19 +9,26 @@ use crate::record_batch::RecordBatch;
 /// The greatest number of nodes that are added to a beam which consists mostly of duplicates.
 const MAX_DUPLICATE_WIDENING: usize = 256;
 /// The number of nearest nodes whose radii are averaged.
-const RADIUS_NODE_COUNT: usize = 4;
+const RADIUS_NODE_COUNT: usize = 6;
 /// A node's radius is the mean length of this many of its shortest edges.
 const RADIUS_EDGE_COUNT: usize = 8;
 
 impl BeamSearch<'_> {
+    /// Runs the first, narrow search, unless it has run. Returns the finite distance ratio that it
+    /// has found, which [`MarginProfile`](crate::calibration::MarginProfile) defines.
+    pub fn assess_query(&mut self) -> f32 {
+        self.distance_ratio.unwrap_or_else(|| {
+            self.expand_beam(get_min_beam_width(1));
+            *self.distance_ratio.insert(self.compute_distance_ratio())
+        })
+    }
+
     /// Continues until every visited node that is within `margin` of the mean distance of the
     /// nearest `rank` is expanded. A hard query has many such nodes, and an easy one few.
     ///
     /// Returns false if that needs more than `max_width` nodes, or all the reachable ones.
+    /// `assess_query` must precede it.
     pub fn expand_margin(&mut self, rank: usize, margin: f32, max_width: usize) -> bool {
-        if self.neighborhood.is_none() {
-            self.expand_beam(get_min_beam_width(1));
-        }
         let neighborhood = self.neighborhood.unwrap_or_default();
         let extent = Extent {
             min_width: get_min_beam_width(rank),
@@ -56,25 +63,27 @@ impl BeamSearch<'_> {
         (last - mean) / (unit * self.frontier.compute_decay(rank))
     }
 
-    /// Returns the query's distance from the nearest nodes of the non-empty beam, over the geometric
-    /// mean of their radii. It is finite. See [`MarginProfile`](crate::calibration::MarginProfile).
-    pub fn compute_distance_ratio(&self) -> f32 {
+    /// Returns the query's distance from the nearest nodes over the geometric mean of their radii.
+    fn compute_distance_ratio(&self) -> f32 {
+        if self.get_width() < RADIUS_NODE_COUNT {
+            return f32::MAX;
+        }
         let neighborhood = self.neighborhood.unwrap_or_default();
         let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
-        let distance = self
-            .query
-            .normalize_distance(distance.max(neighborhood.error));
+        let distance = distance.max(neighborhood.error);
         let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
         let mut product = 1.0;
         for slot in self.iter_slots().take(RADIUS_NODE_COUNT) {
+            let record = self.graph.slots.get_record(slot);
             let targets = self.graph.adjacency.iter_edges(slot).map(Edge::get_target);
             batch.load_slots(self.graph.slots, self.precision, targets);
-            EncodedQuery::from_record(self.graph.slots.get_record(slot)).estimate_distances(
+            EncodedQuery::from_record(record).estimate_distances(
                 self.precision,
                 &batch,
                 &mut estimates,
             );
-            product *= distance / compute_radius(&mut estimates.distances[..batch.count]);
+            product *= self.query.convert_to_squared_distance(distance, record)
+                / compute_radius(&mut estimates.distances[..batch.count]);
         }
         // This also replaces NaN.
         product

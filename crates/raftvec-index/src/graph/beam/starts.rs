@@ -2,13 +2,15 @@
 
 use std::hint::select_unpredictable;
 
-use super::{BeamSearch, Entry, Estimates, RecordBatch, get_min_beam_width};
+use super::{BeamSearch, Entry, Estimates, RecordBatch};
 
 /// The number of entry points from which a search starts.
 const START_NODE_COUNT: usize = 16;
 const DESCENT_COUNT: usize = 12;
-/// A narrower beam has converged too clearly for a search of the opposite region to be worthwhile.
-const MIN_REFLECTING_WIDTH: usize = 28;
+/// A query with a lower distance ratio is inside a cluster, and not between several.
+const MIN_REFLECTING_RATIO: f32 = 1.2;
+/// The width of the search for a mirror image.
+const REFLECTED_BEAM_WIDTH: usize = 16;
 
 impl BeamSearch<'_> {
     /// Adds the nearest of each of `START_NODE_COUNT` interleaved sets of entry points. Unlike the
@@ -44,23 +46,24 @@ impl BeamSearch<'_> {
             .add_entries(&slots[..count], &estimates.distances);
     }
 
-    /// Visits the nodes around the mirror image of the nearest node, once the beam is wide enough and
-    /// only once. Returns whether it did, in which case another expansion must follow.
+    /// Visits the nodes around the mirror image of the nearest node, if the query may be between
+    /// clusters and that node has changed. Returns whether it did, so that an expansion must follow.
     ///
     /// A query between clusters has near rows in several of them, and no path between those stays
     /// within the beam. But the others lie on the opposite side of the query from the one found.
     pub fn visit_opposite_region(&mut self) -> bool {
-        if self.has_visited_opposite_region || self.get_width() < MIN_REFLECTING_WIDTH {
+        let is_distant = self.distance_ratio > Some(MIN_REFLECTING_RATIO);
+        let Some(nearest) = self.iter_slots().next().filter(|_| is_distant) else {
+            return false;
+        };
+        if self.reflected_slot.replace(nearest) == Some(nearest) {
             return false;
         }
-        self.has_visited_opposite_region = true;
-        let nearest = self
-            .graph
-            .slots
-            .get_record(self.frontier.beam[0].get_slot());
-        let image = self.query.reflect_record(nearest);
+        let image = self
+            .query
+            .reflect_record(self.graph.slots.get_record(nearest));
         let mut search = BeamSearch::new(self.graph, &image, &self.frontier.excluded_slots);
-        search.expand_beam(get_min_beam_width(1));
+        search.expand_beam(REFLECTED_BEAM_WIDTH);
         self.visit_slots(&Vec::from_iter(search.iter_slots()));
         true
     }
