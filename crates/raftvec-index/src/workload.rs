@@ -1,7 +1,6 @@
 //! Samples a table's queries for calibration, and counts their cost.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -13,7 +12,7 @@ const SAMPLING_INTERVAL: usize = 16;
 /// Searches never wait for it. Concurrent ones may therefore miss the sample.
 #[derive(Default)]
 pub(crate) struct Workload {
-    sample: Mutex<VecDeque<Arc<[f32]>>>,
+    sample: Mutex<VecDeque<Box<[f32]>>>,
     /// The length of `sample`.
     sampled_count: AtomicUsize,
     query_count: AtomicUsize,
@@ -46,7 +45,7 @@ impl Workload {
     }
 
     /// Returns the sampled queries for a measurement, and resets the serving cost.
-    pub fn copy_sample(&self) -> Vec<Arc<[f32]>> {
+    pub fn copy_sample(&self) -> Vec<Box<[f32]>> {
         self.serving_cost.store(0, Relaxed);
         self.sample.lock().iter().cloned().collect()
     }

@@ -21,7 +21,12 @@ const RATIO_QUANTILES: [(f32, f32); 4] = [(0.95, 1.0), (0.8, 0.95), (0.6, 0.9), 
 /// themselves, so that easy regions of the data do not hide a hard one.
 const ROWS_PER_HARD_ROW: usize = 5;
 /// The share of queries for which each synthetic set stands in the cost.
-const SYNTHETIC_COST_WEIGHT: f32 = 0.01;
+const SYNTHETIC_COST_WEIGHT: f32 = 0.002;
+/// Each 0.01 of recall in the worst set is worth this many percent of the cost. Where ordinary
+/// queries hardly pay for it, recall is therefore well above the minimum.
+const RECALL_LOSS_WEIGHT: f32 = 5.0;
+/// The multiples of the least sufficient far margin that are tried.
+const FAR_MARGIN_FACTORS: [f32; 3] = [1.0, 1.2, 1.5];
 
 /// The result of searching for a set of queries.
 struct Evaluation {
@@ -32,6 +37,7 @@ struct Evaluation {
 
 impl Evaluation {
     fn new(curves: &[RecallCurve], margins: MarginProfile, max_width: f32) -> Self {
+        raftvec_priority::yield_if_due();
         let (mut width_sum, mut loss_sum, mut squared_loss_sum) = (0.0, 0.0, 0.0);
         for curve in curves {
             let outcome = curve.replay_search(margins, max_width);
@@ -45,11 +51,13 @@ impl Evaluation {
             .sqrt()
             / count;
         let mean_recall = 1.0 - loss_sum / count;
+        // The standard error is too low if losses are rare and large, as when a search misses a whole
+        // cluster. This allows for one total loss and two typical ones that the set did not contain.
+        let unseen_loss = 1.0 + 2.0 * squared_loss_sum / f32::max(loss_sum, f32::MIN_POSITIVE);
         Self {
             mean_width: width_sum / count,
             mean_recall,
-            // The last term allows for a query with recall 0 that the set happened not to contain.
-            recall_bound: mean_recall - STANDARD_ERROR_COUNT * standard_error - 1.0 / count,
+            recall_bound: mean_recall - STANDARD_ERROR_COUNT * standard_error - unseen_loss / count,
         }
     }
 
@@ -78,9 +86,17 @@ impl ProbeCurves<'_> {
     }
 
     fn compute_cost(&self, margins: MarginProfile) -> f32 {
-        let get_width = |curves| Evaluation::new(curves, margins, self.max_width).mean_width;
-        let synthetic_width: f32 = self.synthetic_sets.iter().map(|set| get_width(set)).sum();
-        get_width(self.rows) + SYNTHETIC_COST_WEIGHT * synthetic_width
+        let evaluate = |curves| Evaluation::new(curves, margins, self.max_width);
+        let Evaluation {
+            mut mean_width,
+            mut mean_recall,
+            ..
+        } = evaluate(self.rows);
+        for evaluation in self.synthetic_sets.iter().map(|set| evaluate(set)) {
+            mean_width += SYNTHETIC_COST_WEIGHT * evaluation.mean_width;
+            mean_recall = mean_recall.min(evaluation.mean_recall);
+        }
+        mean_width * (1.0 + RECALL_LOSS_WEIGHT * (1.0 - mean_recall))
     }
 
     /// Returns the margin that widens the beams of half of the rows. The least width often suffices
@@ -100,6 +116,12 @@ impl ProbeCurves<'_> {
         ratios.sort_unstable_by(f32::total_cmp);
 
         let mut profiles = Vec::new();
+        let list_variants = |profile: MarginProfile| {
+            FAR_MARGIN_FACTORS.map(|factor| MarginProfile {
+                far_margin: profile.far_margin * factor,
+                ..profile
+            })
+        };
         for (near_quantile, far_quantile) in RATIO_QUANTILES {
             let near_ratio = get_quantile(&ratios, near_quantile)?;
             let far_ratio = get_quantile(&ratios, far_quantile)?;
@@ -111,7 +133,7 @@ impl ProbeCurves<'_> {
             };
             let is_sufficient = |margin| self.is_sufficient(create_constant(margin));
             let mut profile = create_constant(find_least_sufficient(min_margin, is_sufficient)?);
-            profiles.push(profile);
+            profiles.extend(list_variants(profile));
             while profile.near_margin > min_margin {
                 profile.near_margin = min_margin.max(profile.near_margin / NEAR_MARGIN_STEP);
                 let is_sufficient = |far_margin| {
@@ -125,7 +147,7 @@ impl ProbeCurves<'_> {
                     break;
                 };
                 profile.far_margin = far_margin;
-                profiles.push(profile);
+                profiles.extend(list_variants(profile));
             }
         }
         Some(profiles)
@@ -157,18 +179,25 @@ pub(crate) fn fit_profile(
     })
 }
 
-/// Returns the least factor from 1 on by which `margins` suffice for `curves`, and the mean recall.
+pub(crate) struct FittedFactor {
+    pub margin_factor: f32,
+    /// The mean recall with that factor.
+    pub recall: f32,
+}
+
+/// Returns the least factor from 1 on by which `margins` suffice for `curves`.
 pub(crate) fn fit_margin_factor(
     curves: &[RecallCurve],
     margins: MarginProfile,
     max_width: usize,
-) -> (f32, f32) {
+) -> FittedFactor {
     let evaluate =
         |factor| Evaluation::new(curves, margins.scale_margins(factor), max_width as f32);
-    match find_least_sufficient(1.0, |factor| evaluate(factor).is_sufficient()) {
-        Some(factor) => (factor, evaluate(factor).mean_recall),
-        // The expected width is then infinite too, so every query scans.
-        None => (f32::INFINITY, 1.0),
+    let factor = find_least_sufficient(1.0, |factor| evaluate(factor).is_sufficient());
+    FittedFactor {
+        // An infinite factor makes the expected width infinite too, so every query scans.
+        margin_factor: factor.unwrap_or(f32::INFINITY),
+        recall: factor.map_or(1.0, |factor| evaluate(factor).mean_recall),
     }
 }
 
@@ -231,7 +260,7 @@ mod tests {
         );
         for distance_ratio in [2.0, f32::NAN] {
             assert!(
-                (0.899..0.92).contains(&margins.get_margin(distance_ratio)),
+                (0.899..1.1).contains(&margins.get_margin(distance_ratio)),
                 "{margins:?}"
             );
         }
@@ -255,7 +284,8 @@ mod tests {
         let margins = fit_profile(&mut create_curves(1.0, 0.4), &[], 1000)
             .unwrap()
             .margins;
-        let fit_factor = |margin| fit_margin_factor(&create_curves(1.0, margin), margins, 1000).0;
+        let fit_factor =
+            |margin| fit_margin_factor(&create_curves(1.0, margin), margins, 1000).margin_factor;
         assert_eq!((fit_factor(0.2), fit_factor(1.2).round()), (1.0, 3.0));
     }
 }

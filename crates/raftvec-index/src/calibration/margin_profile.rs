@@ -31,7 +31,7 @@ impl MarginProfile {
     }
 
     /// Like `get_margin`, with a reserve that grows with the distance beyond the rows' own ratios.
-    /// Probes are a small sample of the queries out there, and ordinary queries do not pay for it.
+    /// The probes cover few of the possible queries at such ratios, and ordinary queries are unaffected.
     pub fn get_margin_with_reserve(self, distance_ratio: f32) -> f32 {
         let excess = (distance_ratio / self.far_ratio.max(f32::MIN_POSITIVE) - 1.0).clamp(0.0, 1.0);
         self.get_margin(distance_ratio) * (1.0 + MAX_RESERVE * excess)

@@ -158,6 +158,14 @@ impl Calibrations {
             _ if index == 0 => return None,
             _ => {}
         }
+        // Searches for fewer than ten results take the same steps, but their recall is noisier.
+        if index == 0
+            && let Some(upper) = probes.profiles[1]
+        {
+            effort.margin = effort
+                .margin
+                .max(upper.margins.get_margin_with_reserve(distance_ratio));
+        }
         let age = probes.version.get_age(change_count);
         let query_factor = self.queries.map_or(1.0, |queries| queries.margin_factor);
         Some(effort.scale_margin(query_factor * (1.0 + MARGIN_GROWTH * age * age)))

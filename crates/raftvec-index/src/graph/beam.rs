@@ -93,6 +93,16 @@ impl<'a> BeamSearch<'a> {
         self.frontier.beam.len()
     }
 
+    /// Like `get_width`, but counts the copies of a vector once, as the expansions do.
+    pub fn count_distinct(&self) -> usize {
+        self.frontier.count_distinct()
+    }
+
+    /// Makes the next expansions find enough copies of the nearest vectors for `rank` results.
+    pub fn include_copies(&mut self, rank: usize) {
+        self.frontier.include_copies(get_min_beam_width(rank));
+    }
+
     /// Adds visited nodes to the beam until it has `width`, and expands none. `width` is positive.
     pub fn widen_beam(&mut self, width: usize) {
         self.frontier.set_extent(Extent {
@@ -125,6 +135,7 @@ impl<'a> BeamSearch<'a> {
     fn start_search(&mut self, extent: Extent) -> Neighborhood {
         self.visited.clear();
         self.frontier.clear();
+        self.include_copies(1);
         self.frontier.set_extent(extent);
         if self.seeds.is_empty() {
             self.visit_near_entry_points();

@@ -1,4 +1,7 @@
 //! The visited nodes of a search, ordered by distance, and the rule that selects those to expand.
+//!
+//! An entry with the distance of its predecessor is a *copy*. Copies of a vector explore only one
+//! point, so they do not count toward widths and ranks, and only possible results are expanded.
 
 use crate::kernels::{KEYS_PER_VECTOR, Kernel, Simd, SimdOperation, visit_values_within};
 use crate::record_batch::BATCH_LENGTH;
@@ -49,6 +52,10 @@ impl Entry {
 
     pub fn get_distance(self) -> f32 {
         f32::from_bits(flip_negative_bits((self.0 >> 32) as i32) as u32)
+    }
+
+    fn has_same_distance(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::DISTANCE_MASK == 0
     }
 
     pub fn has_status(self, status: Status) -> bool {
@@ -106,6 +113,8 @@ pub(super) struct Frontier {
     pub overflow: Vec<Entry>,
     /// Keeps one entry per distance, so that copies of one vector cannot fill the beam.
     pub skips_duplicates: bool,
+    /// Copies that are farther than the entry at this index are not expanded.
+    copy_limit: usize,
     /// These never enter the beam.
     pub excluded_slots: Vec<u32>,
     /// Entries that are about to enter the beam.
@@ -113,7 +122,7 @@ pub(super) struct Frontier {
     extent: Extent,
     /// Greater entries are outside `extent`.
     limit: Entry,
-    /// All beam entries before this index are expanded.
+    /// All beam entries before this index are expanded, or are copies beyond `copy_limit`.
     pub cursor: usize,
     expansion_count: usize,
 }
@@ -124,13 +133,25 @@ impl Frontier {
         self.overflow.clear();
         self.cursor = 0;
         self.expansion_count = 0;
+        self.copy_limit = 0;
+    }
+
+    /// Makes the search find all copies of the first `count` entries. Their original vectors may
+    /// differ, so any of them may be a result.
+    pub fn include_copies(&mut self, count: usize) {
+        self.cursor = self.cursor.min(self.copy_limit);
+        self.copy_limit = self.copy_limit.max(count);
     }
 
     /// Moves the entries that `extent` includes to the beam.
     pub fn set_extent(&mut self, extent: Extent) {
         self.extent = extent;
-        while self.beam.len() < extent.min_width && !self.overflow.is_empty() {
-            let missing_count = extent.min_width - self.beam.len();
+        let initial_length = self.beam.len().saturating_sub(1);
+        while let missing_count @ 1.. = extent.min_width.saturating_sub(self.count_distinct())
+            && !self.overflow.is_empty()
+        {
+            // The selection is linear in `overflow`, so it must not be repeated for each copy.
+            let missing_count = missing_count + count_copies(&self.beam[initial_length..]);
             let start = self.overflow.len().saturating_sub(missing_count);
             self.overflow.select_nth_unstable_by(start, |a, b| b.cmp(a));
             self.admitted.extend(self.overflow.drain(start..));
@@ -213,12 +234,13 @@ impl Frontier {
     }
 
     /// Also moves the entries beyond the new limit to `overflow`.
+    #[inline(always)]
     fn update_limit(&mut self) {
-        let Some(&last) = self.beam.get(self.extent.min_width - 1) else {
+        let Some(&last) = skip_distinct(&self.beam, self.extent.min_width - 1).first() else {
             self.limit = Entry::MAX;
             return;
         };
-        let last = Entry(last.0 | Entry::STATUS_MASK);
+        let last = Entry(last.0 | !Entry::DISTANCE_MASK);
         self.limit = last;
         if let Some(Margin {
             rank,
@@ -250,34 +272,71 @@ impl Frontier {
     /// `MAX_OUTLIER_COUNT` count as the next one. The beam must not be empty.
     pub fn compute_mean_distance(&self, rank: usize) -> f32 {
         let rank = rank.max(MEAN_SAMPLE_COUNT).min(self.beam.len());
-        let min_index = MAX_OUTLIER_COUNT.min(rank - 1);
+        let last = &self.beam[self.beam.len() - 1];
+        let has_copies = count_copies(&self.beam[..rank]) > 0;
         let distances = (0..MEAN_SAMPLE_COUNT).map(|sample| {
-            let index = (2 * sample + 1) * rank / (2 * MEAN_SAMPLE_COUNT);
-            self.beam[index.max(min_index)].get_distance()
+            let index = MAX_OUTLIER_COUNT.max((2 * sample + 1) * rank / (2 * MEAN_SAMPLE_COUNT));
+            let entry = if has_copies {
+                skip_distinct(&self.beam, index).first()
+            } else {
+                self.beam.get(index)
+            };
+            entry.unwrap_or(last).get_distance()
         });
         distances.sum::<f32>() / MEAN_SAMPLE_COUNT as f32
     }
 
-    /// Returns the number of beam entries that have the distance of their predecessor.
-    pub fn count_duplicates(&self) -> usize {
-        let pairs = self.beam.windows(2);
-        pairs
-            .filter(|pair| pair[0].get_distance() == pair[1].get_distance())
-            .count()
+    /// Returns the number of beam entries that are not copies.
+    pub fn count_distinct(&self) -> usize {
+        self.beam.len() - count_copies(&self.beam)
+    }
+
+    /// Returns the beam entries that are not copies.
+    pub fn iter_distinct(&self) -> impl Iterator<Item = Entry> {
+        self.beam
+            .chunk_by(|a, &b| a.has_same_distance(b))
+            .map(|group| group[0])
     }
 
     /// Marks the nearest unexpanded entry of the beam as expanded, and returns its slot.
     #[inline(always)]
     pub fn take_unexpanded(&mut self) -> Option<u32> {
-        let mut entries = self.beam[self.cursor..].iter();
-        let offset = entries.position(|entry| entry.has_status(Status::Unexpanded));
-        self.cursor = offset.map_or(self.beam.len(), |offset| self.cursor + offset);
+        let beam = &self.beam;
+        let last_result = *beam.get(self.copy_limit).or(beam.last())?;
+        let next_index = (self.cursor..beam.len()).find(|&index| {
+            let entry = beam[index];
+            entry.has_status(Status::Unexpanded)
+                && (index <= self.copy_limit
+                    || !entry.has_same_distance(beam[index - 1])
+                    || entry.has_same_distance(last_result))
+        });
+        self.cursor = next_index.unwrap_or(beam.len());
         let entry = self.beam.get_mut(self.cursor)?;
         entry.set_status(Status::Expanded);
         self.cursor += 1;
         self.expansion_count += 1;
         Some(entry.get_slot())
     }
+}
+
+#[inline(always)]
+fn count_copies(entries: &[Entry]) -> usize {
+    let pairs = entries.iter().zip(entries.get(1..).unwrap_or_default());
+    pairs
+        .map(|(a, &b)| usize::from(a.has_same_distance(b)))
+        .sum()
+}
+
+/// Returns the entries after the first `count` distinct ones and their copies.
+#[inline(always)]
+fn skip_distinct(mut entries: &[Entry], mut count: usize) -> &[Entry] {
+    while count > 0 {
+        let Some(skipped) = entries.get(..=count) else {
+            return &[];
+        };
+        (entries, count) = (&entries[count..], count_copies(skipped));
+    }
+    entries
 }
 
 struct Addition<'a> {

@@ -129,18 +129,22 @@ impl Measurement {
             })));
         }
         if set_count == 1 {
-            // Where the stored rows alone make a scan cheaper, further sets would change nothing.
-            let last_index = self
-                .curves
-                .iter_mut()
-                .rposition(|sets| fit_profile(&mut sets[0], &[], self.max_width).is_some());
-            self.k_count = last_index.map_or(0, |index| index + 1);
+            self.limit_k_count();
         }
         let kind = PROBE_KINDS.get(set_count).filter(|_| self.k_count > 0)?;
         let count = get_sample_size(self.version.node_count) / kind.sample_divisor;
         Some(Vec::from_iter((0..count).filter_map(|_| {
             kind.sample_query(table, rows, &mut self.rng)
         })))
+    }
+
+    /// Stops measuring the greatest k for which the stored rows alone make a scan cheaper.
+    fn limit_k_count(&mut self) {
+        let last_index = self
+            .curves
+            .iter_mut()
+            .rposition(|sets| fit_profile(&mut sets[0], &[], self.max_width).is_some());
+        self.k_count = last_index.map_or(0, |index| index + 1);
     }
 
     fn start_set(&mut self, table: &Table, queries: Vec<ProbeQuery>) {
@@ -172,11 +176,10 @@ impl Measurement {
         let probes = self.calibrations.get_probe_calibration();
         if let Some(profile) = probes.and_then(|probes| probes.profiles[SAMPLED_K_INDEX]) {
             let curves = &self.curves[SAMPLED_K_INDEX][0];
-            let (margin_factor, recall) =
-                fit_margin_factor(curves, profile.margins, self.max_width);
+            let fitted = fit_margin_factor(curves, profile.margins, self.max_width);
             self.calibrations.set_query_calibration(QueryCalibration {
-                margin_factor,
-                recall,
+                margin_factor: fitted.margin_factor,
+                recall: fitted.recall,
                 version: self.version,
             });
         }

@@ -1,7 +1,6 @@
 //! Finds the nearest rows of some queries by a scan, and measures when a graph search finds them.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use hashbrown::HashMap;
 
@@ -29,12 +28,12 @@ const WIDTH_STEP_DIVISOR: usize = 3;
 type Margins = [f32; CALIBRATED_KS.len()];
 
 pub(super) struct ProbeQuery {
-    pub vector: Arc<[f32]>,
+    pub vector: Box<[f32]>,
     /// Slots that count as absent.
     pub excluded_slots: Vec<u32>,
 }
 
-/// A query, and its nearest rows among the slots scanned so far.
+/// A derived or sampled query that is being measured, and its nearest rows among the slots scanned so far.
 pub(super) struct Probe {
     query: ProbeQuery,
     encoded_query: EncodedQuery,
@@ -73,14 +72,20 @@ impl Probe {
             curves: vec![RecallCurve::new(search.assess_query()); self.k_count],
         };
         recorder.finish_step(&mut search, [f32::INFINITY; _]);
-        while search.get_width() < max_width
-            && let Some(width) = recorder.find_next_width(search.get_width())
+        while (1..max_width).contains(&search.count_distinct())
+            && let Some(width) = recorder.find_next_width(search.count_distinct())
         {
             raftvec_priority::yield_if_due();
             let width = width.min(max_width);
+            for k in CALIBRATED_KS
+                .into_iter()
+                .filter(|&k| get_min_beam_width(k) <= width)
+            {
+                search.include_copies(k);
+            }
             let sufficient_margins = recorder.bound_margins(&mut search, width);
             search.expand_beam(width);
-            if search.get_width() < width {
+            if search.count_distinct() < width {
                 break;
             }
             recorder.finish_step(&mut search, sufficient_margins);
@@ -119,7 +124,7 @@ impl CurveRecorder<'_> {
     /// Widens the beam without expanding it, and returns margins with which a search expands it all.
     fn bound_margins(&self, search: &mut BeamSearch, width: usize) -> Margins {
         // Allows twice for the decay of a margin during the expansion.
-        let growth = (width as f32 / search.get_width() as f32).sqrt();
+        let growth = (width as f32 / search.count_distinct() as f32).sqrt();
         search.widen_beam(width);
         self.compute_margins(search).map(|margin| margin * growth)
     }
@@ -127,7 +132,7 @@ impl CurveRecorder<'_> {
     /// Observes the beam, and what a search does before it stops there.
     fn finish_step(&mut self, search: &mut BeamSearch, sufficient_margins: Margins) {
         self.observe_search(search, sufficient_margins);
-        let width = search.get_width();
+        let width = search.count_distinct();
         while self.find_next_width(width).is_some() && search.visit_opposite_region() {
             search.expand_beam(width);
             self.observe_search(search, [0.0; _]);
@@ -140,7 +145,7 @@ impl CurveRecorder<'_> {
         let found_rows = search.iter_slots().map(|slot| self.slots.get_row(slot));
         let found_ranks =
             Vec::from_iter(found_rows.filter_map(|row| self.ranks.get(&row).copied()));
-        let width = search.get_width();
+        let width = search.count_distinct();
         if width == 0 {
             return;
         }

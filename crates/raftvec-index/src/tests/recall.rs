@@ -198,6 +198,20 @@ fn recall_holds_when_duplicates_between_the_clusters_arrive_after_the_calibratio
 }
 
 #[test]
+fn copies_of_many_vectors_keep_recall_and_a_narrow_beam() {
+    let mut generator = Generator::new(DIMENSION, 18);
+    let mut vectors = generator.sample_clustered(ROW_COUNT / 2);
+    (0..30).for_each(|_| vectors.extend_from_within(..500));
+    let fixture = Fixture::build(Metric::Cosine, vectors);
+    let queries = generator.sample_clustered(200);
+    for k in [1, 10, 100] {
+        fixture.assert_recall(&queries, k, None);
+        fixture.assert_recall(&queries, k, Some(&|row| row % 7 == 0));
+    }
+    assert!(fixture.get_beam_width(10).unwrap() < 300.0);
+}
+
+#[test]
 fn recall_holds_for_a_minority_of_queries_from_other_topics() {
     let mut generator = Generator::new(DIMENSION, 12);
     let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(ROW_COUNT));

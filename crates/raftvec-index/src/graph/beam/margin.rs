@@ -1,17 +1,17 @@
 //! The stopping rule of a query's search, and what the search observes about its own difficulty.
 
-use super::{BeamSearch, Extent, get_min_beam_width};
-use crate::graph::Edge;
+use std::hint::select_unpredictable;
+
+use super::{BeamSearch, Entry, Extent, get_min_beam_width};
 use crate::graph::frontier::Margin;
+use crate::graph::{Edge, MAX_DEGREE};
 use crate::query::{EncodedQuery, Estimates};
 use crate::record_batch::RecordBatch;
 
-/// The greatest number of nodes that are added to a beam which consists mostly of duplicates.
-const MAX_DUPLICATE_WIDENING: usize = 256;
 /// The number of nearest nodes whose radii are averaged.
 const RADIUS_NODE_COUNT: usize = 6;
 /// A node's radius is the mean length of this many of its shortest edges.
-const RADIUS_EDGE_COUNT: usize = 8;
+const RADIUS_EDGE_COUNT: u32 = 8;
 
 impl BeamSearch<'_> {
     /// Runs the first, narrow search, unless it has run. Returns the finite distance ratio that it
@@ -38,6 +38,7 @@ impl BeamSearch<'_> {
                 neighborhood,
             }),
         };
+        self.include_copies(rank);
         let is_finite = (neighborhood.distance + neighborhood.error).is_finite();
         if !is_finite || !self.expand_extent(extent, max_width) {
             return false;
@@ -45,12 +46,19 @@ impl BeamSearch<'_> {
         // The edges among nodes that the codes cannot tell apart are arbitrary, so some of those
         // nodes are reached only from farther ones.
         if neighborhood.error > neighborhood.get_margin_unit(neighborhood.distance) {
-            self.expand_beam(2 * self.get_width());
-        }
-        // Copies of one vector explore only one point, and would hide the paths that lead past it.
-        let duplicate_count = self.frontier.count_duplicates();
-        if duplicate_count > self.get_width() / 2 {
-            self.expand_beam(self.get_width() + duplicate_count.min(MAX_DUPLICATE_WIDENING));
+            let is_uncertain =
+                |entry: &Entry| entry.get_distance() <= neighborhood.distance + neighborhood.error;
+            self.include_copies(self.frontier.beam.partition_point(is_uncertain));
+            let min_width = 2 * self.count_distinct();
+            if !self.expand_extent(
+                Extent {
+                    min_width,
+                    ..extent
+                },
+                max_width,
+            ) {
+                return false;
+            }
         }
         !self.frontier.overflow.is_empty()
     }
@@ -65,7 +73,7 @@ impl BeamSearch<'_> {
 
     /// Returns the query's distance from the nearest nodes over the geometric mean of their radii.
     fn compute_distance_ratio(&self) -> f32 {
-        if self.get_width() < RADIUS_NODE_COUNT {
+        if self.count_distinct() < RADIUS_NODE_COUNT {
             return f32::MAX;
         }
         let neighborhood = self.neighborhood.unwrap_or_default();
@@ -73,17 +81,26 @@ impl BeamSearch<'_> {
         let distance = distance.max(neighborhood.error);
         let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
         let mut product = 1.0;
-        for slot in self.iter_slots().take(RADIUS_NODE_COUNT) {
+        for slot in self
+            .frontier
+            .iter_distinct()
+            .map(Entry::get_slot)
+            .take(RADIUS_NODE_COUNT)
+        {
             let record = self.graph.slots.get_record(slot);
             let targets = self.graph.adjacency.iter_edges(slot).map(Edge::get_target);
-            batch.load_slots(self.graph.slots, self.precision, targets);
+            batch.load_slots(
+                self.graph.slots,
+                self.precision,
+                std::iter::once(slot).chain(targets),
+            );
             EncodedQuery::from_record(record).estimate_distances(
                 self.precision,
                 &batch,
                 &mut estimates,
             );
             product *= self.query.convert_to_squared_distance(distance, record)
-                / compute_radius(&mut estimates.distances[..batch.count]);
+                / compute_radius(&estimates.distances[..batch.count]);
         }
         // This also replaces NaN.
         product
@@ -92,11 +109,24 @@ impl BeamSearch<'_> {
     }
 }
 
-fn compute_radius(mut edge_lengths: &mut [f32]) -> f32 {
-    if edge_lengths.len() > RADIUS_EDGE_COUNT {
-        edge_lengths = edge_lengths
-            .select_nth_unstable_by(RADIUS_EDGE_COUNT, f32::total_cmp)
-            .0;
+/// `distances` are a node's estimates for itself, and then for its edges.
+fn compute_radius(distances: &[f32]) -> f32 {
+    let mut lengths = [f32::INFINITY; MAX_DEGREE];
+    for (length, &distance) in lengths.iter_mut().zip(&distances[1..]) {
+        // An edge to a copy says nothing about the density.
+        *length = if distance == distances[0] {
+            f32::INFINITY
+        } else {
+            distance
+        };
     }
-    (edge_lengths.iter().sum::<f32>() / edge_lengths.len() as f32).max(0.0)
+    // Counting has no unpredictable branch, unlike a selection.
+    let (mut sum, mut count) = (0.0, 0.0);
+    for length in lengths {
+        let shorter_count: u32 = lengths.iter().map(|&other| u32::from(other < length)).sum();
+        let is_short = (shorter_count < RADIUS_EDGE_COUNT) & length.is_finite();
+        sum += select_unpredictable(is_short, length, 0.0);
+        count += f32::from(is_short);
+    }
+    (sum / count).max(0.0)
 }
