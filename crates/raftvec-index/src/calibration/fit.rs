@@ -161,7 +161,7 @@ pub(crate) fn fit_profile(
     synthetic_sets: &[Vec<RecallCurve>],
     max_width: usize,
 ) -> Option<FittedProfile> {
-    rows.sort_by(|a, b| a.get_initial_margin().total_cmp(&b.get_initial_margin()));
+    sort_by_difficulty(rows);
     let max_width = max_width as f32;
     let curves = ProbeCurves {
         rows,
@@ -199,6 +199,33 @@ pub(crate) fn fit_margin_factor(
         margin_factor: factor.unwrap_or(f32::INFINITY),
         recall: factor.map_or(1.0, |factor| evaluate(factor).mean_recall),
     }
+}
+
+/// Like `fit_margin_factor`, for a sample of the newest rows. Many such samples are measured, so the
+/// factor stays 1 unless the recall is below the promise. It then also suffices for the harder half.
+pub(crate) fn fit_recent_rows(
+    rows: &mut [RecallCurve],
+    margins: MarginProfile,
+    max_width: usize,
+) -> FittedFactor {
+    let recall = Evaluation::new(rows, margins, max_width as f32).mean_recall;
+    if rows.is_empty() || recall >= MIN_RECALL_BOUND {
+        return FittedFactor {
+            margin_factor: 1.0,
+            recall,
+        };
+    }
+    sort_by_difficulty(rows);
+    let [all, hard] = [rows.len(), rows.len().div_ceil(2)]
+        .map(|count| fit_margin_factor(&rows[..count], margins, max_width));
+    std::cmp::max_by(all, hard, |a, b| {
+        a.margin_factor.total_cmp(&b.margin_factor)
+    })
+}
+
+/// Puts the hardest first.
+fn sort_by_difficulty(curves: &mut [RecallCurve]) {
+    curves.sort_by(|a, b| a.get_initial_margin().total_cmp(&b.get_initial_margin()));
 }
 
 /// Returns the least value from `low` to `MAX_MARGIN` that satisfies the monotonic `is_sufficient`.

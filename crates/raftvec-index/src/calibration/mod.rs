@@ -11,7 +11,7 @@ mod recall_curve;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use fit::{fit_margin_factor, fit_profile};
+pub(crate) use fit::{fit_margin_factor, fit_profile, fit_recent_rows};
 pub(crate) use margin_profile::MarginProfile;
 use margin_profile::interpolate_geometrically;
 pub(crate) use recall_curve::{Observation, RecallCurve};
@@ -32,6 +32,9 @@ const SCANS_PER_MEASUREMENT: u64 = 20_000;
 const MIN_SCAN_COST: u64 = 20_000;
 /// A measurement is repeated once the changes since reach this fraction of its node count.
 const MAX_AGE: f32 = 0.5;
+/// Recent rows are measured whenever the changes reach this fraction of the nodes, and this count.
+const MAX_RECENT_AGE: f32 = 0.04;
+const MIN_RECENT_CHANGE_COUNT: u64 = 1000;
 /// The result for sampled queries is dropped at this age, if no queries have renewed it.
 const EXPIRY_AGE: f32 = 2.0;
 /// The margin grows by this times the squared age: little until a new measurement is due, and fast
@@ -102,7 +105,7 @@ pub(crate) struct ProbeCalibration {
     pub version: GraphVersion,
 }
 
-/// The result of measuring sampled queries.
+/// The result of measuring sampled queries or recent rows.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct QueryCalibration {
     /// Multiplies the margins of the probes. At least 1.
@@ -116,6 +119,8 @@ pub(crate) struct QueryCalibration {
 pub(crate) enum QuerySource {
     Probes,
     SampledQueries,
+    /// The newest rows, which may be harder to search among than those that were calibrated.
+    RecentRows,
 }
 
 /// The latest result for each [`QuerySource`].
@@ -124,6 +129,8 @@ pub(crate) struct Calibrations {
     /// Boxed, because most tenants have none.
     probes: Option<Box<ProbeCalibration>>,
     queries: Option<QueryCalibration>,
+    /// Its factor is the greatest since `probes`.
+    recent_rows: Option<QueryCalibration>,
 }
 
 impl Calibrations {
@@ -167,7 +174,10 @@ impl Calibrations {
                 .max(upper.margins.get_margin_with_reserve(distance_ratio));
         }
         let age = probes.version.get_age(change_count);
-        let query_factor = self.queries.map_or(1.0, |queries| queries.margin_factor);
+        let results = self.queries.iter().chain(&self.recent_rows);
+        let query_factor = results
+            .map(|result| result.margin_factor)
+            .fold(1.0, f32::max);
         Some(effort.scale_margin(query_factor * (1.0 + MARGIN_GROWTH * age * age)))
     }
 
@@ -188,6 +198,12 @@ impl Calibrations {
         Some(profiles.fold(query_recall, |recall, profile| recall.min(profile.recall)))
     }
 
+    /// Returns the latest version whose rows have been measured.
+    pub fn get_checked_version(&self) -> Option<GraphVersion> {
+        let version = self.probes.as_ref()?.version;
+        Some(self.recent_rows.map_or(version, |result| result.version))
+    }
+
     /// Returns the source that needs a new measurement, if any.
     pub fn find_due_source(&self, change_count: u64, workload: &Workload) -> Option<QuerySource> {
         let is_old = |version: GraphVersion| version.get_age(change_count) >= MAX_AGE;
@@ -198,12 +214,19 @@ impl Calibrations {
         else {
             return Some(QuerySource::Probes);
         };
+        // Nothing needs to be checked while searches scan.
+        probes.profiles[SAMPLED_K_INDEX]?;
+        let checked = self.get_checked_version()?;
+        if checked.get_age(change_count) >= MAX_RECENT_AGE
+            && change_count.saturating_sub(checked.change_count) >= MIN_RECENT_CHANGE_COUNT
+        {
+            return Some(QuerySource::RecentRows);
+        }
         let is_due = self.queries.is_none_or(|QueryCalibration { version, .. }| {
             let scan_count = workload.get_serving_cost() / version.node_count.max(MIN_SCAN_COST);
             is_old(version) || scan_count >= SCANS_PER_MEASUREMENT
         });
-        let uses_graph = probes.profiles[SAMPLED_K_INDEX].is_some();
-        (is_due && uses_graph && workload.get_sampled_count() >= self.get_sample_size())
+        (is_due && workload.get_sampled_count() >= self.get_sample_size())
             .then_some(QuerySource::SampledQueries)
     }
 
@@ -212,10 +235,21 @@ impl Calibrations {
         let change_count = calibration.version.change_count;
         self.queries
             .take_if(|queries| queries.version.get_age(change_count) >= EXPIRY_AGE);
+        self.recent_rows = None;
         self.probes = Some(Box::new(calibration));
     }
 
-    pub fn set_query_calibration(&mut self, calibration: QueryCalibration) {
-        self.queries = Some(calibration);
+    pub fn set_query_calibration(
+        &mut self,
+        source: QuerySource,
+        mut calibration: QueryCalibration,
+    ) {
+        if source == QuerySource::RecentRows {
+            let old_factor = self.recent_rows.map_or(1.0, |old| old.margin_factor);
+            calibration.margin_factor = calibration.margin_factor.max(old_factor);
+            self.recent_rows = Some(calibration);
+        } else {
+            self.queries = Some(calibration);
+        }
     }
 }

@@ -6,12 +6,12 @@ use rand::prelude::*;
 
 use super::Progress;
 use super::probe::{Probe, ProbeBatch, ProbeQuery};
-use super::probe_kind::PROBE_KINDS;
+use super::probe_kind::{PROBE_KINDS, sample_recent_rows};
 use super::query_pacer::QueryPacer;
 use crate::RowSource;
 use crate::calibration::{
     CALIBRATED_KS, Calibrations, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
-    RecallCurve, SAMPLED_K_INDEX, fit_margin_factor, fit_profile, get_sample_size,
+    RecallCurve, SAMPLED_K_INDEX, fit_margin_factor, fit_profile, fit_recent_rows, get_sample_size,
 };
 use crate::graph::get_min_beam_width;
 use crate::table::Table;
@@ -49,7 +49,9 @@ impl Measurement {
             .find_due_source(state.change_count, &table.workload)
             .filter(|_| state.is_graph_usable())?;
         let max_width = match (source, state.calibrations.get_probe_calibration()) {
-            (QuerySource::SampledQueries, Some(probes)) => probes.max_width,
+            (QuerySource::SampledQueries | QuerySource::RecentRows, Some(probes)) => {
+                probes.max_width
+            }
             _ => table
                 .context
                 .cost_model
@@ -67,7 +69,7 @@ impl Measurement {
                 QuerySource::Probes => {
                     CALIBRATED_KS.partition_point(|&k| get_min_beam_width(k) <= max_width)
                 }
-                QuerySource::SampledQueries => SAMPLED_K_INDEX + 1,
+                QuerySource::SampledQueries | QuerySource::RecentRows => SAMPLED_K_INDEX + 1,
             },
             rng: SmallRng::seed_from_u64(state.change_count),
             batch: ProbeBatch::default(),
@@ -108,7 +110,7 @@ impl Measurement {
         } else {
             match self.source {
                 QuerySource::Probes => self.fit_probes(),
-                QuerySource::SampledQueries => self.fit_sampled_queries(),
+                QuerySource::SampledQueries | QuerySource::RecentRows => self.fit_factor(),
             }
             table.state.lock().calibrations = Arc::new(std::mem::take(&mut self.calibrations));
             return Progress::Finished;
@@ -127,6 +129,13 @@ impl Measurement {
                     excluded_slots: Vec::new(),
                 }
             })));
+        }
+        if self.source == QuerySource::RecentRows {
+            let age = self
+                .calibrations
+                .get_checked_version()?
+                .get_age(self.version.change_count);
+            return (set_count == 0).then(|| sample_recent_rows(table, rows, age, &mut self.rng));
         }
         if set_count == 1 {
             self.limit_k_count();
@@ -172,16 +181,22 @@ impl Measurement {
         });
     }
 
-    fn fit_sampled_queries(&mut self) {
+    fn fit_factor(&mut self) {
         let probes = self.calibrations.get_probe_calibration();
         if let Some(profile) = probes.and_then(|probes| probes.profiles[SAMPLED_K_INDEX]) {
-            let curves = &self.curves[SAMPLED_K_INDEX][0];
-            let fitted = fit_margin_factor(curves, profile.margins, self.max_width);
-            self.calibrations.set_query_calibration(QueryCalibration {
-                margin_factor: fitted.margin_factor,
-                recall: fitted.recall,
-                version: self.version,
-            });
+            let curves = &mut self.curves[SAMPLED_K_INDEX][0];
+            let fitted = match self.source {
+                QuerySource::RecentRows => fit_recent_rows(curves, profile.margins, self.max_width),
+                _ => fit_margin_factor(curves, profile.margins, self.max_width),
+            };
+            self.calibrations.set_query_calibration(
+                self.source,
+                QueryCalibration {
+                    margin_factor: fitted.margin_factor,
+                    recall: fitted.recall,
+                    version: self.version,
+                },
+            );
         }
     }
 }

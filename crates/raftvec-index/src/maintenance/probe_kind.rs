@@ -6,6 +6,8 @@ use super::probe::ProbeQuery;
 use crate::table::Table;
 use crate::{Metric, RowSource, normalize_vector};
 
+const RECENT_ROW_COUNT: usize = 200;
+
 /// Queries that are weighted sums of random rows.
 pub(super) struct ProbeKind {
     /// Their sum is 1, so the queries keep any offset that the rows share.
@@ -53,6 +55,24 @@ pub(super) const PROBE_KINDS: [ProbeKind; 6] = [
         sample_divisor: 2,
     },
 ];
+
+/// Returns a sample of the newest `share` of the rows. `share` is at least a few percent.
+pub(super) fn sample_recent_rows(
+    table: &Table,
+    rows: &impl RowSource,
+    share: f32,
+    rng: &mut SmallRng,
+) -> Vec<ProbeQuery> {
+    let draw_count = (RECENT_ROW_COUNT as f32 / share) as usize;
+    let mut sample = Vec::from_iter((0..draw_count).filter_map(|_| table.sample_row(rows, rng)));
+    // Row numbers ascend with the log.
+    sample.sort_by_cached_key(|&(slot, _)| table.slots.get_row(slot));
+    let newest = sample.into_iter().rev().take(RECENT_ROW_COUNT);
+    Vec::from_iter(newest.map(|(slot, vector)| ProbeQuery {
+        vector: vector.into(),
+        excluded_slots: vec![slot],
+    }))
+}
 
 impl ProbeKind {
     /// Returns `None` if live rows are too rare.

@@ -69,19 +69,52 @@ fn recall_holds_from_the_first_query_while_isotropic_data_grows() {
     fixture.assert_recall(&generator.sample_gaussian(300), 10, None);
 }
 
+fn scale_probe_margins(fixture: &Fixture, factor: f32) {
+    let table = fixture
+        .index
+        .get_tenant(TENANT)
+        .unwrap()
+        .get_tables()
+        .current;
+    let mut state = table.state.lock();
+    let mut probes = state.calibrations.get_probe_calibration().unwrap().clone();
+    for profile in probes.profiles.iter_mut().flatten() {
+        profile.margins = profile.margins.scale_margins(factor);
+    }
+    std::sync::Arc::make_mut(&mut state.calibrations).set_probe_calibration(probes);
+}
+
+#[test]
+fn recall_holds_for_a_hard_topic_that_arrives_after_the_calibration() {
+    let mut generator = Generator::new(DIMENSION, 19);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(3 * ROW_COUNT));
+    let mut sample_topic = |count| {
+        map_components(generator.sample_gaussian(count), |_, value| {
+            1.0 + value / 4.0
+        })
+    };
+    fixture.append_vectors(sample_topic(ROW_COUNT / 2));
+    fixture.finish_maintenance();
+    for k in [1, 10, 100] {
+        fixture.reload().assert_recall(&sample_topic(200), k, None);
+    }
+}
+
 #[test]
 fn recall_holds_for_queries_from_another_distribution() {
     for metric in METRICS {
         let mut generator = Generator::new(DIMENSION, 3);
         let fixture = Fixture::build(metric, generator.sample_clustered(ROW_COUNT));
-        let initial_width = fixture.get_beam_width(10).unwrap();
         // The queries vary most along the axes where the rows vary least.
         let queries = map_components(generator.sample_gaussian(600), |axis, value| {
             value / ((DIMENSION - axis) as f32).sqrt()
         });
         fixture.assert_recall(&queries[..300], 10, None);
+        // With margins that are too low for them, the sampled queries alone must restore the recall.
+        scale_probe_margins(&fixture, 0.1);
+        let initial_width = fixture.get_beam_width(10).unwrap();
         fixture.finish_maintenance();
-        assert!(fixture.get_beam_width(10).unwrap() >= initial_width);
+        assert!(fixture.get_beam_width(10).unwrap() > initial_width);
         fixture.assert_recall(&queries[300..], 10, None);
     }
 }

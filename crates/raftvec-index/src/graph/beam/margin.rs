@@ -10,8 +10,8 @@ use crate::record_batch::RecordBatch;
 
 /// The number of nearest nodes whose radii are averaged.
 const RADIUS_NODE_COUNT: usize = 6;
-/// A node's radius is the mean length of this many of its shortest edges.
-const RADIUS_EDGE_COUNT: u32 = 8;
+/// A node's radius is the mean length of its edges, after dropping those above the mean this often.
+const RADIUS_TRIM_COUNT: usize = 2;
 
 impl BeamSearch<'_> {
     /// Runs the first, narrow search, unless it has run. Returns the finite distance ratio that it
@@ -73,20 +73,18 @@ impl BeamSearch<'_> {
 
     /// Returns the query's distance from the nearest nodes over the geometric mean of their radii.
     fn compute_distance_ratio(&self) -> f32 {
-        if self.count_distinct() < RADIUS_NODE_COUNT {
+        let nearest = self.frontier.iter_distinct().take(RADIUS_NODE_COUNT);
+        let slots = Vec::from_iter(nearest.map(Entry::get_slot));
+        if slots.len() < RADIUS_NODE_COUNT {
             return f32::MAX;
         }
+        self.graph.slots.prefetch_records(&slots);
         let neighborhood = self.neighborhood.unwrap_or_default();
         let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
         let distance = distance.max(neighborhood.error);
         let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
         let mut product = 1.0;
-        for slot in self
-            .frontier
-            .iter_distinct()
-            .map(Entry::get_slot)
-            .take(RADIUS_NODE_COUNT)
-        {
+        for slot in slots {
             let record = self.graph.slots.get_record(slot);
             let targets = self.graph.adjacency.iter_edges(slot).map(Edge::get_target);
             batch.load_slots(
@@ -120,13 +118,19 @@ fn compute_radius(distances: &[f32]) -> f32 {
             distance
         };
     }
-    // Counting has no unpredictable branch, unlike a selection.
-    let (mut sum, mut count) = (0.0, 0.0);
-    for length in lengths {
-        let shorter_count: u32 = lengths.iter().map(|&other| u32::from(other < length)).sum();
-        let is_short = (shorter_count < RADIUS_EDGE_COUNT) & length.is_finite();
-        sum += select_unpredictable(is_short, length, 0.0);
-        count += f32::from(is_short);
+    let mut radius = f32::MAX;
+    for _ in 0..=RADIUS_TRIM_COUNT {
+        // Separate sums for each lane let this vectorize.
+        let (mut sums, mut counts) = ([0.0; 4], [0.0; 4]);
+        for lanes in lengths.as_chunks::<4>().0 {
+            for lane in 0..4 {
+                let is_short = lanes[lane] <= radius;
+                sums[lane] += select_unpredictable(is_short, lanes[lane], 0.0);
+                counts[lane] += select_unpredictable(is_short, 1.0, 0.0);
+            }
+        }
+        radius = sums.iter().sum::<f32>() / counts.iter().sum::<f32>();
     }
-    (sum / count).max(0.0)
+    // This also replaces the NaN of a node without edges.
+    radius.max(0.0)
 }
