@@ -47,7 +47,7 @@ queries from 343 to 60.
 
 ## Design
 
-- The margin is a function of the ratio. It is fitted to stored rows and five kinds of sums of rows, and
+- The margin is a function of the ratio. It is fitted to stored rows and six kinds of sums of rows, and
   each kind must pass by itself.
 - Sampled queries can only raise it. The shift detector, the distance coverage and the sampled starts
   are gone, and no state depends on the order of queries.
@@ -72,6 +72,8 @@ queries from 343 to 60.
 | Reflecting only after the first narrow search | At 3 M rows that search often ends in a third cluster: width 119 instead of 101. |
 | Two standard errors and one unseen miss as the bound | 0.947 at k = 1 on clusters with outliers. Rare total misses need a wider interval. |
 | Margins that grow by 0.3 times the squared share of changed rows | One audited mean was 0.933 after a churn of 35%. The factor is now 1. |
+| Probes that are only sums of rows | Isotropic queries on anisotropic rows got 0.934 in a test. One kind now adds noise. |
+| Calibrating only after half of the rows have changed | An independent audit added a hard topic of 12% of the rows, and measured 0.84 on it. The newest rows are now measured after every 4% of changes. |
 
 The ratio is measured once, after the first narrow search. Measuring it again later gained nothing.
 

@@ -1,8 +1,9 @@
 //! The queries that a calibration derives from the rows. Each kind is hard in another way.
 
-use rand::rngs::SmallRng;
+use rand::prelude::*;
 
 use super::probe::ProbeQuery;
+use crate::metric::compute_squared_distance;
 use crate::table::Table;
 use crate::{Metric, RowSource, normalize_vector};
 
@@ -14,37 +15,44 @@ pub(super) struct ProbeKind {
     weights: &'static [f32],
     /// Whether the summed rows count as absent, as they would be for a query made of new vectors.
     excludes_rows: bool,
+    /// Whether a vector of random direction is added, as long as the rows' deviation from their mean.
+    adds_noise: bool,
     /// Divides the sample size. A kind whose recall varies little between queries needs fewer.
     pub sample_divisor: usize,
 }
 
 /// The stored rows come first.
-pub(super) const PROBE_KINDS: [ProbeKind; 6] = [
+pub(super) const PROBE_KINDS: [ProbeKind; 7] = [
     ProbeKind {
         weights: &[1.0],
         excludes_rows: true,
+        adds_noise: false,
         sample_divisor: 1,
     },
     // The nearest rows of these are in two or three regions, of which a search may enter only one.
     ProbeKind {
         weights: &[0.5; 2],
         excludes_rows: false,
+        adds_noise: false,
         sample_divisor: 2,
     },
     ProbeKind {
         weights: &[1.0 / 3.0; 3],
         excludes_rows: false,
+        adds_noise: false,
         sample_divisor: 2,
     },
     ProbeKind {
         weights: &[1.0 / 3.0; 3],
         excludes_rows: true,
+        adds_noise: false,
         sample_divisor: 2,
     },
     // Near the center of the data, many rows of many regions have almost the same distance.
     ProbeKind {
         weights: &[0.125; 8],
         excludes_rows: true,
+        adds_noise: false,
         sample_divisor: 2,
     },
     // The squared weights also sum to 1. The queries thus have the mean and the covariance of the
@@ -52,6 +60,14 @@ pub(super) const PROBE_KINDS: [ProbeKind; 6] = [
     ProbeKind {
         weights: &[0.456, 0.456, 0.456, 0.456, -0.206, -0.206, -0.206, -0.206],
         excludes_rows: true,
+        adds_noise: false,
+        sample_divisor: 2,
+    },
+    // These vary along axes that hardly affect the distances between rows, and hence the edges.
+    ProbeKind {
+        weights: &[0.125; 8],
+        excludes_rows: true,
+        adds_noise: true,
         sample_divisor: 2,
     },
 ];
@@ -89,6 +105,17 @@ impl ProbeKind {
             excluded_slots.extend(self.excludes_rows.then_some(slot));
             for (sum, component) in vector.iter_mut().zip(row_vector) {
                 *sum = (*sum + weight * component).clamp(f32::MIN, f32::MAX);
+            }
+        }
+        if self.adds_noise {
+            let (a, b) = (
+                table.sample_row(rows, rng)?.1,
+                table.sample_row(rows, rng)?.1,
+            );
+            let deviation = (compute_squared_distance(a, b) / (2 * config.dimension) as f64).sqrt();
+            for sum in &mut vector {
+                let noise = if rng.random() { deviation } else { -deviation };
+                *sum = (*sum + noise as f32).clamp(f32::MIN, f32::MAX);
             }
         }
         if config.metric == Metric::Cosine {
