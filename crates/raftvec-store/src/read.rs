@@ -5,6 +5,7 @@ use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
     Error, Filter, Hit, Item, ItemPage, Projection, Query, QueryResult, Result, Scroll, Vector,
+    check_complete, require_field,
 };
 use raftvec_index::{Neighbor, search_exact};
 
@@ -14,7 +15,7 @@ use crate::generation::decode_vector;
 use crate::item::Id;
 use crate::rows::Location;
 use crate::tenant::Tenant;
-use crate::view::{View, check_complete, require_field};
+use crate::view::View;
 
 /// Size of a response's repeated elements. The rest of a message is for its other fields.
 const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);

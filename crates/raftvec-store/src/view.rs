@@ -8,9 +8,8 @@ use imbl::OrdSet;
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::{
     Error, ErrorCode, Filter, FilterSubject, GenerationSpec, ItemId, Predicate, Result,
-    SessionToken, Target, Vector,
+    SessionToken, Target, Vector, require_field,
 };
-pub(crate) use raftvec_api::{check_complete, require_field};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardConfig;

@@ -89,9 +89,8 @@ async fn one_overloaded_replica_fails_no_read() {
             _ => Ok(ReadResult::Count(1)),
         })
         .open_session();
-    try_join_all((0..300).map(|_| session.count(None)))
-        .await
-        .unwrap();
+    let counts = try_join_all((0..300).map(|_| session.count(None))).await;
+    assert_eq!(counts, Ok(vec![1; 300]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -145,7 +145,7 @@ async fn expired_client_starts_again_from_the_applied_index() {
             },
         )
         .open_session();
-    delete_item(&session).await.unwrap();
+    assert_eq!(delete_item(&session).await.err(), None);
 }
 
 #[tokio::test(start_paused = true)]

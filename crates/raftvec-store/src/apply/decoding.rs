@@ -7,12 +7,11 @@ use prost::Message;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     Error, GenerationSpec, Item, Metric, Result, SHARD_COMMAND_FORMAT_VERSION, ShardCommand,
-    Vector, WriteRequest, shard_command,
+    Vector, WriteRequest, require_field, shard_command,
 };
 
 use crate::generation::StoredVector;
 use crate::prefetch::prefetch_value;
-use crate::view::require_field;
 
 /// A log entry whose command, if it has one, is decoded.
 pub(crate) struct DecodedEntry {

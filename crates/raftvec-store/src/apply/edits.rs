@@ -6,13 +6,13 @@ use bytes::Bytes;
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_EDITED_BYTES};
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::{
-    ConditionalUpsert, Error, ItemId, PayloadEdit, PayloadEditor, Result, UpdateVectors, UpsertMode,
+    ConditionalUpsert, Error, ItemId, PayloadEdit, PayloadEditor, Result, UpdateVectors,
+    UpsertMode, require_field,
 };
 
 use super::items::{ItemWriter, add_id_context};
 use crate::item::Id;
 use crate::rows::Location;
-use crate::view::require_field;
 
 impl ItemWriter<'_> {
     pub fn upsert_conditionally(&mut self, upsert: &ConditionalUpsert) -> Result<usize> {

@@ -2,10 +2,13 @@
 
 use raftvec_api::generation_change::Kind;
 use raftvec_api::limits::MAX_GENERATION_COUNT;
-use raftvec_api::{Error, GenerationChange, GenerationSpec, Result, check_generation_redundant};
+use raftvec_api::{
+    Error, GenerationChange, GenerationSpec, Result, check_complete, check_generation_redundant,
+    require_field,
+};
 
 use crate::generation::check_generation_spec;
-use crate::view::{View, check_complete, require_field};
+use crate::view::View;
 
 impl View {
     /// An empty `tenant_name` means all tenants, including future ones.

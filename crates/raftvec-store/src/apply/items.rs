@@ -1,6 +1,6 @@
 //! Upserts, deletes and backfill.
 
-use raftvec_api::{BackfillVector, Error, Filter, Item, ItemId, Result, Vector};
+use raftvec_api::{BackfillVector, Error, Filter, Item, ItemId, Result, Vector, require_field};
 use raftvec_mutation::{Mutation, is_enabled};
 
 use super::{PreparedVectors, State};
@@ -11,7 +11,7 @@ use crate::index_removal::{IndexRemoval, IndexRemovals};
 use crate::item::{Id, Key};
 use crate::rows::Location;
 use crate::tenant::Tenant;
-use crate::view::{View, require_field};
+use crate::view::View;
 
 impl State {
     /// Runs an operation that returns how many items it affected. The tenant's record is created or

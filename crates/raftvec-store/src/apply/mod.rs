@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, Result, ShardCommandResult, WriteRequest, WriteResponse, shard_command,
+    Error, Result, ShardCommandResult, WriteRequest, WriteResponse, require_field, shard_command,
     shard_command_result,
 };
 use raftvec_mutation::{Mutation, is_enabled};
@@ -28,7 +28,7 @@ use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
 use crate::index_removal::IndexRemovals;
 use crate::snapshot::SavedState;
-use crate::view::{Scope, View, require_field};
+use crate::view::{Scope, View};
 
 /// The newest view, and the state that exists only at the newest position.
 pub(crate) struct State {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use raftvec_api::limits::MAX_PAYLOAD_INDEX_COUNT;
 use raftvec_api::payload_index_change::Kind;
-use raftvec_api::{Error, PayloadIndexChange, Result};
+use raftvec_api::{Error, PayloadIndexChange, Result, require_field};
 
-use crate::view::{View, require_field};
+use crate::view::View;
 
 impl View {
     pub(super) fn change_payload_index(&mut self, change: &PayloadIndexChange) -> Result<()> {

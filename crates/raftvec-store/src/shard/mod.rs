@@ -11,7 +11,7 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::{Mutex, RwLock};
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
-use raftvec_api::{Get, ReadRequest, ReadResponse, Result, Target};
+use raftvec_api::{Get, ReadRequest, ReadResponse, Result, Target, require_field};
 use raftvec_snapshot::{Manifest, Repository};
 
 pub use self::statistics::ShardStatistics;
@@ -21,7 +21,7 @@ use crate::index_removal::RemovalQueue;
 use crate::item::{Id, Key};
 use crate::rows::Location;
 use crate::snapshot::restore_state;
-use crate::view::{Scope, View, require_field};
+use crate::view::{Scope, View};
 use crate::{CapturedSnapshot, ShardConfig};
 
 /// One replica's copy of a shard.

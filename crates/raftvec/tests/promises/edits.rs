@@ -61,5 +61,10 @@ async fn conditional_writes_and_edits_skip_deleted_items_and_survive_a_restart()
     assert_eq!(ids, Vec::from_iter(15..20));
     let description = session.describe(Describe::default()).await?;
     assert_eq!(description.payload_indexes[0].key, "edited");
+    session.drop_payload_index("edited").await?;
+    assert_eq!(
+        session.describe(Describe::default()).await?.payload_indexes,
+        []
+    );
     Ok(())
 }

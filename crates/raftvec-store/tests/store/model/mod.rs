@@ -1,6 +1,7 @@
 //! Compares a shard with a reference model under seeded random operations, and with a second
 //! replica that batches the log differently and restarts at random points.
 
+mod item_writes;
 mod payloads;
 mod reference;
 mod workload;

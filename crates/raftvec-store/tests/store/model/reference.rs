@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde_json::{Map, Value};
-
 use crate::support::*;
 
 type Outcome = std::result::Result<u64, ErrorCode>;
@@ -43,26 +41,8 @@ fn require_condition(condition: bool, code: ErrorCode) -> Outcome {
     if condition { Ok(0) } else { Err(code) }
 }
 
-/// Supports top-level keys only.
-fn edit_payload(payload: &[u8], change: &payload_edit::Change) -> Bytes {
-    let parse_fields = |bytes| serde_json::from_slice::<Map<_, _>>(bytes).unwrap_or_default();
-    let mut fields = parse_fields(payload);
-    match change {
-        payload_edit::Change::Overwrite(replacement) => return replacement.clone(),
-        payload_edit::Change::Set(set) => {
-            for (key, value) in parse_fields(&set.payload) {
-                fields.remove(&key);
-                fields.extend((!value.is_null()).then_some((key, value)));
-            }
-        }
-        payload_edit::Change::DeleteKeys(list) => fields.retain(|key, _| !list.keys.contains(key)),
-    }
-    fields.sort_keys();
-    Value::from(fields).to_string().into()
-}
-
 impl ModelTenant {
-    fn list_matching_ids(&self, filter: Option<&Filter>) -> BTreeSet<ItemId> {
+    pub fn list_matching_ids(&self, filter: Option<&Filter>) -> BTreeSet<ItemId> {
         let matches = self.list_matches(filter).into_iter();
         matches.flat_map(|item| item.id).collect()
     }
@@ -105,84 +85,15 @@ impl Model {
 
     pub fn apply_write(&mut self, tenant: &str, operation: &Write, log_index: u64) -> Outcome {
         self.check_write(tenant, operation)?;
-        let before = self.tenants[tenant].clone();
-        let (generations, items) = (
-            &self.generations,
-            &mut self.tenants.get_mut(tenant).unwrap().items,
-        );
-        let sort_vectors = |item: &mut Item| {
-            item.vectors.sort_by_key(|vector| {
-                generations
-                    .iter()
-                    .position(|name| *name == vector.generation)
-            });
-        };
-        let replace_vector = |item: &mut Item, vector: Vector| {
-            item.vectors
-                .retain(|other| other.generation != vector.generation);
-            item.vectors.push(vector);
-            sort_vectors(item);
-        };
+        let (generations, state) = (&self.generations, self.tenants.get_mut(tenant).unwrap());
         let affected_count = match operation {
-            Write::Upsert(upsert) => {
-                for mut item in upsert.items.iter().cloned() {
-                    item.version = log_index;
-                    sort_vectors(&mut item);
-                    items.insert(item.id.clone().unwrap(), item);
-                }
-                upsert.items.len()
-            }
-            Write::Backfill(backfill) => {
-                let attach_vector = |entry: &BackfillVector| {
-                    let item = items
-                        .get_mut(entry.id.as_ref()?)
-                        .filter(|item| item.version == entry.version)?;
-                    replace_vector(item, entry.vector.clone()?);
-                    Some(())
-                };
-                backfill.vectors.iter().filter_map(attach_vector).count()
-            }
+            Write::Upsert(upsert) => state.store_items(&upsert.items, generations, log_index),
+            Write::Backfill(backfill) => state.backfill_vectors(backfill, generations),
             Write::ConditionalUpsert(upsert) => {
-                let matches = before.list_matching_ids(upsert.condition.as_ref());
-                let selected = upsert.items.iter().filter(|item| {
-                    let id = item.id.as_ref().unwrap();
-                    let is_new = !before.items.contains_key(id);
-                    match upsert.mode() {
-                        UpsertMode::InsertOrUpdate => is_new || matches.contains(id),
-                        UpsertMode::InsertOnly => is_new,
-                        UpsertMode::UpdateOnly => matches.contains(id),
-                    }
-                });
-                return self.apply_write(tenant, &upsert_items(selected.cloned()), log_index);
+                state.store_items(&state.select_items(upsert), generations, log_index)
             }
-            Write::UpdateVectors(update) => {
-                let mut ids = before.list_matching_ids(update.condition.as_ref());
-                ids.retain(|id| {
-                    update
-                        .items
-                        .iter()
-                        .any(|entry| entry.id.as_ref() == Some(id))
-                });
-                for entry in &update.items {
-                    let id = entry.id.as_ref().unwrap();
-                    for vector in entry.vectors.iter().filter(|_| ids.contains(id)) {
-                        replace_vector(items.get_mut(id).unwrap(), vector.clone());
-                    }
-                }
-                ids.len()
-            }
-            Write::EditPayload(edit) => {
-                let ids = before.list_matching_ids(Some(&match edit.selection.clone().unwrap() {
-                    payload_edit::Selection::Ids(list) => Filter::has_id(list.ids),
-                    payload_edit::Selection::Filter(filter) => filter,
-                }));
-                for id in &ids {
-                    let item = items.get_mut(id).unwrap();
-                    item.payload = edit_payload(&item.payload, edit.change.as_ref().unwrap());
-                    item.version = log_index;
-                }
-                ids.len()
-            }
+            Write::UpdateVectors(update) => state.update_vectors(update, generations),
+            Write::EditPayload(edit) => state.edit_payloads(edit, log_index),
             Write::ChangePayloadIndex(change) => {
                 match change.kind.clone().unwrap() {
                     payload_index_change::Kind::Create(spec) => {
@@ -192,14 +103,19 @@ impl Model {
                 };
                 0
             }
-            Write::Delete(list) => list.ids.iter().filter_map(|id| items.remove(id)).count(),
+            Write::Delete(list) => list
+                .ids
+                .iter()
+                .filter_map(|id| state.items.remove(id))
+                .count(),
             Write::DeleteByFilter(filter) => {
                 let predicate = Predicate::compile(filter).unwrap();
-                items
+                state
+                    .items
                     .extract_if(.., |_, item| predicate.matches(&Subject(item)))
                     .count()
             }
-            Write::DeleteTenant(_) => std::mem::take(items).len(),
+            Write::DeleteTenant(_) => std::mem::take(&mut state.items).len(),
             Write::ChangeGeneration(change) => {
                 return self.change_generation(tenant, change.kind.as_ref().unwrap());
             }

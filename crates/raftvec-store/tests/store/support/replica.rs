@@ -1,0 +1,130 @@
+//! A shard with its log.
+
+use super::*;
+
+/// A shard and the log that it has applied. It dereferences to a reader of the selected tenant.
+pub struct Replica {
+    reader: Reader,
+    pub config: ShardConfig,
+    pub log: Vec<Entry>,
+}
+
+impl std::ops::Deref for Replica {
+    type Target = Reader;
+
+    fn deref(&self) -> &Reader {
+        &self.reader
+    }
+}
+
+impl Replica {
+    pub fn new(generations: &[&str]) -> Self {
+        Self::from_config(create_config(generations))
+    }
+
+    pub fn from_config(config: ShardConfig) -> Self {
+        let reader = Reader {
+            shard: Arc::new(Shard::new(config.clone())),
+            target: create_target(TENANT, 0),
+        };
+        Self {
+            reader,
+            config,
+            log: Vec::new(),
+        }
+    }
+
+    pub fn select_tenant(&mut self, tenant: &str) -> &mut Self {
+        self.select_route(tenant, 0)
+    }
+
+    pub fn select_route(&mut self, tenant: &str, layout_version: u64) -> &mut Self {
+        self.reader.target = create_target(tenant, layout_version);
+        self
+    }
+
+    pub fn apply_command(&mut self, command: Bytes) -> Result<WriteResponse> {
+        let entries = [(self.shard.get_applied_index() + 1, Some(command))];
+        let result = self.shard.apply(&entries).remove(0);
+        self.log.extend(entries);
+        match ShardCommandResult::decode(result).unwrap().kind.unwrap() {
+            shard_command_result::Kind::Applied(response) => Ok(response),
+            shard_command_result::Kind::Refused(error) => Err(error),
+        }
+    }
+
+    pub fn try_write_with_id(
+        &mut self,
+        operation: Write,
+        write_id: Option<WriteId>,
+    ) -> Result<WriteResponse> {
+        let request = WriteRequest {
+            target: self.target.clone(),
+            write_id,
+            operation: Some(operation),
+        };
+        self.apply_command(encode_command(shard_command::Kind::Write(request)))
+    }
+
+    /// Returns the affected count of a write that must apply.
+    #[track_caller]
+    pub fn write(&mut self, operation: Write) -> u64 {
+        self.try_write_with_id(operation, None)
+            .unwrap()
+            .affected_count
+    }
+
+    /// Asserts that a write is refused with `code` and changes no row.
+    #[track_caller]
+    pub fn assert_refused(&mut self, operation: Write, code: ErrorCode) -> Error {
+        let digest = self.get_digest();
+        let error = self.try_write_with_id(operation, None).unwrap_err();
+        assert_eq!((error.code(), self.get_digest()), (code, digest), "{error}");
+        error
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        self.shard.get_digests().last().unwrap().1
+    }
+
+    pub fn finish_maintenance(&self) {
+        while self.shard.run_index_maintenance() {}
+    }
+
+    pub fn try_save(&self, repository: &Repository) -> raftvec_snapshot::Result<Snapshot> {
+        publish_capture(
+            self.shard.capture_snapshot(),
+            self.shard.get_applied_index(),
+            repository,
+        )
+    }
+
+    /// Returns a new replica that is restored from `manifest`.
+    pub fn try_restore(
+        &self,
+        repository: &Repository,
+        manifest: &Manifest,
+    ) -> raftvec_snapshot::Result<Self> {
+        let restored = Self::from_config(self.config.clone());
+        restored.shard.restore(repository, manifest)?;
+        Ok(restored)
+    }
+
+    /// Returns a new replica that is restored from a snapshot of this one.
+    pub fn save_and_restore(&self) -> Self {
+        let repository = create_repository();
+        self.try_restore(&repository, self.try_save(&repository).unwrap().manifest())
+            .unwrap()
+    }
+
+    /// Applies the entries of `log` that follow the applied index.
+    pub fn replay_log(&self, log: &[Entry]) {
+        let start = log.partition_point(|(index, _)| *index <= self.shard.get_applied_index());
+        self.shard.apply(&log[start..]);
+    }
+
+    /// Returns the files of a new snapshot that the log determines.
+    pub fn compute_state_files(&self) -> Vec<FileRef> {
+        list_files(&self.try_save(&create_repository()).unwrap(), false)
+    }
+}
