@@ -23,6 +23,7 @@ mod connector;
 mod fan_out;
 mod grpc;
 mod hedging;
+mod latency_estimate;
 mod merge;
 mod outcome;
 mod preconditions;

@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use raftvec_api::Node;
 use tokio::time::Instant;
 
+use crate::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
 use crate::timestamp::Timestamp;
 
-/// Forwarding costs CPU on two nodes, so the local node is preferred until it has this many more
-/// requests in flight than a remote one.
-const REMOTE_LOAD_PENALTY: u32 = 16;
+/// Forwarding costs CPU on two nodes, so the local node is preferred until its load exceeds that of
+/// a remote one by this much.
+const REMOTE_LOAD_PENALTY: u64 = 16 * MIN_REQUEST_COST;
 const RESPONSIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the memory of one class of reads. It covers the 100 ms of delay at which a node begins
 /// to refuse them itself.
@@ -76,15 +77,6 @@ impl NodeState {
         self.get_in_flight_count(class) > MAX_IN_FLIGHT_COUNT
     }
 
-    pub fn get_load(&self, class: RequestClass) -> u32 {
-        let penalty = if self.is_local {
-            0
-        } else {
-            REMOTE_LOAD_PENALTY
-        };
-        self.get_in_flight_count(class) + penalty
-    }
-
     pub fn set_responsive(&self, is_responsive: bool) {
         self.last_response_time
             .set(is_responsive.then(Instant::now));
@@ -118,6 +110,8 @@ impl Drop for InFlightRequest {
 /// recover independently.
 pub(crate) struct Replica {
     pub host: Arc<NodeState>,
+    /// Of the lookups with a token, which depend on no other node.
+    pub latency: LatencyEstimate,
     /// Unset by a success.
     avoidance_end_time: Timestamp,
     avoidance_duration: Mutex<Duration>,
@@ -128,6 +122,7 @@ impl Replica {
     pub fn new(host: Arc<NodeState>) -> Self {
         Self {
             host,
+            latency: LatencyEstimate::default(),
             avoidance_end_time: Timestamp::new(),
             avoidance_duration: Mutex::default(),
             last_overload_time: Timestamp::new(),
@@ -136,6 +131,13 @@ impl Replica {
 
     pub fn get_node_id(&self) -> u64 {
         self.host.node.id
+    }
+
+    /// Returns the cost of the requests of `class` in flight, and of one more.
+    pub fn estimate_load(&self, class: RequestClass) -> u64 {
+        let request_count = u64::from(self.host.get_in_flight_count(class)) + 1;
+        request_count * self.latency.compute_request_cost()
+            + u64::from(!self.host.is_local) * REMOTE_LOAD_PENALTY
     }
 
     /// An avoided replica is tried last, but it is never excluded.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::batching::Dispatch;
 use crate::hedging::HedgePolicy;
-use crate::replica::{InFlightRequest, Replica};
+use crate::replica::{InFlightRequest, Replica, RequestClass};
 use crate::routing::{Route, ShardState};
 use crate::selection::Destination;
 
@@ -222,6 +222,11 @@ impl<'a> ShardCall<'a> {
         replica.host.set_responsive(true);
         if self.destination.is_write() {
             *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
+        }
+        if self.destination.class == RequestClass::SessionLookup {
+            replica
+                .latency
+                .record_latency(latency.min(self.hedge_delay));
         }
         // If the winner was slow too, as during an election, the race says nothing about the others.
         if latency < self.hedge_delay {

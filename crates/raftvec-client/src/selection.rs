@@ -45,7 +45,7 @@ impl ShardState {
             })
         } else {
             candidates.min_by_key(|replica| {
-                let load = replica.host.get_load(destination.class);
+                let load = replica.estimate_load(destination.class);
                 (replica.is_avoided(), load, rand::random::<u32>())
             })
         };

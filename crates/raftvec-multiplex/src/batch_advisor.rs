@@ -5,10 +5,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::MAX_BATCH_DELAY;
-
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
 /// A message and its reply take 0.1 to 0.4 ms of CPU, depending on the network.
-const MAX_MESSAGE_RATE_PER_CORE: f64 = 500.0;
+const MAX_MESSAGE_RATE_PER_CORE: f64 = 200.0;
 /// The delay falls while the rate is below this fraction of the limit.
 const LOW_RATE_FRACTION: f64 = 0.7;
 const WINDOW: Duration = Duration::from_millis(100);

@@ -13,8 +13,6 @@ mod pending_calls;
 mod received_calls;
 mod server;
 
-use std::time::Duration;
-
 use futures::stream::BoxStream;
 use raftvec_api::ReplyBatch;
 use tonic::Status;
@@ -29,8 +27,6 @@ pub const MAX_CALL_BYTES: usize = 32 << 10;
 pub const MAX_CALL_BATCH_BYTES: usize = 128 << 10;
 /// This many calls, or replies, need not wait for further ones.
 pub const FULL_BATCH_CALL_COUNT: usize = 24;
-/// The longest time that a call or a reply waits for others.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(5);
 /// A batch takes no further element once it has this size.
 const FULL_BATCH_BYTES: usize = 64 << 10;
 /// Upper bound on the id, tags and lengths around one element of a batch.

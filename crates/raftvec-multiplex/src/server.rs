@@ -17,11 +17,13 @@ use tonic::Status;
 
 use crate::call_pool::{FIXED_WORK_BYTES, get_work_bytes};
 use crate::received_calls::{Progress, ReceivedCalls};
-use crate::{CallPool, MAX_BATCH_DELAY, ReplyStream};
+use crate::{CallPool, ReplyStream};
 
 /// After receiving this much, a stream lets all other tasks run. A flood of calls therefore does
 /// not starve the tasks that answer them.
 const YIELD_INTERVAL_BYTES: usize = 192 << 10;
+/// The longest time that a reply waits for others.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(5);
 
 /// Runs `handle_call` with the request and the arrival time of each call in `batches`,
 /// concurrently, and returns the replies. Calls are received only while the result is polled.
@@ -110,7 +112,7 @@ impl CallServer {
         self.calls.register_batch(&batch);
         if !batch.calls.is_empty() {
             let max_reply_delay = Duration::from_micros(batch.max_reply_delay_us.into());
-            self.reply_delay.duration = max_reply_delay.min(MAX_BATCH_DELAY);
+            self.reply_delay.duration = max_reply_delay.min(MAX_REPLY_DELAY);
             self.pool.submit_calls(&self.calls, batch.calls);
         }
         Ok(())

@@ -126,8 +126,8 @@ async fn reply_waits_for_a_slow_call_no_longer_than_its_request_waited() {
 #[tokio::test(start_paused = true)]
 async fn server_advises_a_delay_only_while_it_receives_many_messages() {
     let (client, _) = connect();
-    for (interval_ms, expected_ms) in [(4, 0), (1, 5), (4, 0)] {
-        for _ in 0..1_000 {
+    for (interval_ms, expected_ms) in [(10, 0), (1, 10), (10, 0)] {
+        for _ in 0..2_000 {
             client.call("next".into()).await.unwrap();
             sleep(interval_ms * MILLISECOND).await;
         }

@@ -108,3 +108,16 @@ async fn reads_wait_for_each_other_only_if_they_overlap_on_a_busy_and_distant_no
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_replica_gets_few_reads_until_it_is_fast_again() {
+    let cluster = create_cluster(4, 0);
+    let client = Client::with_connector(["seed"], cluster.clone());
+    for (slow_node_ids, expected_percent) in [(vec![1], 0..15), (vec![], 20..50)] {
+        *cluster.slow_node_ids.lock() = slow_node_ids;
+        cluster.reads.lock().clear();
+        let read_count = send_reads(&client, Duration::from_millis(1)).await.len();
+        let percent = cluster.count_reads(1) * 100 / read_count;
+        assert!(expected_percent.contains(&percent), "{percent}");
+    }
+}

@@ -35,6 +35,8 @@ pub struct MockCluster {
     pub election_end_time: Mutex<Instant>,
     /// The latency of every response.
     pub response_delay: Duration,
+    /// Nodes whose responses take twice as long.
+    pub slow_node_ids: Mutex<Vec<u64>>,
     pub batch_delay: Duration,
     pub writes: Mutex<Vec<Call<WriteRequest>>>,
     pub reads: Mutex<Vec<Call<ReadRequest>>>,
@@ -76,6 +78,7 @@ impl MockCluster {
             silent_node_ids: Mutex::default(),
             read_index_delay: Duration::ZERO,
             election_end_time: Instant::now().into(),
+            slow_node_ids: Mutex::default(),
             batch_delay: Duration::ZERO,
             response_delay: Duration::from_millis(1),
             writes: Mutex::default(),
@@ -156,7 +159,8 @@ impl MockCluster {
         if self.silent_node_ids.lock().contains(&node.id) {
             std::future::pending::<()>().await;
         }
-        tokio::time::sleep(self.response_delay).await;
+        let is_slow = self.slow_node_ids.lock().contains(&node.id);
+        tokio::time::sleep(self.response_delay * (1 + u32::from(is_slow))).await;
     }
 }
 
