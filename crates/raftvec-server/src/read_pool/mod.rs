@@ -243,9 +243,7 @@ impl ReadPool {
     fn evaluate_reads(&self, reads: &[QueuedRead]) -> Vec<Result<ReadResponse>> {
         let start_time = Instant::now();
         let shard = &reads[0].read.shard.machine.shard;
-        let results = shard.read_batch(&Vec::from_iter(
-            reads.iter().map(|queued| &*queued.read.request),
-        ));
+        let results = Vec::from_iter(reads.iter().map(|queued| shard.read(&queued.read.request)));
         let cost = start_time.elapsed();
         // A refused query says nothing about the cost of its class.
         let answered_reads = reads

@@ -89,11 +89,6 @@ impl Shard {
         })
     }
 
-    /// Like [`read`](Self::read) for each of `requests`, in order.
-    pub fn read_batch(&self, requests: &[&ReadRequest]) -> Vec<Result<ReadResponse>> {
-        requests.iter().map(|request| self.read(request)).collect()
-    }
-
     /// Returns whether the time of a read may grow with its tenant's size to many milliseconds.
     pub fn may_scan(&self, request: &ReadRequest) -> bool {
         let tenant = request.target.as_ref().map_or("", |target| &target.tenant);
