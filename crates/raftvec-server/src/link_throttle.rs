@@ -1,5 +1,7 @@
 //! Delays writes while a shard has many unlinked vectors, which every query has to scan.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use raftvec_api::{Error, Result};
@@ -18,6 +20,11 @@ const IDLE_RESET_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_REPLICA_DELAY_PER_VECTOR: Duration = Duration::from_micros(200);
 /// Tenants wait in separate queues, by hash, so that a bulk import does not delay the others.
 const TENANT_QUEUE_COUNT: usize = 256;
+/// A write of up to this many vectors need not wait until a large one has been admitted.
+const MAX_EXEMPT_VECTOR_COUNT: u64 = 32;
+/// Exempt writes are paid for by admitted ones, so they too stop when linking does.
+const CREDIT_PER_EXEMPT_VECTOR: u64 = 8;
+const MAX_CREDIT: u64 = 256 * CREDIT_PER_EXEMPT_VECTOR;
 
 /// The vectors that a write adds.
 #[derive(Clone, Copy, Default)]
@@ -35,12 +42,15 @@ pub struct LinkThrottle {
     /// When the last write that waits for the slowest replica is admitted at the latest.
     replica_deadline: parking_lot::Mutex<Instant>,
     tenant_queues: Vec<WaitQueue>,
+    /// Grows by one for each vector that is admitted without an exemption.
+    credit: AtomicU64,
 }
 
 impl Default for LinkThrottle {
     fn default() -> Self {
         Self {
             threshold: Mutex::default(),
+            credit: 0.into(),
             replica_deadline: Instant::now().into(),
             tenant_queues: Vec::from_iter(
                 (0..TENANT_QUEUE_COUNT).map(|_| WaitQueue::new(MAX_DELAY)),
@@ -67,6 +77,9 @@ impl LinkThrottle {
         let Some(limit) = UNLINKED_VALUE_LIMIT.checked_div(load.max_dimension) else {
             return Ok(());
         };
+        if self.try_exempt_write(load) {
+            return Ok(());
+        }
         if get_unlinked_count() + load.vector_count > limit / 2 {
             self.wait_for_linking(load, limit, get_unlinked_count)
                 .await?;
@@ -75,7 +88,20 @@ impl LinkThrottle {
         if is_replica_behind() {
             self.wait_for_replicas(load, is_replica_behind).await;
         }
+        self.credit.update(Relaxed, Relaxed, |credit| {
+            MAX_CREDIT.min(credit + load.vector_count)
+        });
         Ok(())
+    }
+
+    fn try_exempt_write(&self, load: VectorLoad) -> bool {
+        let spend_credit =
+            |credit: u64| credit.checked_sub(load.vector_count * CREDIT_PER_EXEMPT_VECTOR);
+        load.vector_count <= MAX_EXEMPT_VECTOR_COUNT
+            && self
+                .credit
+                .try_update(Relaxed, Relaxed, spend_credit)
+                .is_ok()
     }
 
     /// A slow follower or save delays writes but never causes a refusal, because commits need neither.
@@ -222,6 +248,28 @@ mod tests {
                 "in simulated time"
             );
         });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_writes_skip_the_wait_until_their_credit_is_spent() {
+        let throttle = LinkThrottle::default();
+        throttle.admit_write(LOAD, || LIMIT, || 0).await.unwrap();
+        let (load, start) = (
+            VectorLoad {
+                vector_count: 1,
+                ..LOAD
+            },
+            Instant::now(),
+        );
+        let admit_small_write = || throttle.admit_write(load, || LIMIT + 1, || LIMIT + 1);
+        for _ in 0..LOAD.vector_count / CREDIT_PER_EXEMPT_VECTOR {
+            admit_small_write().await.unwrap();
+        }
+        assert_eq!(start.elapsed(), Duration::ZERO, "in simulated time");
+        assert_eq!(
+            admit_small_write().await.unwrap_err().code(),
+            ErrorCode::Overloaded
+        );
     }
 
     #[tokio::test(start_paused = true)]
