@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use crate::calibration::{Calibrations, SearchEffort};
 use crate::collector::{Collector, Scan};
-use crate::graph::{BeamSearch, Graph};
+use crate::graph::{BeamSearch, Graph, PossibleMatches};
 use crate::kernels::{prefetch_line, prefetch_slice};
 use crate::query::EncodedQuery;
 use crate::shared_state::Counters;
@@ -114,7 +114,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         {
             return self.search_two_hops(scan, unlinked, estimate.rows_per_candidate);
         }
-        let [accepted, untested] = self.search_graph()?;
+        let PossibleMatches { accepted, untested } = self.search_graph()?;
         let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
         collector.scan_list(Scan { accepts, ..scan }, &accepted);
         collector.scan_list(scan, &untested);
@@ -174,7 +174,7 @@ impl<R: RowSource> TableSearch<'_, R> {
     /// If the `k` matches are spread over the nearest `rank` nodes, finding them takes the effort
     /// of a search for `rank` nodes. The rank is measured on the beam, not on a sample of the
     /// table, because a filter or a deletion may be correlated with the query.
-    fn search_graph(&mut self) -> Option<[Vec<u32>; 2]> {
+    fn search_graph(&mut self) -> Option<PossibleMatches> {
         let rows_per_match = self
             .filter
             .candidate_scan
@@ -197,13 +197,15 @@ impl<R: RowSource> TableSearch<'_, R> {
             let width = search.get_width();
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
             rank = match measure_rank(indexes, self.k) {
-                Ok(actual_rank) if actual_rank <= rank + rank / RANK_TOLERANCE_DIVISOR => {
-                    let [accepted, mut untested] = search.list_possible_matches();
-                    self.filter.remove_excluded_slots(&mut untested);
-                    return Some([accepted, untested]);
+                MatchRank::Measured(actual_rank)
+                    if actual_rank <= rank + rank / RANK_TOLERANCE_DIVISOR =>
+                {
+                    let mut matches = search.list_possible_matches();
+                    self.filter.remove_excluded_slots(&mut matches.untested);
+                    return Some(matches);
                 }
-                Ok(actual_rank) => actual_rank,
-                Err(match_count) => {
+                MatchRank::Measured(actual_rank) => actual_rank,
+                MatchRank::TooFewMatches { match_count } => {
                     let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
                     self.find_effort(expected_rank)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
@@ -213,18 +215,23 @@ impl<R: RowSource> TableSearch<'_, R> {
     }
 }
 
+enum MatchRank {
+    Measured(usize),
+    TooFewMatches { match_count: usize },
+}
+
 /// Returns the number of nearest nodes of which the first `k` of `match_indexes` could be a uniform
-/// sample. If there are fewer than `k`, the error is their number.
-fn measure_rank(match_indexes: impl Iterator<Item = usize>, k: usize) -> Result<usize, usize> {
+/// sample.
+fn measure_rank(match_indexes: impl Iterator<Item = usize>, k: usize) -> MatchRank {
     let (mut count, mut index_sum, mut last_index) = (0, 0, 0);
     for index in match_indexes.take(k) {
         (count, index_sum, last_index) = (count + 1, index_sum + index, index);
     }
     if count < k {
-        return Err(count);
+        return MatchRank::TooFewMatches { match_count: count };
     }
     // Recall falls with the index, so matches that are all far need more than `last_index`.
-    Ok(1 + last_index.max(2 * index_sum / k))
+    MatchRank::Measured(1 + last_index.max(2 * index_sum / k))
 }
 
 /// Returns the `k` nearest distinct `candidates` by their original vectors.

@@ -57,6 +57,12 @@ pub(crate) struct BeamSearch<'a> {
     reflected_slot: Option<u32>,
 }
 
+/// The slots of a beam that [`BeamSearch::iter_match_indexes`] has not rejected.
+pub(crate) struct PossibleMatches {
+    pub accepted: Vec<u32>,
+    pub untested: Vec<u32>,
+}
+
 impl<'a> BeamSearch<'a> {
     /// The search neither returns `excluded_slots` nor follows their edges.
     pub fn new(graph: &'a Graph, query: &'a EncodedQuery, excluded_slots: &[u32]) -> Self {
@@ -262,10 +268,8 @@ impl<'a> BeamSearch<'a> {
         })
     }
 
-    /// Returns the slots of the beam that `iter_match_indexes` has accepted, and those that it has
-    /// not evaluated.
-    pub fn list_possible_matches(&self) -> [Vec<u32>; 2] {
-        [Status::Accepted, Status::Expanded].map(|status| {
+    pub fn list_possible_matches(&self) -> PossibleMatches {
+        let list_slots = |status| {
             let mut slots = Vec::with_capacity(self.get_width());
             let entries = self.frontier.beam.iter().copied();
             slots.extend(
@@ -274,7 +278,11 @@ impl<'a> BeamSearch<'a> {
                     .map(Entry::get_slot),
             );
             slots
-        })
+        };
+        PossibleMatches {
+            accepted: list_slots(Status::Accepted),
+            untested: list_slots(Status::Expanded),
+        }
     }
 
     /// Returns the expanded nodes, which are the beam and the path that led to it.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use arc_swap::Guard;
 
 pub(crate) use adjacency::{Adjacency, Edge, MAX_DEGREE, iter_set_bits};
-pub(crate) use beam::{BeamSearch, get_min_beam_width};
+pub(crate) use beam::{BeamSearch, PossibleMatches, get_min_beam_width};
 pub(crate) use entry_points::EntryPoints;
 pub(crate) use frontier::Candidate;
 pub(crate) use slot_set::SlotSet;

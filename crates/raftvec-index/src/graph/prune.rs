@@ -16,10 +16,10 @@ const PRUNED_DEGREE: usize = 26;
 const OCCLUSION_LIMITS: [f32; 2] = [1.0, 1.2];
 
 /// A bit for each candidate. Any further candidates are ignored.
-type CandidateSet = u128;
-/// A [`CandidateSet`] without the first candidate, as one mask per panel. That candidate is never
+type CandidateMask = u128;
+/// A [`CandidateMask`] without the first candidate, as one mask per panel. That candidate is never
 /// occluded, so a full list and one more edge fit in two panels.
-type PanelMasks = [u16; CandidateSet::BITS as usize / LANE_COUNT];
+type PanelMasks = [u16; CandidateMask::BITS as usize / LANE_COUNT];
 
 /// Which candidates occlude which. Selection from bit sets has no unpredictable branch.
 #[derive(Default)]
@@ -40,9 +40,9 @@ impl Occlusions {
         let slots = Vec::from_iter(candidates.iter().map(|(edge, _)| edge.get_target()));
         self.codes.load_slots(source, &slots);
         self.distances
-            .resize(CandidateSet::BITS as usize, Lanes::default());
+            .resize(CandidateMask::BITS as usize, Lanes::default());
         for masks in &mut self.masks {
-            masks.resize(CandidateSet::BITS as usize, PanelMasks::default());
+            masks.resize(CandidateMask::BITS as usize, PanelMasks::default());
         }
         for (panel_index, start) in (1..slots.len()).step_by(LANE_COUNT).enumerate() {
             let lanes = start..slots.len().min(start + LANE_COUNT);
@@ -63,14 +63,14 @@ impl Occlusions {
     }
 
     /// Adds unoccluded candidates to `selected`, nearest first, until it has `PRUNED_DEGREE`.
-    fn select_candidates(&self, mut selected: CandidateSet) -> CandidateSet {
-        let all = !CandidateSet::MAX.unbounded_shl(self.codes.get_row_count() as u32);
+    fn select_candidates(&self, mut selected: CandidateMask) -> CandidateMask {
+        let all = !CandidateMask::MAX.unbounded_shl(self.codes.get_row_count() as u32);
         let mut selected_count = selected.count_ones() as usize;
         for masks in &self.masks {
             let mut remaining = all;
             while remaining != 0 && selected_count < PRUNED_DEGREE {
                 let occluded = masks[remaining.trailing_zeros() as usize].map(u16::to_le);
-                let occluded = CandidateSet::from_le(bytemuck::must_cast(occluded)) << 1;
+                let occluded = CandidateMask::from_le(bytemuck::must_cast(occluded)) << 1;
                 let nearest = remaining & remaining.wrapping_neg();
                 selected_count += usize::from(selected & nearest == 0);
                 remaining &= !nearest & (selected | !occluded);
@@ -85,9 +85,9 @@ impl Graph<'_> {
     /// Returns all anchors and the least occluded other edges, at most `PRUNED_DEGREE` in total.
     /// `candidates` come with their squared distances from the owner, in ascending order.
     pub(super) fn select_edges(&self, candidates: &[(Edge, f32)]) -> Vec<Edge> {
-        let candidates = &candidates[..candidates.len().min(CandidateSet::BITS as usize)];
+        let candidates = &candidates[..candidates.len().min(CandidateMask::BITS as usize)];
         let anchors = candidates.iter().rfold(0, |set, (edge, _)| {
-            set << 1 | CandidateSet::from(edge.is_anchor())
+            set << 1 | CandidateMask::from(edge.is_anchor())
         });
         let mut selected = OCCLUSIONS.with_borrow_mut(|occlusions| {
             occlusions.compare_candidates(self.slots, candidates);
