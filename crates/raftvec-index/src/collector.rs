@@ -73,13 +73,6 @@ impl Collector {
         self.threshold
     }
 
-    /// Returns the upper bounds of the nearest `k` rows in ascending order.
-    pub fn list_upper_bounds(&self) -> Vec<f32> {
-        let mut bounds = Vec::from_iter(self.upper_bounds.iter().map(|bound| bound.0));
-        bounds.sort_unstable_by(f32::total_cmp);
-        bounds
-    }
-
     #[inline(always)]
     fn offer_slots(&mut self, scan: Scan, slots: &[u32], estimates: &Estimates) {
         let Estimates {

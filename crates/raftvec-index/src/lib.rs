@@ -8,7 +8,6 @@
 mod block_bitmap;
 mod bulk;
 mod calibration;
-mod candidate_set;
 mod chunk_pool;
 mod collector;
 mod column;
@@ -26,7 +25,6 @@ mod planner;
 mod products;
 mod quantizer;
 mod query;
-mod rank_divisor;
 mod record;
 mod record_batch;
 mod reuse_log;

@@ -1,7 +1,5 @@
 //! Execution of a query on one table.
 
-mod two_hop;
-
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -22,6 +20,9 @@ const RANK_TOLERANCE_DIVISOR: usize = 4;
 const MAX_COST_IN_SCANS: usize = 2;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
+/// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
+/// a search for this many times `k` nodes.
+const MIN_SCAN_TO_TRIAL_RATIO: usize = 16;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -109,11 +110,6 @@ impl<R: RowSource> TableSearch<'_, R> {
 
     /// Returns `None` as soon as a scan is estimated to be cheaper.
     fn collect_from_graph(&mut self, scan: Scan, unlinked: &[u32]) -> Option<Collector> {
-        if let Some(estimate) = self.filter.candidate_scan
-            && two_hop::is_cheaper_than_beam(self.k, estimate.rows_per_candidate)
-        {
-            return self.search_two_hops(scan, unlinked, estimate.rows_per_candidate);
-        }
         let PossibleMatches { accepted, untested } = self.search_graph()?;
         let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
         collector.scan_list(Scan { accepts, ..scan }, &accepted);
@@ -180,7 +176,8 @@ impl<R: RowSource> TableSearch<'_, R> {
             .candidate_scan
             .map_or(0, |scan| scan.rows_per_candidate);
         if rows_per_match > 1 {
-            self.find_effort(self.k * rows_per_match)?;
+            // The matches may be near the query, so a first beam is tried if it costs little.
+            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
         }
         let mut search = BeamSearch::new(self.graph, self.query, &[]);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;

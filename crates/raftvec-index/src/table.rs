@@ -17,7 +17,6 @@ use crate::graph::{Adjacency, EntryPoints, Graph, SlotSet};
 use crate::maintenance::count_overdue_slots;
 use crate::pin::Pin;
 use crate::quantizer::Quantizer;
-use crate::rank_divisor::RankDivisor;
 use crate::record::Record;
 use crate::reuse_log::ReuseLog;
 use crate::shared_state::SharedState;
@@ -42,7 +41,6 @@ pub(crate) struct Table {
     pub unlinked: UnlinkedSet,
     pub reuse_log: RwLock<ReuseLog>,
     pub workload: Workload,
-    pub rank_divisor: RankDivisor,
 }
 
 #[derive(Default)]
@@ -123,7 +121,6 @@ impl Table {
             unlinked: UnlinkedSet::new(),
             reuse_log: RwLock::default(),
             workload: Workload::default(),
-            rank_divisor: RankDivisor::default(),
         }
     }
 

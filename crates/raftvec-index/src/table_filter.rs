@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use crate::candidate_set::CandidateSet;
 use crate::collector::{Collector, Scan};
 use crate::shortlist::Shortlist;
 use crate::slots::Slots;
@@ -15,8 +14,6 @@ const SELECTION_COST: f32 = 0.01;
 const CANDIDATE_COST: f32 = 1.25;
 /// Enough slots to amortize the start of a scan's prefetching.
 const MIN_LIST_LENGTH: usize = 1024;
-
-type SlotConsumer<'a> = &'a mut dyn FnMut(&[u32]);
 
 /// An estimate for [`TableFilter::scan_candidates`].
 #[derive(Clone, Copy)]
@@ -32,7 +29,7 @@ pub(crate) struct TableFilter<'a, R> {
     filter: Option<RowFilter<'a>>,
     slot_filter: Option<Box<dyn SlotFilter + 'a>>,
     /// The number of slots that `slot_filter` covers.
-    pub slot_count: u32,
+    slot_count: u32,
     /// A slot that is reused after `slot_filter` was created normally gets a row that `rows` lacks.
     /// Only a migration can give it a live row, which `slot_filter` would mistake for the old one.
     is_migrating: bool,
@@ -85,23 +82,10 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         }
     }
 
-    /// Returns the slots that may be accepted, if the filter has payload indexes.
-    pub fn create_candidate_set(&self) -> Option<CandidateSet> {
-        let filter = self.slot_filter.as_ref()?;
-        let block_count = self.slot_count.div_ceil(SLOTS_PER_BLOCK) as usize;
-        let mut candidates = CandidateSet::new(block_count, |block_index, bitmap| {
-            filter.select_indexed_slots(block_index, bitmap);
-        });
-        candidates.insert_slots(&filter.list_unindexed_slots());
-        Some(candidates)
-    }
-
     /// Scans the slots that may be accepted, unless a scan of all slots is cheaper.
     pub fn scan_candidates(&self, k: usize, scan: Scan) -> Option<Collector> {
         let filter = self.candidate_scan.and(self.slot_filter.as_ref())?;
-        let (mut collector, _) = self.scan_likely_matches(k, scan, |consume| {
-            self.visit_indexed_slots(&**filter, consume);
-        });
+        let mut collector = self.scan_likely_matches(k, scan, &**filter);
         // These have slow tests, which only those nearer than the results so far need.
         let mut unindexed_slots = filter.list_unindexed_slots();
         unindexed_slots.retain(|&slot| scan.source.get_state(slot).is_searchable());
@@ -110,7 +94,7 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
     }
 
     /// Passes the searchable slots that the indexes select to `consume`, in lists that fit the cache.
-    fn visit_indexed_slots(&self, filter: &dyn SlotFilter, consume: SlotConsumer) {
+    fn visit_indexed_slots(&self, filter: &dyn SlotFilter, mut consume: impl FnMut(&[u32])) {
         let (mut bitmap, mut slots) = (BlockBitmap::EMPTY, Vec::with_capacity(2 * MIN_LIST_LENGTH));
         for (block_index, first_slot) in (0..self.slot_count)
             .step_by(SLOTS_PER_BLOCK as usize)
@@ -130,16 +114,10 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         consume(&slots);
     }
 
-    /// Scans the slots that `visit_slots` passes on, most of which are expected to be accepted. Also
-    /// returns the nearest of them.
-    pub fn scan_likely_matches(
-        &self,
-        k: usize,
-        scan: Scan,
-        visit_slots: impl Fn(SlotConsumer),
-    ) -> (Collector, Vec<u32>) {
+    /// Scans the slots that the indexes select, most of which are expected to be accepted.
+    fn scan_likely_matches(&self, k: usize, scan: Scan, filter: &dyn SlotFilter) -> Collector {
         let (source, mut shortlist) = (scan.source, Shortlist::new(k));
-        visit_slots(&mut |slots| {
+        self.visit_indexed_slots(filter, |slots| {
             source.estimate_near_distances(
                 scan.query,
                 slots,
@@ -157,9 +135,9 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         collector.scan_list(scan, &nearest_slots);
         if collector.get_threshold() > cutoff {
             collector = Collector::new(k);
-            visit_slots(&mut |slots| collector.scan_list(scan, slots));
+            self.visit_indexed_slots(filter, |slots| collector.scan_list(scan, slots));
         }
-        (collector, nearest_slots)
+        collector
     }
 
     /// Prefetches what testing `slots` reads from the payload indexes.

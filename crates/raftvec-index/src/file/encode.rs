@@ -241,7 +241,6 @@ impl<'a> TableEncoder<'a> {
             change_count: state.change_count,
             checked_change_count: state.checked_change_count,
             calibrations: (*state.calibrations).clone(),
-            rank_divisor: self.table.rank_divisor.get_value(),
         }
     }
 }

@@ -18,7 +18,6 @@ use crate::RowSource;
 use crate::column::{MAX_SLOT_COUNT, get_chunk_start};
 use crate::context::Context;
 use crate::graph::EntryPoints;
-use crate::rank_divisor::RankDivisor;
 use crate::slots::SlotState;
 use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
@@ -69,7 +68,6 @@ impl<'a> LoadedTables<'a> {
             header.validate(context.config.dimension)?;
             let table = Table {
                 id: header.table_id,
-                rank_divisor: RankDivisor::new(header.rank_divisor),
                 ..Table::new(context.clone(), header.center.clone())
             };
             table.slots.reserve(get_chunk_start(header.slot_count));

@@ -132,5 +132,4 @@ struct TableHeader {
     change_count: u64,
     checked_change_count: u64,
     calibrations: Calibrations,
-    rank_divisor: f32,
 }

@@ -1,6 +1,5 @@
 //! Best-first graph search that can be resumed with a wider beam.
 
-mod candidates;
 mod linking;
 mod margin;
 mod starts;

@@ -55,11 +55,6 @@ impl SlotFilter for SlotMatches {
     }
 }
 
-fn get_rank_divisor(fixture: &Fixture) -> f32 {
-    let tables = fixture.index.get_tenant(TENANT).unwrap().get_tables();
-    tables.current.rank_divisor.get_value()
-}
-
 fn check_selectivities(fixture: &Fixture, queries: &[Vec<f32>]) {
     for (k, modulus) in [(10, 4), (40, 7), (10, 20), (100, 8), (40, 1_000)] {
         let filter = IndexedFilter(|row: u64| row.is_multiple_of(modulus));
@@ -72,13 +67,10 @@ fn recall_holds_for_each_metric_with_dead_and_unlinked_rows() {
     for metric in METRICS {
         let mut generator = Generator::new(48, 1);
         let mut fixture = Fixture::build(metric, generator.sample_clustered(ROW_COUNT));
-        let initial_divisor = get_rank_divisor(&fixture);
         check_selectivities(&fixture, &generator.sample_clustered(200));
-        assert_ne!(get_rank_divisor(&fixture), initial_divisor);
         fixture.remove_random_rows(ROW_COUNT / 5, &mut generator.rng);
         fixture.append_vectors(generator.sample_clustered(ROW_COUNT / 10));
         let loaded = fixture.reload();
-        assert_eq!(get_rank_divisor(&loaded), get_rank_divisor(&fixture));
         check_selectivities(&loaded, &generator.sample_clustered(200));
     }
 }
