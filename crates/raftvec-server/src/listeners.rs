@@ -2,7 +2,7 @@
 
 use std::future::{Ready, ready};
 use std::io;
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use futures::{Stream, TryStreamExt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Server, ServerTlsConfig};
@@ -29,6 +29,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// After a pause, a node finds all the requests that its callers have since cancelled. The
 /// library's default of 20 would close the connection, and fail the other requests on it.
 const MAX_CANCELLED_STREAM_COUNT: usize = 16_384;
+/// When a cluster starts, all its nodes connect to the catalog's nodes at once.
+const LISTEN_BACKLOG: u32 = 4_096;
 
 pub struct Listeners {
     pub http: TcpListener,
@@ -59,9 +61,17 @@ async fn bind_listener(
         .next()
         .with_context(describe_failure)?;
     credentials.check_listen_address(flag, socket_address)?;
-    TcpListener::bind(socket_address)
-        .await
-        .with_context(describe_failure)
+    listen_on_address(socket_address).with_context(describe_failure)
+}
+
+fn listen_on_address(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 fn raise_descriptor_limit() {
