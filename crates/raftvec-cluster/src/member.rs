@@ -147,6 +147,7 @@ pub(crate) struct Member<S> {
     pub node_id: NodeId,
     pub host: ReplicaHost,
     pub view: ArcSwap<LocalView<S>>,
+    pub measure_memory_capacity: Arc<dyn Fn() -> u64 + Send + Sync>,
     pub leader_state: Arc<LeaderState>,
 }
 

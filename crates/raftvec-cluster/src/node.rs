@@ -18,7 +18,7 @@ use crate::leader::run_executor;
 use crate::member::Member;
 use crate::membership::{NodeFile, StoredNode};
 use crate::reconciler::Reconciler;
-use crate::status::{describe_replica, describe_shard};
+use crate::status::describe_shard;
 use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica};
 
 /// One node of a cluster. Clones refer to the same node.
@@ -172,7 +172,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         status.catalog_replica = view
             .catalog_replica
             .as_ref()
-            .map(|catalog| describe_replica(&catalog.replica, Default::default()));
+            .map(|catalog| member.describe_catalog_replica(&catalog.replica));
         status
     }
 
@@ -266,6 +266,7 @@ impl<S: ShardMachine> SharedState<S> {
             view: ArcSwap::from_pointee(
                 reconciler.open_replicas(&node.state, Freshness::Unchecked),
             ),
+            measure_memory_capacity: resources.measure_memory_capacity,
             leader_state: Arc::default(),
         };
         (member, reconciler)

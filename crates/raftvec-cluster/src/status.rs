@@ -1,5 +1,7 @@
 //! Describes a node's replicas to the catalog leader and to operators.
 
+use std::sync::atomic::Ordering;
+
 use raftvec_api as api;
 use raftvec_replication::{Replica, ReplicaPhase, StateMachine};
 
@@ -10,8 +12,23 @@ use crate::{ShardMachine, ShardReplica};
 
 /// Enough for replicas that report at different times to have a log index in common.
 const REPORTED_DIGEST_COUNT: usize = 16;
+const MEBIBYTE: u64 = 1 << 20;
+/// Capacities are rounded down to this, because each change of a report causes a heartbeat.
+const CAPACITY_UNIT_MIB: u64 = 64;
 
 impl<S: ShardMachine> Member<S> {
+    /// The catalog leader's replica also shows what repairs wait for.
+    pub fn describe_catalog_replica(&self, replica: &Replica) -> api::ReplicaStatus {
+        let mut status = describe_replica(replica, Default::default());
+        let count = self.leader_state.unplaceable_count.load(Ordering::Relaxed);
+        if count > 0 && status.is_leader && status.waiting_for.is_empty() {
+            status.waiting_for = format!(
+                "waiting for nodes with enough memory and disk space for {count} replicas of dead or draining nodes"
+            );
+        }
+        status
+    }
+
     pub fn create_report(&self) -> NodeReport {
         let view = self.view.load();
         let replicas = view.list_replicas().into_iter();
@@ -24,6 +41,8 @@ impl<S: ShardMachine> Member<S> {
             reconciled_version: view.state.version,
             is_disk_full: self.host.is_disk_full(),
             is_disk_unwritable: self.host.is_disk_unwritable(),
+            memory_capacity_mib: round_capacity((self.measure_memory_capacity)()),
+            free_disk_mib: round_capacity(self.host.get_free_disk_bytes()),
             undeleted_group_ids: deleted_groups
                 .map(|group| group.id)
                 .filter(|&group_id| self.host.get_replica(group_id).is_some())
@@ -40,10 +59,15 @@ impl<S: ShardMachine> Member<S> {
     }
 }
 
+fn round_capacity(byte_count: u64) -> u64 {
+    byte_count / (CAPACITY_UNIT_MIB * MEBIBYTE) * CAPACITY_UNIT_MIB
+}
+
 fn create_replica_report(replica: &Replica, machine: &dyn StateMachine) -> ReplicaReport {
     let status = replica.get_status();
     ReplicaReport {
         is_serving: status.phase == ReplicaPhase::Serving,
+        size_mib: replica.estimate_size_bytes() / MEBIBYTE,
         leadership: status.is_leader.then_some(Leadership {
             term: status.term,
             voters: status.voters,
@@ -59,10 +83,7 @@ fn create_replica_report(replica: &Replica, machine: &dyn StateMachine) -> Repli
 }
 
 /// Adds the state of replication to the `contents` that the state machine has described.
-pub(crate) fn describe_replica(
-    replica: &Replica,
-    contents: api::ReplicaStatus,
-) -> api::ReplicaStatus {
+fn describe_replica(replica: &Replica, contents: api::ReplicaStatus) -> api::ReplicaStatus {
     let status = replica.get_status();
     api::ReplicaStatus {
         phase: status.phase.to_string(),

@@ -44,9 +44,12 @@ impl DiskSpace {
         self.is_below(self.host.config.disk_reserve_bytes / 32)
     }
 
+    pub fn get_available_bytes(&self) -> u64 {
+        self.available_bytes.load(Ordering::Relaxed)
+    }
+
     fn is_below(&self, required_bytes: u64) -> bool {
-        self.available_bytes.load(Ordering::Relaxed) < required_bytes
-            || self.host.log_store.is_disk_full()
+        self.get_available_bytes() < required_bytes || self.host.log_store.is_disk_full()
     }
 
     async fn run_monitor(disk_space: Weak<Self>) {

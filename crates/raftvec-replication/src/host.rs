@@ -155,6 +155,11 @@ impl ReplicaHost {
         join_all(self.list_groups().iter().map(|group| group.stop())).await;
     }
 
+    /// Returns the free space of this node's disk.
+    pub fn get_free_disk_bytes(&self) -> u64 {
+        self.services.disk_space.get_available_bytes()
+    }
+
     /// Returns whether this node's free space is below the reserve.
     pub fn is_disk_full(&self) -> bool {
         self.services.disk_space.is_full()

@@ -94,6 +94,18 @@ impl Replica {
         self.group.repository.get().cloned()
     }
 
+    /// Estimates the size of a copy of this replica: its newest snapshot and the log after it.
+    pub fn estimate_size_bytes(&self) -> u64 {
+        let repository = self.group.repository.get();
+        let snapshot = repository.and_then(Repository::get_newest_snapshot);
+        let (snapshot_bytes, next_index) = snapshot.map_or((0, 0), |snapshot| {
+            let manifest = snapshot.manifest();
+            (manifest.get_total_bytes(), manifest.last_applied_index + 1)
+        });
+        let log = self.group.log.load_full();
+        snapshot_bytes + log.map_or(0, |log| log.get_byte_count(next_index))
+    }
+
     /// Returns whether the replica has neither a log nor a seed.
     pub fn needs_seed(&self) -> bool {
         self.group.seed.lock().is_none() && !self.group.has_history()

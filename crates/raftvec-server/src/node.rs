@@ -32,6 +32,7 @@ use crate::data_service::DataService;
 use crate::index_workers::start_index_workers;
 use crate::leader_tasks::run_leader_tasks;
 use crate::listeners::{Listeners, accept_connections, serve_grpc, serve_http};
+use crate::memory_capacity::measure_memory_capacity;
 use crate::metrics::RequestMetrics;
 use crate::monitoring_routes::{build_metrics_route, build_probe_routes};
 use crate::shard_machine::ShardMachine;
@@ -185,6 +186,7 @@ impl Node {
             file_system: Arc::new(OsFileSystem),
             transport: Arc::new(transport),
             executor: BlockingExecutor::ThreadPool,
+            measure_memory_capacity: Arc::new(measure_memory_capacity),
             shard_factory: Arc::new(|collection, shard_index| {
                 Arc::new(ShardMachine::new(collection, shard_index))
             }),

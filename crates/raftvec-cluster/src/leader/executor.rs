@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftvec_api::Result;
@@ -85,6 +86,13 @@ impl Executor {
             replace_delay,
         }
         .create_plan();
+        let (count, stored_count) = (plan.unplaceable_count, &leader.state.unplaceable_count);
+        if count > stored_count.swap(count, Ordering::Relaxed) {
+            tracing::warn!(
+                replica_count = count,
+                "no node has the memory and disk space to replace replicas"
+            );
+        }
         if !plan.commands.is_empty() {
             self.start_job(
                 JobKey::Commands,

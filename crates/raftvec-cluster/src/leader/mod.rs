@@ -5,6 +5,7 @@ mod executor;
 mod tracker;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +41,8 @@ pub(crate) struct LeaderState {
     /// Makes each new collection's placement account for the previous one's.
     placement_lock: tokio::sync::Mutex<()>,
     executor_wakeup: Notify,
+    /// [`crate::planner::Plan::unplaceable_count`] of the last plan.
+    pub unplaceable_count: AtomicUsize,
 }
 
 #[derive(Clone)]

@@ -1,6 +1,7 @@
 //! Decides what the catalog leader does next. It has no I/O, no clock and no memory, so a new
 //! leader continues from the catalog and the next heartbeats alone.
 
+mod capacity;
 mod divergence;
 mod leaders;
 mod new_moves;
@@ -60,6 +61,8 @@ pub(crate) struct Plan {
     pub commands: Vec<Command>,
     /// At most one for each group.
     pub tasks: Vec<Task>,
+    /// Replicas of dead or draining nodes for which no target has the capacity.
+    pub unplaceable_count: usize,
 }
 
 /// The planner's inputs.
@@ -72,10 +75,7 @@ pub(crate) struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn create_plan(self) -> Plan {
-        let mut plan = Plan {
-            commands: self.plan_new_moves(),
-            tasks: Vec::new(),
-        };
+        let mut plan = self.plan_new_moves();
         if plan.commands.is_empty() {
             plan.commands = self.plan_preferred_leaders();
         }

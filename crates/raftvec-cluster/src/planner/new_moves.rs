@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use raftvec_replication::NodeId;
 
-use super::Planner;
+use super::capacity::CapacityTable;
 use super::placement::{NodeCounts, NodeSelector, get_catalog_size};
+use super::{Plan, Planner};
 use crate::catalog::{Command, Group, ReplicaMove};
 
 /// Replicas that one node receives at a time.
@@ -21,7 +22,7 @@ pub(super) fn get_move_limit(node_count: usize) -> usize {
 }
 
 impl Planner<'_> {
-    pub(super) fn plan_new_moves(self) -> Vec<Command> {
+    pub(super) fn plan_new_moves(self) -> Plan {
         let mut scheduler = MoveScheduler::new(self);
         let move_limit = get_move_limit(self.state.nodes.len());
         scheduler.schedule_catalog_move();
@@ -30,7 +31,7 @@ impl Planner<'_> {
             // The other half stays free, so that a repair never waits for rebalancing.
             scheduler.schedule_rebalancing(move_limit / 2);
         }
-        scheduler.commands
+        scheduler.plan
     }
 
     /// Returns false while a node may be restarting: its return would undo a rebalancing.
@@ -58,7 +59,8 @@ struct MoveScheduler<'a> {
     selector: NodeSelector<'a>,
     incoming_counts: NodeCounts,
     move_count: usize,
-    commands: Vec<Command>,
+    capacities: CapacityTable<'a>,
+    plan: Plan,
 }
 
 impl<'a> MoveScheduler<'a> {
@@ -81,7 +83,8 @@ impl<'a> MoveScheduler<'a> {
             }),
             move_count: targets.len(),
             incoming_counts: targets.into_iter().collect(),
-            commands: Vec::new(),
+            capacities: CapacityTable::new(planner),
+            plan: Plan::default(),
         }
     }
 
@@ -119,10 +122,24 @@ impl<'a> MoveScheduler<'a> {
             (serving_count == group.voters.len(), serving_count)
         });
         for group in groups {
-            if self.move_count < move_limit {
+            if self.lacks_capacity(group) {
+                self.plan.unplaceable_count += 1;
+            } else if self.move_count < move_limit {
                 self.start_move(group, self.find_evacuation(group));
             }
         }
+    }
+
+    /// Returns whether a voter must be evacuated and every possible target is too small.
+    fn lacks_capacity(&self, group: &Group) -> bool {
+        let Some(source) = self.planner.find_voter_to_evacuate(group) else {
+            return false;
+        };
+        let targets = self.list_targets(group, Some(source));
+        !targets.is_empty()
+            && !targets
+                .iter()
+                .any(|&target| self.capacities.has_capacity(group, target))
     }
 
     fn schedule_rebalancing(&mut self, move_limit: usize) {
@@ -218,10 +235,17 @@ impl<'a> MoveScheduler<'a> {
 
     /// If all nodes in the best racks are busy, the move waits instead of using a worse rack.
     fn find_target(&self, group: &Group, source: Option<NodeId>) -> Option<NodeId> {
+        self.list_targets(group, source)
+            .into_iter()
+            .find(|&target| {
+                self.incoming_counts.get(target) < MAX_MOVES_PER_TARGET
+                    && self.capacities.has_capacity(group, target)
+            })
+    }
+
+    fn list_targets(&self, group: &Group, source: Option<NodeId>) -> Vec<NodeId> {
         self.selector
             .rank_targets(&list_other_voters(group, source), source)
-            .into_iter()
-            .find(|&target| self.incoming_counts.get(target) < MAX_MOVES_PER_TARGET)
     }
 
     fn start_move(&mut self, group: &Group, pending_move: Option<ReplicaMove>) {
@@ -231,6 +255,7 @@ impl<'a> MoveScheduler<'a> {
         if let Some(target) = target {
             self.move_count += 1;
             self.incoming_counts.increment(target);
+            self.capacities.reserve_incoming(group, target);
         }
         if let (Some(source), Some(target)) = (source, target)
             && group.id != self.planner.state.catalog_group.id
@@ -238,7 +263,7 @@ impl<'a> MoveScheduler<'a> {
             self.selector.loads.decrement(source);
             self.selector.loads.increment(target);
         }
-        self.commands.push(Command::UpdateGroup {
+        self.plan.commands.push(Command::UpdateGroup {
             expected: group.clone(),
             updated: Group {
                 pending_move,

@@ -24,6 +24,9 @@ pub(crate) struct NodeReport {
     pub is_disk_full: bool,
     /// The disk is full or stalled.
     pub is_disk_unwritable: bool,
+    /// The memory that the process may use, including what it uses now.
+    pub memory_capacity_mib: u64,
+    pub free_disk_mib: u64,
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
     /// Groups of deleted collections whose replicas the node has yet to delete.
     pub undeleted_group_ids: BTreeSet<GroupId>,
@@ -32,6 +35,7 @@ pub(crate) struct NodeReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub is_serving: bool,
+    pub size_mib: u64,
     pub leadership: Option<Leadership>,
     /// Recent pairs of log index and digest.
     pub digests: Vec<(u64, u64)>,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raftvec_api::{ErrorCode, RemoveNodeRequest};
+use raftvec_transport::encode_message;
 use tokio::time::sleep;
 
 use crate::test_cluster::{REPLACE_DELAY, TestCluster};
@@ -190,4 +191,50 @@ async fn diverged_leader_or_follower_is_rebuilt() {
             .await;
     }
     cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_waits_for_enough_memory_but_a_node_always_recovers_its_own_replica() {
+    let mut cluster = TestCluster::new(4, 3, 0);
+    for node in &mut cluster.nodes {
+        node.memory_bytes = 0;
+    }
+    cluster.initialize().await;
+    cluster.create_collection("items", 1, 3).await;
+    let mut processes = cluster.list_processes();
+    let leader = processes
+        .position(|process| count_shard_leaders(process) == 1)
+        .unwrap();
+    drop(processes);
+    let replica = cluster.get_process(leader).list_replicas()[0]
+        .replica
+        .clone();
+    let padded_command = encode_message(&(0_u64, vec![0_u8; 3 << 20]));
+    replica
+        .propose(padded_command, REPLACE_DELAY)
+        .await
+        .unwrap();
+
+    for has_spare_node in [false, true] {
+        cluster.kill_nodes([leader]).await;
+        sleep(2 * REPLACE_DELAY).await;
+        let catalog_leader = cluster.get_process(cluster.find_catalog_leader().unwrap());
+        let status = catalog_leader.get_node_status().catalog_replica.unwrap();
+        assert!(status.waiting_for.contains("enough memory"), "{status:?}");
+        assert_eq!(
+            cluster
+                .list_processes()
+                .flat_map(Process::list_replicas)
+                .count(),
+            2
+        );
+        if has_spare_node {
+            cluster.add_node().start();
+        } else {
+            cluster.nodes[leader]
+                .restart_with_disk(DiskImage::create_empty())
+                .await;
+        }
+        cluster.wait_until_healthy().await;
+    }
 }

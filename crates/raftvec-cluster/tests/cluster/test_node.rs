@@ -58,6 +58,7 @@ impl Handler for CountingHandler {
 pub struct TestNode {
     pub traffic: Arc<Mutex<Traffic>>,
     pub config: ClusterConfig,
+    pub memory_bytes: u64,
     pub files: Arc<SimulatedFileSystem>,
     pub process: Option<Process>,
     log_disk: SimulatedLogDisk,
@@ -73,6 +74,7 @@ impl TestNode {
             files: SimulatedFileSystem::new(seed),
             process: None,
             traffic: Arc::default(),
+            memory_bytes: u64::MAX,
             log_store: log_disk.open_store(),
             log_disk,
             network: network.clone(),
@@ -85,11 +87,13 @@ impl TestNode {
 
     pub fn try_start(&mut self) -> raftvec_api::Result<()> {
         self.log_store = self.log_disk.open_store();
+        let memory_bytes = self.memory_bytes;
         let resources = NodeResources {
             log_store: self.log_store.clone(),
             file_system: self.files.clone(),
             transport: self.network.create_transport(&self.config.peer_address),
             executor: BlockingExecutor::Inline,
+            measure_memory_capacity: Arc::new(move || memory_bytes),
             shard_factory: Arc::new(|_, _| Arc::default()),
         };
         let process = ClusterNode::start(self.config.clone(), resources)?;

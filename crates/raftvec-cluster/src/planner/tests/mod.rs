@@ -283,3 +283,31 @@ fn placement_converges_after_random_failures_drains_and_additions() {
         assert!(cluster.compute_load_range() <= 1);
     }
 }
+
+#[test]
+fn lost_rack_is_repaired_only_on_nodes_with_enough_memory_and_disk() {
+    const SPARE_NODE_COUNT: usize = 3;
+    let mut cluster = create_large_cluster(48, 0);
+    cluster.shard_size_mib = 3_300;
+    cluster.memory_capacity_mib = 7_500;
+    cluster.stop_nodes(1..=16);
+    (0..SPARE_NODE_COUNT).for_each(|_| cluster.add_node(9));
+    for (free_disk_mib, expected_move_count) in [(4_000, 0), (100_000, SPARE_NODE_COUNT)] {
+        cluster.free_disk_mib = free_disk_mib;
+        cluster.run_for(5 * REPLACE_DELAY_S);
+        assert_eq!(cluster.started_move_count, expected_move_count);
+        assert_eq!(
+            cluster.create_plan().unplaceable_count,
+            16 - expected_move_count
+        );
+        let catalog_voters = &cluster.state.catalog_group.voters;
+        assert!(
+            catalog_voters
+                .iter()
+                .all(|&voter| cluster.is_running(voter))
+        );
+    }
+    cluster.memory_capacity_mib = 16_000;
+    cluster.run_until_idle();
+    cluster.assert_fully_repaired();
+}

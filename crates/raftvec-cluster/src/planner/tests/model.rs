@@ -23,6 +23,9 @@ pub struct ModelCluster {
     pub change_probability: f64,
     pub started_move_count: usize,
     pub full_node_id: Option<NodeId>,
+    pub shard_size_mib: u64,
+    pub memory_capacity_mib: u64,
+    pub free_disk_mib: u64,
     pub digests: BTreeMap<NodeId, Vec<(u64, u64)>>,
     /// Raft's voters, the leader first, for each group whose voters or leader have changed.
     pub raft_voters: BTreeMap<GroupId, Vec<NodeId>>,
@@ -48,6 +51,9 @@ impl ModelCluster {
             change_probability: 0.4,
             started_move_count: 0,
             full_node_id: None,
+            shard_size_mib: 0,
+            memory_capacity_mib: 0,
+            free_disk_mib: 0,
             digests: BTreeMap::new(),
             raft_voters: BTreeMap::new(),
             time_s: 100,
@@ -122,6 +128,7 @@ impl ModelCluster {
         let is_serving = running.clone().count() > voters.len() / 2;
         ReplicaReport {
             is_serving,
+            size_mib: self.shard_size_mib,
             leadership: (is_serving && running.next() == Some(&node_id)).then(|| Leadership {
                 voters: voters.iter().copied().collect(),
                 ..Leadership::default()
@@ -154,7 +161,11 @@ impl ModelCluster {
                 }),
                 uptime: Duration::from_secs(self.time_s),
                 full_disk_age: (self.full_node_id == Some(node_id)).then_some(Duration::ZERO),
-                report: Some(Arc::new(reports.remove(&node_id).unwrap_or_default())),
+                report: Some(Arc::new(NodeReport {
+                    memory_capacity_mib: self.memory_capacity_mib,
+                    free_disk_mib: self.free_disk_mib,
+                    ..reports.remove(&node_id).unwrap_or_default()
+                })),
             };
             (node_id, observation)
         };
