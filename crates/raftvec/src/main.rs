@@ -1,6 +1,7 @@
 //! The `raftvec` command.
 
 mod admin_client;
+mod allocator;
 mod backup;
 mod bulk;
 mod certificates;
@@ -8,7 +9,6 @@ mod cluster;
 mod demo;
 mod dev;
 mod generation;
-mod heap;
 mod option_sources;
 mod output;
 mod serve;
@@ -17,9 +17,6 @@ mod status_report;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]

@@ -10,8 +10,6 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::heap::configure_heap;
-
 /// openraft logs an error for each failed message to a stopped peer; the node logs state changes.
 const BASE_LOG_FILTER: &str = "info,openraft=off,raft_engine=warn";
 /// Enough for the mapped files of a 40 GB replica.
@@ -48,7 +46,6 @@ pub async fn run_serve(options: ServeOptions) -> anyhow::Result<()> {
     }
     raise_resource_limits();
     reserve_file_descriptors();
-    configure_heap();
     let result = run_node(options.node, listen_for_shutdown()?).await;
     // The caller prints the error as text, which a collector of JSON logs may discard.
     if let (Err(error), LogFormat::Json) = (&result, options.log_format) {
