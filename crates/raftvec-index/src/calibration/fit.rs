@@ -17,9 +17,10 @@ const NEAR_MARGIN_STEP: f32 = 1.08;
 /// The candidates for `near_ratio` and `far_ratio`, as quantiles of the stored rows' ratios. The
 /// first wins a tie.
 const RATIO_QUANTILES: [(f32, f32); 4] = [(0.95, 1.0), (0.8, 0.95), (0.6, 0.9), (0.4, 0.8)];
-/// One stored row in this many, those with the widest beams, must also have sufficient recall by
-/// themselves, so that easy regions of the data do not hide a hard one.
-const ROWS_PER_HARD_ROW: usize = 5;
+/// One stored row in each of these counts, those with the widest beams, must also have sufficient
+/// recall by themselves, so that easy regions of the data do not hide a hard one.
+const ROWS_PER_HARD_ROW: [usize; 3] = [5, 20, 80];
+const MIN_HARD_ROW_COUNT: usize = 8;
 /// The share of queries for which each synthetic set stands in the cost.
 const SYNTHETIC_COST_WEIGHT: f32 = 0.002;
 /// Each 0.01 of recall in the worst set is worth this many percent of the cost. Where ordinary
@@ -77,11 +78,14 @@ struct ProbeCurves<'a> {
 impl ProbeCurves<'_> {
     fn is_sufficient(&self, margins: MarginProfile) -> bool {
         let evaluate = |curves| Evaluation::new(curves, margins, self.max_width);
-        let hard_rows = &self.rows[..self.rows.len() / ROWS_PER_HARD_ROW];
+        let is_hard_group_sufficient = |divisor: &usize| {
+            let count = (self.rows.len() / divisor).max(MIN_HARD_ROW_COUNT);
+            evaluate(&self.rows[..count.min(self.rows.len())]).mean_recall >= MIN_MEAN_RECALL
+        };
         self.synthetic_sets
             .iter()
             .all(|set| evaluate(set).is_sufficient())
-            && evaluate(hard_rows).mean_recall >= MIN_MEAN_RECALL
+            && ROWS_PER_HARD_ROW.iter().all(is_hard_group_sufficient)
             && evaluate(self.rows).is_sufficient()
     }
 
@@ -304,6 +308,18 @@ mod tests {
                 > 0.899
         );
         assert!(fit_profile(&mut rows, &sets, 80).is_none());
+    }
+
+    #[test]
+    fn rare_hard_rows_get_their_margin() {
+        let mut rows = vec![create_curves(1.0, 0.2); 10].concat();
+        rows[..14].clone_from_slice(&create_curves(1.0, 0.9)[..14]);
+        rows[..14]
+            .iter_mut()
+            .for_each(|row| row.observations[0].margin = 0.05);
+        rows.reverse();
+        let margins = fit_profile(&mut rows, &[], 1000).unwrap().margins;
+        assert!(margins.get_margin(1.0) > 0.899, "{margins:?}");
     }
 
     #[test]
