@@ -23,6 +23,8 @@ const QUERY_COUNT_DIVISORS: [usize; CALIBRATED_KS.len()] = [1, 1, 4, 16];
 const MIN_QUERY_COUNT: usize = 48;
 /// A measurement is no longer paced at this age, because its results become outdated.
 const MAX_PACED_AGE: f32 = 0.25;
+/// Nor is it paced if the calibration in use has this age, at which its margins make queries slow.
+const OVERDUE_AGE: f32 = 0.6;
 
 pub(super) struct Measurement {
     source: QuerySource,
@@ -93,7 +95,8 @@ impl Measurement {
 
     fn is_urgent(&self, table: &Table) -> bool {
         let change_count = table.state.get_counters().change_count;
-        self.calibrations.get_probe_calibration().is_none()
+        let probes = self.calibrations.get_probe_calibration();
+        probes.is_none_or(|probes| probes.version.get_age(change_count) >= OVERDUE_AGE)
             || self.version.get_age(change_count) >= MAX_PACED_AGE
     }
 
