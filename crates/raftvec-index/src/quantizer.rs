@@ -54,7 +54,7 @@ impl Quantizer {
                 round_to_record_code(&residual, scale, &mut code);
                 let code_norm = f64::from(scale).powi(2) * f64::from(sum_squares(&code));
                 let header = Header {
-                    scale: guard_overflow(scale, squared_norm),
+                    scale: saturate_scale(scale, squared_norm),
                     squared_norm: code_norm as f32 + f32::from(is_zero_direction),
                     center_product: center_product as f32,
                 };
@@ -95,7 +95,7 @@ impl Quantizer {
         let scale = (squared_norm / f64::from(squared_code_norm.max(1))).sqrt() as f32;
         EncodedQuery::new(
             code,
-            guard_overflow(scale, squared_norm),
+            saturate_scale(scale, squared_norm),
             squared_norm as f32,
             objective,
         )
@@ -116,7 +116,7 @@ impl Quantizer {
 
 /// Where estimates could overflow, an infinite scale makes the error bound infinite.
 #[inline(always)]
-fn guard_overflow(scale: f32, squared_norm: f64) -> f32 {
+fn saturate_scale(scale: f32, squared_norm: f64) -> f32 {
     if squared_norm < f64::from(f32::MAX / 8.0) {
         scale
     } else {

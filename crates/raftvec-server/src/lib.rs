@@ -23,6 +23,7 @@ mod read_pool;
 mod shard_machine;
 mod shard_service;
 mod stream_service;
+mod vector_load;
 mod wait_queue;
 
 pub use config::NodeConfig;

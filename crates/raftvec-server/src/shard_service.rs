@@ -6,18 +6,16 @@ use std::time::{Duration, Instant};
 use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{
-    ConditionalUpsert, Error, ErrorCode, ReadRequest, ReadResponse, Result,
-    SHARD_COMMAND_FORMAT_VERSION, ShardCommand, ShardCommandResult, Target, Upsert, Vector,
-    WriteRequest, WriteResponse, generation_change, payload_edit, shard_command,
-    shard_command_result, write_request,
+    Error, ErrorCode, ReadRequest, ReadResponse, Result, SHARD_COMMAND_FORMAT_VERSION,
+    ShardCommand, ShardCommandResult, Target, WriteRequest, WriteResponse, generation_change,
+    shard_command, shard_command_result, write_request,
 };
 use raftvec_mutation::Mutation;
 use raftvec_replication::{DEFAULT_MAX_STALENESS, ProposeError, ReadConsistency, Refusal};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::link_throttle::VectorLoad;
 use crate::metrics::{RequestKind, RequestMetrics};
 use crate::read_pool::{Arrival, ReadPool, ReadyRead};
+use crate::vector_load::measure_vector_load;
 use crate::{ClusterNode, ShardReplica, get_core_count};
 
 /// Time that a read waits for its replica to catch up before it is refused.
@@ -187,47 +185,4 @@ fn frees_space(request: &WriteRequest) -> bool {
         }
         _ => false,
     }
-}
-
-fn measure_vector_load(shard: &ShardReplica, request: &WriteRequest) -> VectorLoad {
-    use write_request::Operation;
-    let mut load = VectorLoad {
-        tenant_hash: xxh3_64(get_tenant(&request.target).as_bytes()),
-        ..VectorLoad::default()
-    };
-    let add_vector = |vector: &Vector| {
-        load.vector_count += 1;
-        load.max_dimension = load.max_dimension.max(vector.dimension() as u64);
-    };
-    match &request.operation {
-        Some(Operation::UpdateVectors(update)) => update
-            .items
-            .iter()
-            .flat_map(|item| &item.vectors)
-            .for_each(add_vector),
-        Some(
-            Operation::Upsert(Upsert { items })
-            | Operation::ConditionalUpsert(ConditionalUpsert { items, .. }),
-        ) => items
-            .iter()
-            .flat_map(|item| &item.vectors)
-            .for_each(add_vector),
-        Some(Operation::Backfill(backfill)) => backfill
-            .vectors
-            .iter()
-            .flat_map(|entry| &entry.vector)
-            .for_each(add_vector),
-        Some(Operation::EditPayload(edit)) => {
-            // An edit copies its items' vectors. The matches of a filter delay only later writes.
-            let item_count = match &edit.selection {
-                Some(payload_edit::Selection::Ids(list)) => list.ids.len(),
-                _ => 1,
-            };
-            let dimensions = shard.machine.shard.list_dimensions();
-            load.vector_count = (item_count * dimensions.len()) as u64;
-            load.max_dimension = dimensions.into_iter().max().map_or(0, u64::from);
-        }
-        _ => {}
-    }
-    load
 }

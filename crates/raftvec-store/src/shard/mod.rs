@@ -11,6 +11,7 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::{Mutex, RwLock};
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Get, ReadRequest, ReadResponse, Result, Target, require_field};
 use raftvec_snapshot::{Manifest, Repository};
 
@@ -91,7 +92,7 @@ impl Shard {
 
     /// Returns whether the time of a read may grow with its tenant's size to many milliseconds.
     pub fn may_scan(&self, request: &ReadRequest) -> bool {
-        let tenant = request.target.as_ref().map_or("", |target| &target.tenant);
+        let tenant = get_tenant(&request.target);
         let has_bounded_cost = |query| self.published_view.load().has_bounded_cost(tenant, query);
         match &request.operation {
             Some(Operation::Query(query)) => {
