@@ -1,0 +1,294 @@
+//! Writes the archive of the current version.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use raftvec_api::generation_change::Kind;
+use raftvec_api::write_request::Operation;
+use raftvec_api::*;
+use raftvec_client::Session;
+use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
+use rand::prelude::*;
+use serde_json::json;
+
+use crate::archive::{ARCHIVE_DIRECTORY, pack_archive};
+use crate::contents::{Contents, build_indexed_filter};
+use crate::{BINARY, COLLECTION, TIMEOUT, check_archive, open_session};
+
+pub const SHARD_COUNT: u32 = 3;
+pub const GRAPH_TENANT: &str = "graph";
+pub const DROPPED_GENERATION: &str = "dropped";
+const SPANNING_TENANT: &str = "spanning";
+const STRING_ID_TENANT: &str = "string-ids";
+/// Just enough for a graph.
+const GRAPH_ITEM_COUNT: u64 = 2_800;
+const DIMENSION: usize = 8;
+
+#[tokio::test]
+#[ignore = "adds an archive to the repository; run it once for each release"]
+async fn write_data_directory() -> Result<()> {
+    let path = Path::new(ARCHIVE_DIRECTORY).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    ensure!(!path.exists(), "{path:?} exists, and must not change");
+    let directory = tempfile::tempdir()?;
+    let mut cluster = start_cluster(&directory.path().join("data")).await?;
+    let session = open_session(&cluster)?;
+
+    // The second snapshot has delta files, and lets the log be trimmed to the first.
+    load_tenants(&session).await?;
+    wait_until(TIMEOUT, || check_indexed(&cluster)).await?;
+    save_snapshots(&cluster).await?;
+    send_every_operation(&session, 1).await?;
+    wait_until(TIMEOUT, || check_indexed(&cluster)).await?;
+    wait_until(TIMEOUT, || save_payload_indexes(&cluster)).await?;
+    wait_until(TIMEOUT, || check_trimmed(&cluster)).await?;
+    send_every_operation(&session, 2).await?;
+
+    let expected = Contents::read(&cluster).await?;
+    cluster.nodes[0].kill()?;
+    pack_archive(&path, directory.path(), &expected)?;
+    check_archive(&path).await
+}
+
+/// Starts a node whose catalog has a snapshot and later entries, and whose shards save only on request.
+async fn start_cluster(data_directory: &Path) -> Result<LocalCluster> {
+    let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 1))?;
+    cluster.nodes[0].data_directory = data_directory.to_owned();
+    cluster.nodes[0].arguments = vec!["--recovery-budget-ms=1".to_owned()];
+    cluster.start_nodes()?;
+    cluster.initialize().await?;
+    cluster
+        .connect()?
+        .create_collection(build_spec(COLLECTION))
+        .await?;
+    // Only the recovery budget makes the catalog save a snapshot.
+    let catalog_directory = data_directory.join("snapshots/group-0");
+    while catalog_directory
+        .read_dir()?
+        .flatten()
+        .all(|entry| entry.path().extension() != Some("manifest".as_ref()))
+    {
+        change_catalog(&cluster).await?;
+    }
+    cluster.nodes[0].arguments = vec!["--recovery-budget-ms=86400000".to_owned()];
+    cluster.nodes[0].restart()?;
+    cluster.wait_until_ready().await?;
+    change_catalog(&cluster).await?;
+    Ok(cluster)
+}
+
+async fn change_catalog(cluster: &LocalCluster) -> Result<()> {
+    let client = cluster.connect()?;
+    client.create_collection(build_spec("deleted")).await?;
+    client.delete_collection("deleted").await?;
+    Ok(())
+}
+
+fn build_spec(name: &str) -> CollectionSpec {
+    CollectionSpec {
+        name: name.into(),
+        shard_count: SHARD_COUNT,
+        multi_tenant: true,
+        generations: vec![build_generation("v1")],
+        ..CollectionSpec::default()
+    }
+}
+
+async fn load_tenants(session: &Session) -> Result<()> {
+    session
+        .create_payload_index("language", PayloadFieldType::Keyword)
+        .await?;
+    session
+        .create_payload_index("group", PayloadFieldType::Integer)
+        .await?;
+    let second_generation = GenerationSpec {
+        metric: Metric::Cosine.into(),
+        ..build_generation("v2")
+    };
+    for change in [
+        Kind::Add(build_generation(DROPPED_GENERATION)),
+        Kind::Add(second_generation),
+        Kind::Drop(DROPPED_GENERATION.into()),
+    ] {
+        session.change_generation(change).await?;
+    }
+    session
+        .with_tenant(GRAPH_TENANT)
+        .upsert(build_items(0..GRAPH_ITEM_COUNT, 0, &["v1"]))
+        .await?;
+    let spanning = session.with_tenant(SPANNING_TENANT);
+    spanning.declare_tenant(3_000_000).await?;
+    spanning.upsert(build_items(0..120, 0, &["v1"])).await?;
+    send_identified_write(session).await?;
+    session
+        .with_tenant(STRING_ID_TENANT)
+        .delete(vec![0.into()])
+        .await?;
+    Ok(())
+}
+
+/// Upserts id 0 of [`STRING_ID_TENANT`], always with the same write id.
+pub async fn send_identified_write(session: &Session) -> Result<()> {
+    let write_id = WriteId {
+        client_id: vec![7; limits::CLIENT_ID_BYTES].into(),
+        sequence: 1,
+        lowest_outstanding_sequence: 1,
+        observed_index: 0,
+    };
+    let items = build_items(0..1, 0, &["v1", "v2"]);
+    session
+        .with_tenant(STRING_ID_TENANT)
+        .write(Operation::Upsert(Upsert { items }), Some(write_id))
+        .await?;
+    Ok(())
+}
+
+/// Each `revision` changes other ids, so the effects of all remain visible.
+async fn send_every_operation(session: &Session, revision: u64) -> Result<()> {
+    let first_id = 30 * revision;
+    for tenant in [GRAPH_TENANT, SPANNING_TENANT] {
+        let session = session.with_tenant(tenant);
+        for operation in list_item_operations(first_id, revision) {
+            assert!(session.write(operation, None).await?.affected_count > 0);
+        }
+        let missing_items = session.list_missing("v2", None, 20).await?.items;
+        let vectors = (first_id..)
+            .zip(missing_items)
+            .map(|(seed, item)| BackfillVector {
+                id: item.id,
+                version: item.version,
+                vector: Some(build_vector("v2", seed)),
+            });
+        session.backfill(vectors.collect()).await?;
+    }
+    let mut items = build_items(first_id..first_id + 20, revision, &["v1", "v2"]);
+    for (number, item) in (first_id..).zip(&mut items) {
+        item.id = Some(format!("artikel/größe-{number}").into());
+    }
+    let string_ids = session.with_tenant(STRING_ID_TENANT);
+    string_ids.upsert(items).await?;
+    string_ids
+        .change_generation(Kind::Activate("v2".into()))
+        .await?;
+    let deleted = session.with_tenant(format!("deleted-{revision}"));
+    deleted.declare_tenant(2_000_000).await?;
+    deleted.upsert(build_items(0..5, revision, &["v1"])).await?;
+    deleted
+        .write(Operation::DeleteTenant(DeleteTenant {}), None)
+        .await?;
+    session
+        .create_payload_index(format!("key{revision}"), PayloadFieldType::Keyword)
+        .await?;
+    Ok(())
+}
+
+fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
+    let select_ids = |part: u64| first_id + 5 * part..first_id + 5 * (part + 1);
+    let list_ids = |part| select_ids(part).map(ItemId::from);
+    let updates = build_items(select_ids(4), revision, &["v1"]).into_iter();
+    [
+        Operation::Upsert(Upsert {
+            items: build_items(select_ids(0), revision, &["v1", "v2"]),
+        }),
+        Operation::Delete(list_ids(1).collect()),
+        Operation::DeleteByFilter(Filter::has_id(list_ids(2))),
+        Operation::ConditionalUpsert(ConditionalUpsert {
+            items: build_items(select_ids(3), revision, &["v1"]),
+            condition: Some(!build_indexed_filter()),
+            mode: UpsertMode::UpdateOnly.into(),
+        }),
+        Operation::UpdateVectors(UpdateVectors {
+            items: updates
+                .map(|Item { id, vectors, .. }| ItemVectors { id, vectors })
+                .collect(),
+            ..UpdateVectors::default()
+        }),
+        Operation::EditPayload(PayloadEdit {
+            selection: Some(payload_edit::Selection::Ids(list_ids(5).collect())),
+            change: Some(payload_edit::Change::Set(SetPayload {
+                payload: r#"{"language":"de","group":3}"#.into(),
+                key: String::new(),
+            })),
+            requires_existing_ids: true,
+        }),
+    ]
+}
+
+async fn check_indexed(cluster: &LocalCluster) -> Result<()> {
+    let replicas = cluster.nodes[0].get_status().await?.replicas;
+    ensure!(
+        replicas.iter().all(|replica| replica.unlinked_count == 0)
+            && replicas
+                .iter()
+                .any(|replica| replica.measured_recall.is_some()),
+        "the graph is not linked and calibrated: {replicas:?}"
+    );
+    Ok(())
+}
+
+async fn check_trimmed(cluster: &LocalCluster) -> Result<()> {
+    let replicas = cluster.nodes[0].get_status().await?.replicas;
+    ensure!(replicas.iter().all(|replica| replica.trimmed_index > 0));
+    Ok(())
+}
+
+/// Fails while the snapshots have no payload index, which background threads build.
+async fn save_payload_indexes(cluster: &LocalCluster) -> Result<()> {
+    save_snapshots(cluster).await?;
+    let mut files = walkdir::WalkDir::new(&cluster.nodes[0].data_directory)
+        .into_iter()
+        .flatten()
+        .flat_map(|entry| std::fs::read(entry.path()));
+    ensure!(
+        files.any(|bytes| bytes.starts_with(b"RVECPIDX")),
+        "no payload index was saved"
+    );
+    Ok(())
+}
+
+pub async fn save_snapshots(cluster: &LocalCluster) -> Result<()> {
+    cluster
+        .connect()?
+        .save_snapshots(&cluster.nodes[0].grpc_address.to_string())
+        .await?;
+    Ok(())
+}
+
+pub fn build_generation(name: &str) -> GenerationSpec {
+    GenerationSpec {
+        name: name.into(),
+        dimension: DIMENSION as u32,
+        metric: Metric::Euclidean.into(),
+    }
+}
+
+/// Small integers keep the archive small.
+fn build_vector(generation: &str, seed: u64) -> Vector {
+    let values: [i8; DIMENSION] = StdRng::seed_from_u64(seed).random();
+    Vector::new(generation, &values.map(f32::from))
+}
+
+pub fn build_items(ids: Range<u64>, revision: u64, generations: &[&str]) -> Vec<Item> {
+    let build_item = |id: u64| {
+        let language = ["de", "en", "fr"][id as usize % 3];
+        let payload = json!({"language": language, "group": id % 10, "revision": revision});
+        Item {
+            id: Some(id.into()),
+            vectors: generations
+                .iter()
+                .map(|name| build_vector(name, revision << 32 | id))
+                .collect(),
+            payload: payload.to_string().into(),
+            version: 0,
+        }
+    };
+    ids.map(build_item).collect()
+}
+
+pub fn build_query(seed: u64) -> Query {
+    Query {
+        vector: Some(build_vector("v1", u64::MAX - seed)),
+        k: 10,
+        ..Query::default()
+    }
+}
