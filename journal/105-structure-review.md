@@ -36,7 +36,7 @@ option that the code lacks. Of 49 variants of a JSON Lines file, `import` misrea
 | `FileId` repeats `FileRef`. | The index crate must not depend on the snapshot crate. |
 | Three recovery scenarios repeat two one-line trait methods, and some tests repeat their setup. | Sharing them would save almost nothing. |
 | The harness ignores `INVALID_ARGUMENT` when it creates payload indexes. | The `baseline` tag has none, and comparisons run it. |
-| A few prefetch depths in the search are literals, and modules within a crate import each other. | Not changed. |
+| A few prefetch depths in the search are literals, `WaitQueue` calls its lock `turn`, and modules within a crate import each other. | Not changed. |
 
 ## The fixture
 
