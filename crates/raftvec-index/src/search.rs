@@ -18,6 +18,8 @@ const RERANK_PREFETCH_COUNT: usize = 16;
 const RANK_TOLERANCE_DIVISOR: usize = 4;
 /// A graph search is abandoned once it costs this many times as much as a scan of the matches.
 const MAX_COST_IN_SCANS: usize = 2;
+/// A query is far from its matches unless this many are near.
+const NEAR_MATCH_COUNT: usize = 4;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
 /// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
@@ -197,6 +199,11 @@ impl<R: RowSource> TableSearch<'_, R> {
                 MatchRank::Measured(actual_rank)
                     if actual_rank <= rank + rank / RANK_TOLERANCE_DIVISOR =>
                 {
+                    let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
+                    let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;
+                    if search.reassess_query(near_index) {
+                        continue;
+                    }
                     let mut matches = search.list_possible_matches();
                     self.filter.remove_excluded_slots(&mut matches.untested);
                     return Some(matches);

@@ -245,6 +245,17 @@ fn copies_of_many_vectors_keep_recall_and_a_narrow_beam() {
 }
 
 #[test]
+fn recall_holds_when_a_filter_excludes_the_cluster_of_the_query() {
+    let mut generator = Generator::new(DIMENSION, 20);
+    let [vectors, queries] = sample_ordered_clusters(&mut generator, 10.0);
+    let fixture = Fixture::build(Metric::Euclidean, vectors);
+    let queries = Vec::from_iter(queries.chunks(3).step_by(2).flatten().cloned());
+    for k in [1, 10] {
+        fixture.assert_recall(&queries, k, Some(&|row| row / 100 % 2 == 1));
+    }
+}
+
+#[test]
 fn recall_holds_for_a_minority_of_queries_from_other_topics() {
     let mut generator = Generator::new(DIMENSION, 12);
     let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(ROW_COUNT));

@@ -12,6 +12,8 @@ use crate::record_batch::RecordBatch;
 const RADIUS_NODE_COUNT: usize = 6;
 /// A node's radius is the mean length of its edges, after dropping those above the mean this often.
 const RADIUS_TRIM_COUNT: usize = 2;
+/// A match at this multiple of the nearest nodes' distance is in another cluster.
+const MAX_MATCH_DISTANCE_RATIO: f32 = 1.5;
 
 impl BeamSearch<'_> {
     /// Runs the first, narrow search, unless it has run. Returns the finite distance ratio that it
@@ -21,6 +23,17 @@ impl BeamSearch<'_> {
             self.expand_beam(get_min_beam_width(1));
             *self.distance_ratio.insert(self.compute_distance_ratio())
         })
+    }
+
+    /// Treats the query as far from all rows if its near matches, one of which is at `match_index` of
+    /// the beam, are outside its own cluster. Returns whether that changed the distance ratio.
+    pub fn reassess_query(&mut self, match_index: usize) -> bool {
+        let neighborhood = self.neighborhood.unwrap_or_default();
+        let nearest_distance = neighborhood.get_margin_unit(self.frontier.compute_mean_distance(1));
+        let match_distance =
+            neighborhood.get_margin_unit(self.frontier.beam[match_index].get_distance());
+        match_distance > MAX_MATCH_DISTANCE_RATIO * nearest_distance
+            && self.distance_ratio.replace(f32::MAX) != Some(f32::MAX)
     }
 
     /// Continues until every visited node that is within `margin` of the mean distance of the
