@@ -97,3 +97,22 @@ overshoot by 100 ms; that is now 25 ms.
 In the six runs whose logs we read, writes resumed 14 to 31 ms after the killed process
 had exited. The exit took about 50 ms, and about 90 ms for a node whose files had been read from a cold
 disk and were still mapped. That probably explains the earlier runs above 100 ms, and is unchanged.
+
+## Four cores for each node
+
+`compare` with `94fd52b`, on 16 cores of a 32-core machine whose other cores and disk were busy. All runs
+are valid. They did not alternate with another build.
+
+| `failover`, queries/s | Writes resume: killed, paused, ms | Token p99: killed, paused, slow, ms |
+|---|---|---|
+| 25,520 | 94, 429 | 5, 9, 19 |
+| 29,664 | 81, 434 | 7, 8, 17 |
+| 23,590 | 100, 434 | 14, 21, 18 |
+
+| `snapshot --steady-phases 2`: query p99, ms | Ratio | Write p99, ms | Ratio | Write amplification |
+|---|---|---|---|---|
+| 7.1, 6.9 | 0.97 | 11.4, 11.4 | 1.00 | 5.9 |
+| 2.2, 2.7 | 1.20 | 4.4, 5.8 | **1.32** | 7.7 |
+| 2.8, 2.4 | 0.88 | 6.6, 10.4 | **1.57** | 8.2 |
+
+The query ratio meets its goal of 1.25 in these runs, and the write ratio in one.

@@ -36,3 +36,21 @@ The next run on the 144 machines, which had other changes too, filled the link a
 
 Donors there kept sending 40 MB/s while they refused queries. A donor now sends 10 MB/s in all while its
 queries have a backlog (100). Only a unit test isolates that.
+
+## `rack` at full size
+
+`rack --rows 3200000 --outages intact,empty`, with one tenant and a new cluster for each run, on an
+8-core AMD EPYC virtual machine with ext4. These are all such runs, and all are valid. The first is of
+`b2ac16c` with the changes of `0316a57` and `94fd52b`, and the others of `94fd52b`. All precede the
+change to jemalloc.
+
+| Seed | Query p99, ms: 250 Mbit/s intact, empty | 1 Gbit/s intact, empty | Utilization: 250 Mbit/s, 1 Gbit/s |
+|---|---|---|---|
+| 11 | 13.7, 32.7 | 16.0, 29.5 | 0.86, 0.81 |
+| 12 | 4.7, 28.0 | 48.9, 30.4 | 0.89, 0.81 |
+| 13 | 13.9, 28.6 | 47.8, 31.9 | 0.87, **0.79** |
+
+**With empty disks this is worse than 046,** which had 18 to 24 ms and 0.84 to 0.91 on tmpfs. One run
+misses the utilization target of 0.80. The longer queue probably explains the latency: at 250 Mbit/s the
+median is 13 to 14 ms, against 11 ms in one run of `cbc871a` on more cores. The window and the disk were
+not measured apart. The 48 and 49 ms arose after the replicas began to serve, and were not profiled.
