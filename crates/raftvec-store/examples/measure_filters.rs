@@ -18,7 +18,7 @@ use raftvec_synthetic::{Corpus, Model, Passage};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The allocator of the server.
+/// Like the server, this avoids the slower system allocator.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -23,7 +23,7 @@ use raftvec_store::{Shard, ShardConfig};
 use crate::system::{evict_files, raise_file_limit, read_files, read_memory_mebibytes};
 use crate::writes::{Entry, OPERATIONS_PER_ENTRY, ShardSize, WriteGenerator};
 
-/// The allocator of the server.
+/// Like the server, this avoids the slower system allocator.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
