@@ -74,7 +74,7 @@ queries from 343 to 60.
 | Margins that grow by 0.3 times the squared share of changed rows | One audited mean was 0.933 after a churn of 35%. The factor is now 1. |
 | Probes that are only sums of rows | Isotropic queries on anisotropic rows got 0.934 in a test. One kind now adds noise. |
 | Requiring good recall only of the hardest fifth of the rows | A hard topic of 2.7% of the rows got 0.939. The hardest 5% and 1.25% must now pass too. |
-| Taking the ratio from nodes that a filter rejects | With its own small cluster excluded, a query got 0.945 at k = 1. It now counts as distant. |
+| Taking the ratio from nodes that a filter rejects | With its own small cluster excluded, a query got 0.945 at k = 1. It now counts as distant, and gets 0.959. |
 | Calibrating only after half of the rows have changed | An independent audit added a hard topic of 12% of the rows, and measured 0.84 on it. The newest rows are now measured after every 4% of changes. |
 
 The ratio is measured once, after the first narrow search. Measuring it again later gained nothing.
