@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub unlinked_count: AtomicU64,
     /// Sum of the tenants' dead slots beyond those that sweeps leave while they keep up.
     pub overdue_count: AtomicU64,
+    /// The nodes of the graphs whose calibration is overdue.
+    pub uncalibrated_count: AtomicU64,
     /// Rows linked since the index was created or loaded.
     pub link_count: AtomicU64,
     /// `link_count` at the start of the last completed save.
@@ -41,6 +43,7 @@ impl Context {
             next_table_id: AtomicU64::new(0),
             save_history: Mutex::default(),
             unlinked_count: AtomicU64::new(0),
+            uncalibrated_count: AtomicU64::new(0),
             overdue_count: AtomicU64::new(0),
             link_count: AtomicU64::new(0),
             saved_link_count: AtomicU64::new(0),

@@ -269,6 +269,12 @@ impl GenerationIndex {
         self.context.unlinked_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the number of rows that wait to be linked, or for their graph's calibration. Queries
+    /// may scan them. It takes constant time.
+    pub fn get_unindexed_count(&self) -> u64 {
+        self.get_unlinked_count() + self.context.uncalibrated_count.load(Ordering::Relaxed)
+    }
+
     /// Returns the number of unlinked rows plus the dead slots by which sweeps are behind, as they
     /// are while a long save holds its capture. It takes constant time.
     pub fn get_backlog_count(&self) -> u64 {

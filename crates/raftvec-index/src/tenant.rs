@@ -40,6 +40,8 @@ struct TenantState {
     published_unlinked_count: u64,
     /// This tenant's part of `Context::overdue_count`.
     published_overdue_count: u64,
+    /// This tenant's part of `Context::uncalibrated_count`.
+    published_uncalibrated_count: u64,
     is_removed: bool,
 }
 
@@ -52,6 +54,9 @@ impl TenantState {
         );
         let mut overdue_count =
             count_overdue_slots(&current).min(current.overdue_append_count) as u64;
+        let is_uncalibrated =
+            current.is_graph_usable() && current.calibrations.is_overdue(current.change_count);
+        let mut uncalibrated_count = u64::from(is_uncalibrated) * current.get_node_count() as u64;
         drop(current);
         if let Some(previous) = &tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);
@@ -63,7 +68,7 @@ impl TenantState {
             count += uncopied_count.min(backlog_share);
         }
         if self.is_removed {
-            (count, overdue_count) = (0, 0);
+            (count, overdue_count, uncalibrated_count) = (0, 0, 0);
         }
         let context = &tables.current.context;
         update_total(
@@ -75,6 +80,11 @@ impl TenantState {
             &context.overdue_count,
             &mut self.published_overdue_count,
             overdue_count,
+        );
+        update_total(
+            &context.uncalibrated_count,
+            &mut self.published_uncalibrated_count,
+            uncalibrated_count,
         );
     }
 }
@@ -91,6 +101,7 @@ impl Tenant {
             row_count,
             published_unlinked_count: 0,
             published_overdue_count: 0,
+            published_uncalibrated_count: 0,
             is_removed: false,
         };
         state.publish_backlog(&tables);

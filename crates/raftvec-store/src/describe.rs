@@ -42,7 +42,7 @@ impl View {
             }
         }
         for (status, generation) in description.generations.iter_mut().zip(&self.generations) {
-            status.unlinked_count = generation.index.get_unlinked_count();
+            status.unlinked_count = generation.index.get_unindexed_count();
         }
         Ok(description)
     }

@@ -33,6 +33,7 @@ const FAR_MARGIN_FACTORS: [f32; 3] = [1.0, 1.2, 1.5];
 struct Evaluation {
     mean_width: f32,
     mean_recall: f32,
+    standard_error: f32,
     recall_bound: f32,
 }
 
@@ -58,12 +59,19 @@ impl Evaluation {
         Self {
             mean_width: width_sum / count,
             mean_recall,
+            standard_error,
             recall_bound: mean_recall - STANDARD_ERROR_COUNT * standard_error - unseen_loss / count,
         }
     }
 
     fn is_sufficient(&self) -> bool {
         self.mean_recall >= MIN_MEAN_RECALL && self.recall_bound >= MIN_RECALL_BOUND
+    }
+
+    /// Like `is_sufficient`, without the allowance for unseen losses, which few queries cannot meet.
+    fn is_sufficient_for_small_group(&self) -> bool {
+        let required_recall = MIN_RECALL_BOUND + STANDARD_ERROR_COUNT * self.standard_error;
+        self.mean_recall >= MIN_MEAN_RECALL.max(required_recall)
     }
 }
 
@@ -80,7 +88,7 @@ impl ProbeCurves<'_> {
         let evaluate = |curves| Evaluation::new(curves, margins, self.max_width);
         let is_hard_group_sufficient = |divisor: &usize| {
             let count = (self.rows.len() / divisor).max(MIN_HARD_ROW_COUNT);
-            evaluate(&self.rows[..count.min(self.rows.len())]).mean_recall >= MIN_MEAN_RECALL
+            evaluate(&self.rows[..count.min(self.rows.len())]).is_sufficient_for_small_group()
         };
         self.synthetic_sets
             .iter()

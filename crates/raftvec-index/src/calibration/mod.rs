@@ -40,6 +40,12 @@ const EXPIRY_AGE: f32 = 2.0;
 /// The margin grows by this times the squared age: little until a new measurement is due, and fast
 /// if that is late.
 const MARGIN_GROWTH: f32 = 1.0;
+/// Rows that no measurement has seen may be harder than all others. The margin therefore also grows
+/// by this times their share, up to `MAX_UNCHECKED_RESERVE`.
+const UNCHECKED_GROWTH: f32 = 2.5;
+const MAX_UNCHECKED_RESERVE: f32 = 0.3;
+/// At this age, the margins of a calibration make queries slow.
+const OVERDUE_AGE: f32 = 0.6;
 
 /// Returns how much a beam typically widens if its margin is multiplied by `margin_factor`.
 fn estimate_width_factor(margin_factor: f32) -> f32 {
@@ -178,7 +184,15 @@ impl Calibrations {
         let query_factor = results
             .map(|result| result.margin_factor)
             .fold(1.0, f32::max);
-        Some(effort.scale_margin(query_factor * (1.0 + MARGIN_GROWTH * age * age)))
+        let unchecked_age = self.get_checked_version()?.get_age(change_count);
+        let reserve = MAX_UNCHECKED_RESERVE.min(UNCHECKED_GROWTH * unchecked_age);
+        Some(effort.scale_margin(query_factor * (1.0 + reserve + MARGIN_GROWTH * age * age)))
+    }
+
+    /// Returns whether searches are slow, or scan, until a new calibration finishes.
+    pub fn is_overdue(&self, change_count: u64) -> bool {
+        let probes = self.probes.as_ref();
+        probes.is_none_or(|probes| probes.version.get_age(change_count) >= OVERDUE_AGE)
     }
 
     pub fn get_probe_calibration(&self) -> Option<&ProbeCalibration> {

@@ -1,6 +1,7 @@
 //! The job that measures sets of queries on a table, and calibrates it from the results.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rand::prelude::*;
 
@@ -23,8 +24,8 @@ const QUERY_COUNT_DIVISORS: [usize; CALIBRATED_KS.len()] = [1, 1, 4, 16];
 const MIN_QUERY_COUNT: usize = 48;
 /// A measurement is no longer paced at this age, because its results become outdated.
 const MAX_PACED_AGE: f32 = 0.25;
-/// Nor is it paced if the calibration in use has this age, at which its margins make queries slow.
-const OVERDUE_AGE: f32 = 0.6;
+/// Calibrating this many nodes costs about as much as linking one.
+const CALIBRATED_NODES_PER_LINK: u64 = 16;
 
 pub(super) struct Measurement {
     source: QuerySource,
@@ -95,8 +96,7 @@ impl Measurement {
 
     fn is_urgent(&self, table: &Table) -> bool {
         let change_count = table.state.get_counters().change_count;
-        let probes = self.calibrations.get_probe_calibration();
-        probes.is_none_or(|probes| probes.version.get_age(change_count) >= OVERDUE_AGE)
+        self.calibrations.is_overdue(change_count)
             || self.version.get_age(change_count) >= MAX_PACED_AGE
     }
 
@@ -112,7 +112,15 @@ impl Measurement {
             self.start_set(table, queries);
         } else {
             match self.source {
-                QuerySource::Probes => self.fit_probes(),
+                QuerySource::Probes => {
+                    self.fit_probes();
+                    // This makes a snapshot due. Without one, queries would scan after a restart.
+                    let link_count = self.version.node_count / CALIBRATED_NODES_PER_LINK;
+                    table
+                        .context
+                        .link_count
+                        .fetch_add(link_count, Ordering::Relaxed);
+                }
                 QuerySource::SampledQueries | QuerySource::RecentRows => self.fit_factor(),
             }
             table.state.lock().calibrations = Arc::new(std::mem::take(&mut self.calibrations));

@@ -130,6 +130,7 @@ impl SerialJobs {
         let table = &*tenant.get_tables().current;
         let migration = self.migration.run_step(tenant, rows);
         if is_loading_without_queries(table) {
+            self.measurement = None;
             return migration;
         }
         let reachability_check = run_job(

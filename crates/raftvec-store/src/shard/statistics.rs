@@ -24,7 +24,7 @@ pub struct ShardStatistics {
     pub item_count: u64,
     /// Tenant records.
     pub tenant_count: u64,
-    /// Vectors that wait to be linked into a graph.
+    /// Vectors that wait to be linked into a graph, or for its calibration.
     pub unlinked_count: u64,
     /// The lowest recall that calibration measured, if any index is calibrated.
     pub measured_recall: Option<f32>,
@@ -48,7 +48,7 @@ impl Shard {
         };
         for generation in &view.generations {
             let index = generation.index.get_statistics();
-            statistics.unlinked_count += index.unlinked_count;
+            statistics.unlinked_count += generation.index.get_unindexed_count();
             let recalls = [statistics.measured_recall, index.measured_recall];
             statistics.measured_recall = recalls.into_iter().flatten().reduce(f32::min);
             statistics.index_bytes += index.memory_bytes;
@@ -68,7 +68,7 @@ impl Shard {
         view.payload_indexes.estimate_unsaved_duration() + durations.sum()
     }
 
-    /// Returns [`ShardStatistics::unlinked_count`] in constant time.
+    /// Returns the number of vectors that wait to be linked, in constant time.
     pub fn get_unlinked_count(&self) -> u64 {
         let view = self.published_view.load();
         view.generations
