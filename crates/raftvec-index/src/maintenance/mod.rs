@@ -34,6 +34,9 @@ use crate::tenant::Tenant;
 const MAX_SWEEP_STEP_COUNT: usize = 4;
 /// A table is being loaded while more than one slot in this many is queued.
 const SLOTS_PER_LOADING_ROW: usize = 16;
+/// A larger table is calibrated during its load too. Otherwise its first queries would scan, and
+/// overload the cores that the calibration needs.
+const MAX_DEFERRED_SLOT_COUNT: usize = 1 << 19;
 
 /// The result of a step. Of several results, the greatest describes them all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,7 +132,7 @@ impl SerialJobs {
     fn run_steps(&mut self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
         let table = &*tenant.get_tables().current;
         let migration = self.migration.run_step(tenant, rows);
-        if is_loading_without_queries(table) {
+        if may_defer_checks(table) {
             self.measurement = None;
             return migration;
         }
@@ -147,10 +150,12 @@ impl SerialJobs {
     }
 }
 
-/// A check or calibration of such a table would be outdated before a query used it.
-fn is_loading_without_queries(table: &Table) -> bool {
+/// While a table is loaded without queries, a check or calibration would be outdated before its use.
+fn may_defer_checks(table: &Table) -> bool {
     let state = table.state.lock();
-    state.link_queue.len() > state.slot_count as usize / SLOTS_PER_LOADING_ROW
+    let slot_count = state.slot_count as usize;
+    slot_count <= MAX_DEFERRED_SLOT_COUNT
+        && state.link_queue.len() > slot_count / SLOTS_PER_LOADING_ROW
         && table.workload.get_sampled_count() == 0
 }
 
