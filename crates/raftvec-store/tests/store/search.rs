@@ -157,3 +157,23 @@ fn duplicates_and_outliers_do_not_reduce_recall() {
     );
     assert_eq!(ids.range(..2_000).count(), 10);
 }
+
+#[test]
+fn uncalibrated_graph_counts_for_the_shard_but_not_for_another_tenant() {
+    let mut replica = Replica::new(&GENERATIONS);
+    replica
+        .select_tenant("large")
+        .write(upsert_ids(0..ITEM_COUNT, &GENERATIONS));
+    while replica.shard.get_unlinked_count() > 0 {
+        assert!(replica.shard.run_index_maintenance());
+    }
+    let mut count_unlinked = |tenant| {
+        let generations = replica.select_tenant(tenant).get_description().generations;
+        generations
+            .iter()
+            .map(|status| status.unlinked_count)
+            .sum::<u64>()
+    };
+    assert!(count_unlinked("") >= ITEM_COUNT);
+    assert_eq!(count_unlinked("other"), 0);
+}
