@@ -13,8 +13,7 @@ use std::io;
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
-use crate::backlog::has_query_backlog;
-pub use crate::backlog::{has_sustained_query_backlog, report_query_backlog};
+pub use crate::backlog::{has_query_backlog, report_query_backlog};
 pub use crate::page_faults::PageFaultPermit;
 use crate::schedule::Schedule;
 
