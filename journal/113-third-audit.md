@@ -1,8 +1,9 @@
 # 113: Independent audit before the first release
 
 A model that wrote none of the product, and none of the fixes below, audited the changes from cbc871a
-to 104d161. On that commit it found no violation of a promise about writes, reads, generations or
-recovery. **Recall was under 0.95 for a minority of the queries on 4 of 23 kinds of data.**
+to eefc972. On that commit it found no violation of a promise about writes, reads, generations or
+recovery. **Recall is still under 0.95 for some queries on 3 of 23 kinds of data, and as low as 0.922
+on rare topics.** The recall runs used f9945f5, whose index code is the same.
 
 ## Promises and method
 
@@ -22,62 +23,71 @@ virtual machine. Peer connections pass through proxies.
 | A drop never removes an item's last vector. | New. Drops race with upserts that carry only that generation. |
 | Mean recall is at least 0.95, also for a rare kind of query. | The 11 kinds of data of journal 076, and 12 new ones |
 
-The new data has 240,000 to 480,000 rows in 600 topics of Zipf-distributed size: passages of documents in
+The new data has 240,000 to 720,000 rows in 600 topics of Zipf-distributed size: passages of documents in
 four languages, also on four shards; random walks; sign vectors; heavy tails; shells; sums of three
 topics; noise that grows with a topic's rarity; and a rare or newly added topic of full rank. Queries
 resemble any items, those of rare topics or the newest ones, or are stored rows, analogies, masked,
 extrapolated or shifted vectors. There are eight filters, and k is 1 to 100. A mean has 300 queries,
 sent after easy ones, before and after an import, a delete and a restart.
 
-## Runs on 104d161
+## Runs
 
-| Run | Faults | Checked | Violations |
+| Run on eefc972 | Faults | Checked | Violations |
 |---|---|---|---|
-| Random faults, 6 seeds | 96 | 45,234 acknowledged, 3,025 refused and 203 unknown writes; 20,774 conditional writes; 76,905 reads; 100 migrations | 0 |
-| Model, 2 seeds | 37 | 1,494 writes that affect 3,374,272 items; 33,642 filtered reads; 6 restores | 0 |
-| Recovery | 12 | 4,000 queries, with mean recall 0.989; 114,000 rows | 0 |
-| Quorum reads | 32 | 25,017 reads, 149 of them on a follower whose link to the leader was blocked | 0 |
+| Random faults, 6 seeds | 96 | 29,885 acknowledged, 2,767 refused and 261 unknown writes; 13,866 conditional writes; 58,222 reads; 82 migrations | 0 |
+| Model, 2 seeds | 38 | 882 writes that affect 2,151,556 items; 20,370 filtered reads; 6 restores | 0 |
+| Recovery | 12 | 4,000 queries, with mean recall 0.995; 114,000 rows | 0 |
+| Quorum reads | 32 | 15,030 reads, 119 of them on a follower whose link to the leader was blocked | 0 |
 | Shares of k | | 2,100 queries | 0 |
-| Batching | 8 | 399,900 queries | 0 |
+| Batching | 8 | 338,700 queries | 0 |
 | Drops, API keys, the override, bad input, retried edits, a recreated collection | | 12 drops, 3,600 requests with keys, and the cases of journal 076 | 0 |
-| Recall, 31 runs | | 5,880 means | **25** |
 
-One model run first stopped on an error in the checker, which sent an edit of 130,000 items and expected
-success. The limit is 100,000. It now expects a refusal that changes nothing, and ran again with the same seed.
+The same runs passed on 104d161 and d40178f. On f9945f5 only the API key run failed (finding 7). A pass
+on 05c693d was stopped when f9945f5 replaced it.
 
-On 2eddd98, three random fault runs (48 faults, 16,841 acknowledged writes, 30,539 reads) and a model run
-also passed. The rare 404s that journal 076 could not explain recurred five times, with their bodies
-logged. Each named a generation that had just been dropped.
+| Recall | Runs | Means | Under 0.95 | By more than two standard errors | Lowest |
+|---|---|---|---|---|---|
+| 104d161 | 31 | 5,880 | 25 | 6 | 0.918 |
+| f9945f5, the same seeds | 31 | 5,880 | 15 | 6 | 0.926 |
+| f9945f5, new seeds | 25 | 5,344 | 14 | 7 | 0.922 |
+
+One model run on 104d161 stopped on an error in the checker, which expected an edit of 130,000 items to
+succeed. The limit is 100,000. It now expects a refusal that changes nothing, and ran again with the same seed.
+
+The rare 404s that journal 076 could not explain recurred, with their bodies logged. Each named a
+generation that had just been dropped.
 
 ## Findings
 
-| | Finding | Outcome on 104d161 |
+| | Finding | Outcome |
 |---|---|---|
-| 1 | A harder topic of 12.5% of the rows, added after the calibration, had recall 0.840 (2eddd98). No probe came from the new rows. | Fixed in 4dd2c36: at least 0.980 on two seeds. See 6 for a smaller topic. |
-| 2 | An exact query across shards returned 73 of 100 hits, in 284 of 1,500 attempts with skewed ids (2eddd98). A repeated call lost hits to a delete, and the other shard was not asked again. Found by reading, and also by a code review. | Fixed in 49ee330: 0 of 1,500. |
-| 3 | The two-hop filtered search regulated the mean of all traffic, so rare topics got 0.921 to 0.940 on all six kinds of data tried (3e06857). | Removed in b17dad6: at least 0.955 on three of them. |
-| 4 | A harder topic of 2.7% of the rows fell from 0.965 (2eddd98) to 0.940 (4863565). | **Not fixed** by 22cf024; see below. |
-| 5 | At k = 1, with a filter that excludes the query's own cluster, 6,000 queries had 0.933 (4863565). | Fixed in 65774ed, narrowly: 0.955 ± 0.003. |
-| 6 | Three more kinds of data failed with a new seed. | **Open**; see below. |
+| 1 | A harder topic that added 12.5% to the rows after the calibration had recall 0.840 (2eddd98). No probe came from the new rows. | Fixed in 4dd2c36: at least 0.977 on four seeds. |
+| 2 | An exact query across shards returned short results, such as 73 of 100 hits, in 284 of 1,500 attempts with skewed ids (2eddd98). A repeated call lost hits to a delete, and the other shard was not asked again. Found by reading, and also by a code review. | Fixed in 49ee330: 0 of 1,500. |
+| 3 | The two-hop filtered search regulated the mean of all traffic, so rare topics got 0.921 to 0.943 on all six kinds of data tried (3e06857). | Removed in b17dad6. Of three kinds that ran again, two have at least 0.985; the third is finding 4. |
+| 4 | A harder topic of 2.7% of the rows fell from 0.965 (2eddd98) to 0.940 (4863565). | **Open** after 22cf024 and 05c693d. |
+| 5 | At k = 1, with a filter that excludes the query's own cluster, 6,000 queries had 0.933 (4863565). | Fixed in 65774ed: 0.955, and 0.978 on f9945f5. |
+| 6 | More kinds of data failed with new seeds. | **Partly open**; see below. |
+| 7 | From 05c693d on, a key for one tenant could read another's exact row count in `unlinked_count`, until that graph was calibrated. | Fixed in d40178f. The link backlog is still that of the whole shard, as documented, so a stricter check still fails: it read 4,289 once, right after another tenant wrote 4,321 rows. |
 
-| Data and queries, on 104d161 | Means under 0.95 | Lowest at k = 10, with its standard error |
+| Data and queries | Lowest of each run on 104d161 | On f9945f5 |
 |---|---|---|
-| A topic of full rank with 2.7% of the rows (finding 4), two seeds | 7 of 512 | 0.933 ± 0.005 and 0.938 ± 0.004 |
-| Sums of three topics; queries on rare topics | 7 of 256 | 0.938 ± 0.007 |
-| A new topic of full rank with 2.5% of the rows; queries on or near it | 6 of 256 | 0.944 ± 0.005 |
-| Dot product with varied norms; mostly queries on new clusters, right after the restart | 5 of 160 | **0.918 ± 0.006** |
+| Sums of three topics; queries on rare topics | **0.938** | **0.926, 0.922**; 25 of 512 means fail, also at k = 100 |
+| A topic of full rank with 2.7% of the rows (finding 4) | **0.933, 0.938**, 0.955 | 0.958, **0.943, 0.947**, 0.983 |
+| Noise that grows with a topic's rarity; filtered queries at k = 1 | 0.957 | 0.950, **0.947** |
+| A new topic of full rank with 2.5% of the rows | **0.933** | 0.950, 0.953 |
+| Dot product with varied norms, right after the import and restart | **0.918** | 0.960, 0.963 |
 
-All 25 are at k = 10 or less, and 6 are more than two standard errors under 0.95. Queries that resemble a
-random item never failed; their lowest mean was 0.957 ± 0.012. The causes come from reading, not tracing:
+The standard errors of the first two rows are at most 0.007. That of the third is 0.013, so it may be
+noise; it is the only failure on f9945f5 whose queries are not on a rare topic. The causes come from
+reading, not tracing:
 
-- The hardest group of probes has 8 members at this size. Its mean has a standard error of about 0.03, and
-  its threshold leaves a reserve of 0.01.
-- New rows are measured only after 4% of change.
-- Searches keep their old margins while that measurement is due. A diagnostic run of the last case, with
-  40 idle seconds after the restart, gave at least 0.967.
+- The hardest group of probes has 8 members at 240,000 rows, too few to bound its mean. Groups are chosen
+  by beam width, which may not identify the rare topics of the first row.
+- New rows are measured only after 4% of change, and searches kept their old margins until then. With 40
+  idle seconds after the restart, the last row had 0.967 on 104d161. 05c693d adds a reserve for that interval.
 
-The second and third case had passed with another seed on earlier commits, so one passing seed proves
-little. Wrong guess: that finding 5 was sampling noise, since it began as one mean of 160 at 0.933 ± 0.014.
+The first row had passed with another seed on 2eddd98, so one passing seed proves little. Wrong guess:
+that finding 5 was sampling noise, since it began as one mean of 160 at 0.933 ± 0.014.
 
 Reading found no fault in quorum reads, the log pin, the reported commit position, the contact deadline,
 catalog deltas, saved payload indexes, bitmap filters, the deferred cleanup or batching.
@@ -90,7 +100,7 @@ catalog deltas, saved payload indexes, bitmap filters, the deferred cleanup or b
 | The history checker accepts a version at which a payload edit applied | Unchanged for histories without edits, which includes all earlier ones. |
 | Failover time and catalog traffic have lower limits | Stricter. |
 | A fitted far margin may be up to 1.1 instead of 0.92 | Accepted. The fit now adds a reserve, and the lower bound, which protects recall, is the same. |
-| The tests of the streaming snapshot writer, of `Coverage` and of the two-hop search went with their code | Accepted. The writer's replacement checks that a large file has several syncs, but no longer how many bytes are durable. |
+| The tests of the streaming snapshot writer, of `Coverage`, of the two-hop search and of the sustained backlog went with their code | Accepted. The writer's replacement checks that a large file has several syncs, but no longer how many bytes are durable. |
 | The sweep backlog, the batch delay and one file hash have new expected values | They follow changed constants and formats, and are still exact. |
 | The store's model refuses an unsafe drop; files were split and names changed | Stricter or equivalent. |
 
@@ -99,7 +109,8 @@ No recall threshold, fault schedule or bound of a model check changed.
 ## Not checked
 
 - Loss of unsynced pages, full disks, TLS, direct gRPC clients, more than six nodes, and tenants of more
-  than 540,000 rows.
+  than 810,000 rows.
 - How many calls of the batching run were delayed for a batch, and how many queries were answered by scans.
+  A busy machine delays calibrations, and the scans meanwhile can hide low recall.
 - Quorum reads during a membership change have no directed run; only the random faults replace a node.
 - Bulk linking, transfer and backup pacing, thread priorities and the allocator were not read.
