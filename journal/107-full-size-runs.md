@@ -22,7 +22,7 @@ beyond the first rate therefore come from all generators, at the price of a weak
 | A replica that was cut off reported `serving`, and refused reads for 3 s after the heal | It reports `catching_up`, and reconnects at once |
 | p99 was 16 ms at the scaled rate, 40 ms at 8 times that, and 120 ms at 10 times | I expected the full size to be close to its target |
 
-That guess was wrong. With 1,125 tenants a query needs 1.2 shard requests, and with 9,000 it needs 3.4.
+That guess was wrong. With 1,125 tenants a query needs 1.3 shard requests, and with 9,000 it needs 3.4.
 The busiest node of the full deployment gets about four times as many.
 
 ## Full size
@@ -47,7 +47,7 @@ replicas down, the nodes of the largest tenant are saturated, and nothing else c
 ## What broke
 
 - **One empty node needed 144 s on an idle link** (run 1). The window took scheduling jitter for a queue.
-- **Repair killed a healthy node** (run 3). A machine was really lost. Ten minutes later the catalog gave
+- **Repair killed a healthy node** (run 3). A machine was really lost. After its delay, the catalog gave
   its replica to a node without memory for it, and the kernel killed that node. Journal 099 has the fix,
   which has not been tried at this size.
 - **Donors were saturated** (runs 2 and 4), with over a third of their time in the kernel and the tunnel.
