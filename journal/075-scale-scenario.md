@@ -1,5 +1,7 @@
 # 075: The `scale` scenario
 
+Journal 107 has the runs on separate machines.
+
 ## Problem
 
 The brief's deployment has 144 machines and 150 M rows. One load generator cannot send 25,000
