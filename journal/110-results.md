@@ -46,6 +46,7 @@ first failed pass with four runs on a machine. It is not fixed.
 | Memory, 1.7 times | Up to 1.74 |
 | `empty-disk`, 15 times | One of three one-tenant pairs, but within 1.3 times the slower disk measurement |
 | Full speed within 5 s | Missed by 13 to 43 s runs. Some last as long as one paced sweep, which is the suspect. |
+| `failover` | Three of six runs at eefc972 are valid, against five of six before, and at a third of the query rate. I ran the second three after two of the first were invalid. The costlier search explains only part of the lower rate; the longer batching of 108 is a suspect. Writes resume after a kill in up to 146 ms. |
 | `snapshot`, p99 ratios of 1.25 | Up to 2.6 |
 
 The HTTP load generator also loses a few requests, when a connection outlives the runtime that opened it.
