@@ -34,7 +34,8 @@ struct MarkerBody<'a> {
 pub(super) struct MarkerDirectory {
     directory: PathBuf,
     boot_id: String,
-    /// `None` once all markers are removed, so that no other thread recreates one.
+    /// `None` once all markers are removed, so that no other thread recreates one. Files are created
+    /// and removed only under this lock.
     open_files: Mutex<Option<BTreeMap<GroupIdentity, File>>>,
 }
 
@@ -107,7 +108,8 @@ impl MarkerDirectory {
     }
 
     pub fn remove_marker(&self, identity: GroupIdentity) -> io::Result<()> {
-        if let Some(open_files) = self.open_files.lock().as_mut() {
+        let mut open_files = self.open_files.lock();
+        if let Some(open_files) = open_files.as_mut() {
             open_files.remove(&identity);
         }
         match fs::remove_file(self.get_path(identity)) {
@@ -117,7 +119,8 @@ impl MarkerDirectory {
     }
 
     pub fn remove_all_markers(&self) -> io::Result<()> {
-        *self.open_files.lock() = None;
+        let mut open_files = self.open_files.lock();
+        *open_files = None;
         for entry in fs::read_dir(&self.directory)? {
             let path = entry?.path();
             if path
@@ -139,5 +142,47 @@ impl MarkerDirectory {
         self.directory.join(format!(
             "{cluster_id:032x}-{node_id}-{group_id}.{EXTENSION}"
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+    use std::thread;
+
+    use super::*;
+    use crate::record::Confirmation;
+
+    #[test]
+    fn removing_all_markers_is_complete_while_groups_are_removed() {
+        let identities = Vec::from_iter((0..64).map(|group_id| GroupIdentity {
+            cluster_id: 1,
+            node_id: 1,
+            group_id,
+        }));
+        let directory = tempfile::tempdir().unwrap();
+        for _ in 0..50 {
+            let markers = MarkerDirectory::open(directory.path()).unwrap();
+            for &identity in &identities {
+                let marker = Marker {
+                    identity,
+                    confirmation: Confirmation::Token(1),
+                    batch_count: 1,
+                };
+                markers.write_marker(marker).unwrap();
+            }
+            let barrier = Barrier::new(2);
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    barrier.wait();
+                    for &identity in identities.iter().step_by(2) {
+                        markers.remove_marker(identity).unwrap();
+                    }
+                });
+                barrier.wait();
+                markers.remove_all_markers().unwrap();
+            });
+            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+        }
     }
 }
