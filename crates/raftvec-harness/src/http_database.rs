@@ -4,6 +4,7 @@
 //! calls use gRPC.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::http_client::build_http_client;
 use crate::raftvec_database::decode_id;
 use crate::{
     Answer, BUCKET_FIELD, Database, LANGUAGE_FIELD, Payload, QueryRequest, RaftvecDatabase,
@@ -25,7 +27,8 @@ const SESSION_HEADER: &str = "x-raftvec-session";
 
 /// A session on a raftvec collection.
 pub struct HttpDatabase {
-    grpc: RaftvecDatabase,
+    grpc: Arc<RaftvecDatabase>,
+    /// A pooled connection fails its request when the runtime that opened it ends.
     client: reqwest::Client,
     request_count: AtomicUsize,
 }
@@ -82,11 +85,15 @@ struct Route {
 impl HttpDatabase {
     /// Continues the session `grpc` over HTTP.
     pub fn new(grpc: RaftvecDatabase) -> Result<Self> {
-        Ok(Self {
+        Ok(Self::with_client(grpc.into(), build_http_client()?))
+    }
+
+    fn with_client(grpc: Arc<RaftvecDatabase>, client: reqwest::Client) -> Self {
+        Self {
             grpc,
-            client: reqwest::Client::builder().no_proxy().build()?,
+            client,
             request_count: AtomicUsize::new(0),
-        })
+        }
     }
 
     /// Returns the body of the response. A node that refuses the connection is skipped.
@@ -174,11 +181,13 @@ impl Database for HttpDatabase {
     }
 
     fn fork_session(&self) -> Box<dyn Database> {
-        Box::new(Self {
-            grpc: self.grpc.copy_session(),
-            client: self.client.clone(),
-            request_count: AtomicUsize::new(0),
-        })
+        let session = self.grpc.copy_session().into();
+        Box::new(Self::with_client(session, self.client.clone()))
+    }
+
+    fn reconnect_session(&self) -> Result<Option<Box<dyn Database>>> {
+        let session = Self::with_client(self.grpc.clone(), build_http_client()?);
+        Ok(Some(Box::new(session)))
     }
 
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError> {

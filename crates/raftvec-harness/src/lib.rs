@@ -8,6 +8,7 @@ mod check;
 mod database;
 mod dataset;
 mod full_speed;
+mod http_client;
 mod http_database;
 mod local;
 mod migration;

@@ -18,6 +18,7 @@ use raftvec_client::{Client, GrpcConfig};
 
 use super::supervisor::Supervisor;
 use super::{ClusterOptions, NODE_TIMEOUT, pin_current_thread};
+use crate::http_client::build_http_client;
 use crate::wait_until;
 
 // These ports are below the ephemeral range, so no outgoing connection takes one during a restart.
@@ -219,12 +220,9 @@ impl LocalNode {
     }
 
     async fn check_readiness(&self) -> Result<()> {
-        let client = reqwest::Client::builder()
-            .no_proxy()
-            .timeout(READINESS_REQUEST_TIMEOUT)
-            .build()?;
-        let response = client
+        let response = build_http_client()?
             .get(format!("http://{}/readyz", self.http_address))
+            .timeout(READINESS_REQUEST_TIMEOUT)
             .send()
             .await?;
         let status = response.status();

@@ -5,4 +5,5 @@ mod bad_input;
 mod collections;
 mod extensions;
 mod headers;
+mod load_generator;
 mod points;
