@@ -134,12 +134,7 @@ fn sweep_of_a_large_table_advances_with_the_writes_and_bounds_the_slots() {
     const ROW_COUNT: usize = 80_000;
     let mut generator = Generator::new(8, 1);
     let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(ROW_COUNT));
-    let table = fixture
-        .index
-        .get_tenant(TENANT)
-        .unwrap()
-        .get_tables()
-        .current;
+    let table = fixture.get_current_table();
     fixture.remove_rows(0..4100);
     fixture.finish_maintenance();
     assert_eq!(table.state.lock().deleted_count, 4100);

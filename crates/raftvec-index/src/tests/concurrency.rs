@@ -113,12 +113,7 @@ fn searches_find_linked_and_unlinked_rows_while_the_table_is_locked() {
     let mut generator = Generator::new(32, 3);
     let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(2000));
     fixture.append_vectors(generator.sample_clustered(100));
-    let table = fixture
-        .index
-        .get_tenant(TENANT)
-        .unwrap()
-        .get_tables()
-        .current;
+    let table = fixture.get_current_table();
     let _state = table.state.lock();
     assert_eq!(fixture.list_unfindable_rows(1800..2100), [0; 0]);
     fixture.assert_recall(

@@ -12,6 +12,7 @@ use crate::file::{FileSizes, copy_loaded_block};
 use crate::graph::{Edge, Graph, SlotSet};
 use crate::planner::CostModel;
 use crate::slots::SlotState;
+use crate::table::Table;
 use crate::*;
 
 pub const TENANT: u32 = 7;
@@ -158,6 +159,10 @@ impl Fixture {
         assert_eq!(self.index.get_unlinked_count(), 0);
     }
 
+    pub fn get_current_table(&self) -> Arc<Table> {
+        self.index.get_tenant(TENANT).unwrap().get_tables().current
+    }
+
     /// Returns `None` if a query for `k` rows scans.
     pub fn get_beam_width(&self, k: usize) -> Option<f32> {
         let table = self.index.get_tenant(TENANT)?.get_tables().current;
@@ -242,7 +247,7 @@ impl Fixture {
 
     /// Asserts that no edge leads to a free slot, and that a path leads to every linked one.
     pub fn assert_graph_is_connected(&self) {
-        let table = self.index.get_tenant(TENANT).unwrap().get_tables().current;
+        let table = self.get_current_table();
         let state = table.state.lock();
         let mut reached = SlotSet::default();
         let mut pending = state.entry_points.get_slots().to_vec();

@@ -163,12 +163,7 @@ fn loaded_index_reuses_its_free_slots() {
     loaded.append_vectors(generator.sample_clustered(30));
     loaded.finish_maintenance();
     loaded.assert_graph_is_connected();
-    let table = loaded
-        .index
-        .get_tenant(TENANT)
-        .unwrap()
-        .get_tables()
-        .current;
+    let table = loaded.get_current_table();
     assert_eq!(table.state.lock().slot_count, 1000);
 }
 

@@ -26,8 +26,7 @@ fn bulk_candidates_include_the_nearest_rows_and_no_swept_ones() {
     fixture.remove_random_rows(8000, &mut generator.rng);
     fixture.finish_maintenance();
     fixture.append_vectors(generator.sample_clustered(1000));
-    let tenant = fixture.index.get_tenant(TENANT).unwrap();
-    let table = &*tenant.get_tables().current;
+    let table = &*fixture.get_current_table();
     assert!(table.bulk_linker.prepare_batch(table));
     let rows = table.bulk_linker.take_hints(table, 100, |state, count| {
         state.link_queue.drain(..count).collect()
@@ -104,12 +103,7 @@ fn partition_is_freed_after_the_idle_timeout_and_built_again_for_a_new_backlog()
     fixture.index = GenerationIndex::with_context(context).into();
     for _ in 0..2 {
         fixture.append_vectors(generator.sample_clustered(8000));
-        let table = fixture
-            .index
-            .get_tenant(TENANT)
-            .unwrap()
-            .get_tables()
-            .current;
+        let table = fixture.get_current_table();
         assert!(table.bulk_linker.prepare_batch(&table));
         fixture.finish_maintenance();
         assert!(!table.bulk_linker.retain_active_session(&table));

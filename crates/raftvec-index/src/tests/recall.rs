@@ -70,12 +70,7 @@ fn recall_holds_from_the_first_query_while_isotropic_data_grows() {
 }
 
 fn scale_probe_margins(fixture: &Fixture, factor: f32) {
-    let table = fixture
-        .index
-        .get_tenant(TENANT)
-        .unwrap()
-        .get_tables()
-        .current;
+    let table = fixture.get_current_table();
     let mut state = table.state.lock();
     let mut probes = state.calibrations.get_probe_calibration().unwrap().clone();
     for profile in probes.profiles.iter_mut().flatten() {

@@ -140,8 +140,8 @@ async fn reordered_appends_are_sent_once_and_report_progress() {
     assert_eq!(received_bytes / COMMAND_BYTES, COMMAND_COUNT);
 }
 
-#[tokio::test(start_paused = true)]
-async fn missed_entries_are_paced_and_survive_a_power_loss_between_parts() {
+/// Returns a cluster that transfers 1 MiB/s, and the killed follower.
+async fn start_paced_cluster_and_kill_follower() -> (Cluster, NodeId) {
     let config = ReplicationConfig {
         max_transfer_bytes_per_s: NonZeroU64::new(1 << 20),
         ..ReplicationConfig::default()
@@ -149,6 +149,12 @@ async fn missed_entries_are_paced_and_survive_a_power_loss_between_parts() {
     let mut cluster = Cluster::start_with(3, config).await;
     let [_, follower, _] = cluster.get_roles().await;
     cluster.kill_node(follower).await;
+    (cluster, follower)
+}
+
+#[tokio::test(start_paused = true)]
+async fn missed_entries_are_paced_and_survive_a_power_loss_between_parts() {
+    let (mut cluster, follower) = start_paced_cluster_and_kill_follower().await;
     // About 3 MiB, in entries both smaller and larger than the initial window.
     for value in 1..=80 {
         cluster
@@ -220,13 +226,7 @@ async fn replica_that_crashes_between_reordered_responses_replays() {
 
 #[tokio::test(start_paused = true)]
 async fn replica_that_crashes_between_paced_parts_replays() {
-    let config = ReplicationConfig {
-        max_transfer_bytes_per_s: NonZeroU64::new(1 << 20),
-        ..ReplicationConfig::default()
-    };
-    let mut cluster = Cluster::start_with(3, config).await;
-    let [_, follower, _] = cluster.get_roles().await;
-    cluster.kill_node(follower).await;
+    let (mut cluster, follower) = start_paced_cluster_and_kill_follower().await;
     for value in 0..60 {
         cluster.write_command(vec![value; 32 << 10].into()).await;
     }
