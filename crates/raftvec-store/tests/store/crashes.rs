@@ -4,6 +4,7 @@
 //! deleted by the garbage collection of a later one.
 
 use std::sync::Arc;
+use std::thread;
 
 use raftvec_snapshot::CrashMode;
 
@@ -74,15 +75,45 @@ impl Scenario {
         Ok(replica)
     }
 
-    /// Finishes the log, then starts once more to check what that left on the disk.
-    fn check_recovery(&mut self, file_system: &Arc<SimulatedFileSystem>, mut durable_index: u64) {
+    /// Finishes the log, then starts once more from what that left on the disk.
+    fn recover_replica(
+        &self,
+        file_system: &Arc<SimulatedFileSystem>,
+        mut durable_index: u64,
+    ) -> Replica {
         self.run_process(file_system, &mut durable_index).unwrap();
-        let replica = self
-            .run_process(
-                &file_system.crash(CrashMode::DropUnsynced),
-                &mut durable_index,
-            )
-            .unwrap();
+        let file_system = file_system.crash(CrashMode::DropUnsynced);
+        self.run_process(&file_system, &mut durable_index).unwrap()
+    }
+
+    /// Crashes after `operation_count` operations, and again during the recovery.
+    fn recover_from_two_crashes(&self, operation_count: u64, mode: CrashMode) -> Replica {
+        let (mut file_system, mut durable_index) = (SimulatedFileSystem::new(operation_count), 0);
+        for halt_count in [operation_count, operation_count % 13] {
+            file_system.halt_after(halt_count);
+            let result = self.run_process(&file_system, &mut durable_index);
+            assert!(result.is_ok() || file_system.is_halted());
+            file_system = file_system.crash(mode);
+        }
+        self.recover_replica(&file_system, durable_index)
+    }
+
+    /// Runs each crash on a thread whose name identifies it in a panic message.
+    fn recover_in_parallel(&self, crashes: &[(u64, CrashMode)]) -> Vec<Replica> {
+        thread::scope(|scope| {
+            let threads = Vec::from_iter(crashes.iter().map(|&(operation_count, mode)| {
+                thread::Builder::new()
+                    .name(format!("operation_count={operation_count} mode={mode:?}"))
+                    .spawn_scoped(scope, move || {
+                        self.recover_from_two_crashes(operation_count, mode)
+                    })
+                    .unwrap()
+            }));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        })
+    }
+
+    fn check_replica(&mut self, replica: &Replica) {
         self.reference.check_reads(&replica.shard);
         assert_eq!(replica.compute_state_files(), self.expected_files);
     }
@@ -96,18 +127,14 @@ fn crash_at_each_operation_and_again_during_recovery_loses_nothing() {
     let repository = open_repository(&file_system.copy_disk()).unwrap();
     let snapshot = repository.get_newest_snapshot().unwrap();
     assert!(!list_payload_index_packs(&repository, &snapshot).is_empty());
-    for operation_count in 0..file_system.get_operation_count() {
-        for mode in CRASH_MODES {
-            println!("operation_count={operation_count} mode={mode:?}");
-            let (mut file_system, mut durable_index) =
-                (SimulatedFileSystem::new(operation_count), 0);
-            for halt_count in [operation_count, operation_count % 13] {
-                file_system.halt_after(halt_count);
-                let result = scenario.run_process(&file_system, &mut durable_index);
-                assert!(result.is_ok() || file_system.is_halted());
-                file_system = file_system.crash(mode);
-            }
-            scenario.check_recovery(&file_system, durable_index);
+    let crashes: Vec<_> = (0..file_system.get_operation_count())
+        .flat_map(|operation_count| CRASH_MODES.map(|mode| (operation_count, mode)))
+        .collect();
+    for crashes in crashes.chunks(thread::available_parallelism().unwrap().get()) {
+        // The checks share one random generator, so they run in order.
+        for (crash, replica) in crashes.iter().zip(scenario.recover_in_parallel(crashes)) {
+            println!("(operation_count, mode)={crash:?}");
+            scenario.check_replica(&replica);
         }
     }
 }
@@ -132,10 +159,11 @@ fn snapshot_that_is_retried_after_each_failed_sync_is_durable() {
             });
         if has_failed {
             replica.try_save(&repository).unwrap();
-            scenario.check_recovery(
+            let recovered = scenario.recover_replica(
                 &file_system.crash(CrashMode::DropUnsynced),
                 replica.shard.get_applied_index(),
             );
+            scenario.check_replica(&recovered);
         } else if sync_count >= file_system.get_operation_count() {
             break;
         }
