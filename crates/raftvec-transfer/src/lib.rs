@@ -13,6 +13,7 @@ mod download;
 mod error;
 mod executor;
 mod fetcher;
+mod jitter;
 mod lease;
 mod paced_read;
 mod pacer;

@@ -2,11 +2,13 @@
 //!
 //! The receivers behind one link do not know of each other, but their probes all cross its queue.
 //! They therefore decrease their windows together and by the same factor, and increase them
-//! sublinearly, which converges to equal shares. See journals 036 and 102.
+//! sublinearly, which converges to equal shares. See journals 036, 102 and 123.
 
 use std::time::Duration;
 
 use raftvec_snapshot::BLOCK_BYTES;
+
+use crate::jitter::JitterEstimator;
 
 /// The round-trip time above which a path is congested. It is absolute, because a receiver that
 /// starts late would mistake the others' queue for propagation delay, and add its own on top.
@@ -14,6 +16,11 @@ const TARGET_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// On a long path the target is this multiple of the base round-trip time. Its product with
 /// [`DECREASE_FACTOR`] is below 1, so each decrease lowers an estimate that included a queue.
 const LONG_PATH_FACTOR: f64 = 1.2;
+/// On oversubscribed cores the target is this multiple of the jitter. A queue's own jitter is a
+/// smaller share of its length than the reciprocal, so a queue cannot sustain a raised target.
+const JITTER_FACTOR: u32 = 3;
+/// A larger window has the default target again, because its traffic may be what loads the cores.
+const MAX_JITTER_WINDOW_BYTES: usize = 256 << 10;
 /// A queue delays every probe, whereas a busy CPU delays some. A decrease needs this many in a row.
 const LATE_PROBES_PER_DECREASE: usize = 3;
 /// Every receiver backs off, so delay that lasts this long is due to distance or to other traffic.
@@ -47,6 +54,7 @@ pub(crate) struct CongestionWindow {
     size_bytes: usize,
     /// The delay that backing off has failed to remove. It is zero on a short path.
     base_round_trip: Duration,
+    jitter: JitterEstimator,
     /// Of the last data request, including the donor's disk.
     request_latency: Duration,
     /// Since the last probe.
@@ -64,6 +72,7 @@ impl CongestionWindow {
     pub const INITIAL: Self = Self {
         size_bytes: INITIAL_WINDOW_BYTES,
         base_round_trip: Duration::ZERO,
+        jitter: JitterEstimator::INITIAL,
         request_latency: Duration::ZERO,
         delivered_bytes: 0,
         min_request_latency: Duration::MAX,
@@ -94,7 +103,8 @@ impl CongestionWindow {
     pub fn record_probe(&mut self, round_trip: Duration, demand: Option<Priority>) {
         let delivered_bytes = std::mem::take(&mut self.delivered_bytes).min(self.size_bytes);
         self.base_round_trip = self.base_round_trip.min(round_trip);
-        let target = TARGET_ROUND_TRIP.max(self.base_round_trip.mul_f64(LONG_PATH_FACTOR));
+        self.jitter.record_probe(round_trip);
+        let target = self.compute_target();
         let min_request_latency = std::mem::replace(&mut self.min_request_latency, Duration::MAX);
         // Data crosses the same queue. If it arrived in time, the probe waited behind queries.
         if round_trip > target && min_request_latency > target.mul_f64(DECREASE_FACTOR) {
@@ -116,6 +126,15 @@ impl CongestionWindow {
         }
     }
 
+    /// Returns the round-trip time above which a probe is late.
+    fn compute_target(&self) -> Duration {
+        let target = TARGET_ROUND_TRIP.max(self.base_round_trip.mul_f64(LONG_PATH_FACTOR));
+        if self.size_bytes > MAX_JITTER_WINDOW_BYTES {
+            return target;
+        }
+        target.max(self.jitter.estimate_jitter() * JITTER_FACTOR)
+    }
+
     fn record_late_probe(&mut self, round_trip: Duration, target: Duration) {
         self.late_round_trips.push(round_trip);
         let late = &self.late_round_trips;
@@ -131,7 +150,8 @@ impl CongestionWindow {
             self.late_round_trips.clear();
         }
         // The window is spread evenly over a request's latency, so this share of it is the excess.
-        let excess_share = (lowest - target.mul_f64(DECREASE_FACTOR))
+        let excess_share = lowest
+            .saturating_sub(target.mul_f64(DECREASE_FACTOR))
             .div_duration_f64(self.request_latency.max(lowest));
         self.scale_size(MIN_DECREASE_FACTOR.max(1.0 - excess_share));
     }

@@ -25,6 +25,7 @@ const CONVERGENCE_TIME: Duration = Duration::from_secs(1);
 const LONG_PATH_DETECTION_TIME: Duration = Duration::from_secs(2);
 /// In every second, for how long a node with jitter is overloaded.
 const BUSY_PERIOD_MS: u32 = 200;
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(80);
 const FILE_BYTES: usize = 4 * BLOCK_BYTES;
 
 #[derive(Clone, Copy)]
@@ -35,6 +36,8 @@ struct Conditions {
     stall_probability: f64,
     /// Each call takes up to this much longer, and [`BUSY_PERIOD_MS`] adds twice this.
     jitter: Duration,
+    /// For this long from the start, each call waits up to [`MAX_SCHEDULING_DELAY`] for a core.
+    oversubscribed_duration: Duration,
     donor_executor: BlockingExecutor,
     file_count: usize,
 }
@@ -44,6 +47,7 @@ const GIGABIT: Conditions = Conditions {
     round_trip: Duration::ZERO,
     stall_probability: 0.0,
     jitter: Duration::ZERO,
+    oversubscribed_duration: Duration::ZERO,
     donor_executor: BlockingExecutor::Inline,
     file_count: 3,
 };
@@ -104,6 +108,14 @@ impl SharedLink {
             + self.conditions.round_trip
             + 30 * MILLISECOND * u32::from(is_stalled)
             + self.sample_jitter()
+            + self.sample_scheduling_delay()
+    }
+
+    fn sample_scheduling_delay(&self) -> Duration {
+        if self.start_time.elapsed() >= self.conditions.oversubscribed_duration {
+            return Duration::ZERO;
+        }
+        MAX_SCHEDULING_DELAY.mul_f64(self.random.lock().random())
     }
 
     fn sample_jitter(&self) -> Duration {
@@ -256,6 +268,38 @@ async fn jitter_and_busy_periods_leave_a_fast_link_utilized() {
     );
     assert!(utilization > 0.7);
     assert!(link.get_queueing_delay_p99() < 25 * MILLISECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_makes_progress_on_oversubscribed_cores() {
+    let link = SharedLink::new(Conditions {
+        oversubscribed_duration: Duration::MAX,
+        file_count: 8,
+        ..GIGABIT
+    });
+    let duration = measure_fetch(link.create_fetcher(), 2).await;
+    let bytes_per_s = link.compute_utilization(1, duration) * GIGABIT.link_bytes_per_s;
+    println!("oversubscribed bytes_per_s={bytes_per_s:.0}");
+    assert!(bytes_per_s > 2e6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_is_short_again_after_the_cores_were_oversubscribed() {
+    let oversubscribed_duration = Duration::from_secs(3);
+    let link = SharedLink::new(Conditions {
+        link_bytes_per_s: 12.5e6,
+        oversubscribed_duration,
+        file_count: 2,
+        ..GIGABIT
+    });
+    let fetches = join_all((0..16).map(|_| measure_fetch(link.create_fetcher(), 2)));
+    let discard_early_delays = async {
+        sleep(oversubscribed_duration + 4 * CONVERGENCE_TIME).await;
+        link.queueing_delays.lock().clear();
+    };
+    tokio::join!(fetches, discard_early_delays);
+    let delay_p99 = link.get_queueing_delay_p99();
+    assert!(delay_p99 < 25 * MILLISECOND, "delay_p99={delay_p99:?}");
 }
 
 #[tokio::test(start_paused = true)]
