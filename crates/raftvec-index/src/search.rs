@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::calibration::{Calibrations, SearchEffort};
+use crate::calibration::{Calibrations, Difficulty, SearchEffort};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, Graph, PossibleMatches};
 use crate::kernels::{prefetch_line, prefetch_slice};
@@ -130,12 +130,12 @@ impl<R: RowSource> TableSearch<'_, R> {
         candidate_scan.map_or(self.counters.linked_count as usize, |scan| scan.cost)
     }
 
-    fn get_calibrated_effort(&self, rank: usize, distance_ratio: f32) -> Option<SearchEffort> {
+    fn get_calibrated_effort(&self, rank: usize, difficulty: Difficulty) -> Option<SearchEffort> {
         let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
         let change_count = self.counters.change_count;
         let effort = self
             .calibrations
-            .get_effort(rank, distance_ratio, change_count)?;
+            .get_effort(rank, difficulty, change_count)?;
         Some(effort.scale_margin(factor))
     }
 
@@ -145,7 +145,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         if !self.is_filtered || self.filter.candidate_scan.is_some() {
             cost_model = cost_model.without_filter();
         }
-        let effort = self.get_calibrated_effort(rank, 0.0)?;
+        let effort = self.get_calibrated_effort(rank, Difficulty::default())?;
         cost_model
             .is_graph_cheaper(effort.mean_width, self.get_scan_cost(), rank)
             .then_some(effort)

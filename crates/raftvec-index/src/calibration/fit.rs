@@ -1,26 +1,20 @@
 //! Chooses the cheapest margins with which every measured set of queries has sufficient recall.
 
-use super::{FittedProfile, MarginProfile, RecallCurve};
+use ordered_float::OrderedFloat;
 
-/// The lower confidence bound of each set's mean recall must reach the promised value.
-const MIN_RECALL_BOUND: f32 = 0.95;
-/// The mean itself must reach this, which leaves a reserve for queries unlike all the sets.
-const MIN_MEAN_RECALL: f32 = 0.96;
-const STANDARD_ERROR_COUNT: f32 = 2.0;
-/// Data of low intrinsic dimension has the greatest margins. Beyond these, searches scan.
-const MIN_MARGIN: f32 = 1e-3;
-const MAX_MARGIN: f32 = 1e3;
-/// A bisection ends when its bounds are within this factor.
-const MARGIN_RESOLUTION: f32 = 1.01;
+use super::evaluation::{Evaluation, MAX_MARGIN, MIN_MARGIN, find_least_sufficient};
+use super::{FittedProfile, MarginProfile, REGION_SIGNAL_COUNT, Ramp, RecallCurve};
+
 /// The factor between the near margins that are tried.
 const NEAR_MARGIN_STEP: f32 = 1.08;
-/// The candidates for `near_ratio` and `far_ratio`, as quantiles of the stored rows' ratios. The
+/// The candidates for the ends of the far ramp, as quantiles of the stored rows' ratios. The
 /// first wins a tie.
 const RATIO_QUANTILES: [(f32, f32); 4] = [(0.95, 1.0), (0.8, 0.95), (0.6, 0.9), (0.4, 0.8)];
-/// One stored row in each of these counts, those with the widest beams, must also have sufficient
-/// recall by themselves, so that easy regions of the data do not hide a hard one.
-const ROWS_PER_HARD_ROW: [usize; 3] = [5, 20, 80];
-const MIN_HARD_ROW_COUNT: usize = 8;
+/// The rows with the greatest values of a region signal only approximate a hard topic, so their
+/// recall must exceed the requirement by this. Few queries pay for it.
+const REGION_RECALL_RESERVE: f32 = 0.02;
+/// The most extreme one in this many of those rows must also have sufficient recall by themselves.
+const ROWS_PER_EXTREME_ROW: usize = 4;
 /// The share of queries for which each synthetic set stands in the cost.
 const SYNTHETIC_COST_WEIGHT: f32 = 0.002;
 /// Each 0.01 of recall in the worst set is worth this many percent of the cost. Where ordinary
@@ -29,72 +23,19 @@ const RECALL_LOSS_WEIGHT: f32 = 5.0;
 /// The multiples of the least sufficient far margin that are tried.
 const FAR_MARGIN_FACTORS: [f32; 3] = [1.0, 1.2, 1.5];
 
-/// The result of searching for a set of queries.
-struct Evaluation {
-    mean_width: f32,
-    mean_recall: f32,
-    standard_error: f32,
-    recall_bound: f32,
-}
-
-impl Evaluation {
-    fn new(curves: &[RecallCurve], margins: MarginProfile, max_width: f32) -> Self {
-        raftvec_priority::yield_if_due();
-        let (mut width_sum, mut loss_sum, mut squared_loss_sum) = (0.0, 0.0, 0.0);
-        for curve in curves {
-            let outcome = curve.replay_search(margins, max_width);
-            width_sum += outcome.width;
-            loss_sum += 1.0 - outcome.recall;
-            squared_loss_sum += (1.0 - outcome.recall).powi(2);
-        }
-        let count = curves.len() as f32;
-        let standard_error = (squared_loss_sum - loss_sum * loss_sum / count)
-            .max(0.0)
-            .sqrt()
-            / count;
-        let mean_recall = 1.0 - loss_sum / count;
-        // The standard error is too low if losses are rare and large, as when a search misses a whole
-        // cluster. This allows for one total loss and two typical ones that the set did not contain.
-        let unseen_loss = 1.0 + 2.0 * squared_loss_sum / f32::max(loss_sum, f32::MIN_POSITIVE);
-        Self {
-            mean_width: width_sum / count,
-            mean_recall,
-            standard_error,
-            recall_bound: mean_recall - STANDARD_ERROR_COUNT * standard_error - unseen_loss / count,
-        }
-    }
-
-    fn is_sufficient(&self) -> bool {
-        self.mean_recall >= MIN_MEAN_RECALL && self.recall_bound >= MIN_RECALL_BOUND
-    }
-
-    /// Like `is_sufficient`, without the allowance for unseen losses, which few queries cannot meet.
-    fn is_sufficient_for_small_group(&self) -> bool {
-        let required_recall = MIN_RECALL_BOUND + STANDARD_ERROR_COUNT * self.standard_error;
-        self.mean_recall >= MIN_MEAN_RECALL.max(required_recall)
-    }
-}
-
-/// The curves of all probes for one k.
+/// The curves of the random probes for one k.
 struct ProbeCurves<'a> {
-    /// The hardest come first.
     rows: &'a [RecallCurve],
     synthetic_sets: &'a [Vec<RecallCurve>],
+    regions: [Ramp; REGION_SIGNAL_COUNT],
     max_width: f32,
 }
 
 impl ProbeCurves<'_> {
     fn is_sufficient(&self, margins: MarginProfile) -> bool {
-        let evaluate = |curves| Evaluation::new(curves, margins, self.max_width);
-        let is_hard_group_sufficient = |divisor: &usize| {
-            let count = (self.rows.len() / divisor).max(MIN_HARD_ROW_COUNT);
-            evaluate(&self.rows[..count.min(self.rows.len())]).is_sufficient_for_small_group()
-        };
-        self.synthetic_sets
-            .iter()
-            .all(|set| evaluate(set).is_sufficient())
-            && ROWS_PER_HARD_ROW.iter().all(is_hard_group_sufficient)
-            && evaluate(self.rows).is_sufficient()
+        let sets = self.synthetic_sets.iter().map(Vec::as_slice);
+        sets.chain([self.rows])
+            .all(|set| Evaluation::new(set, margins, self.max_width).is_sufficient())
     }
 
     fn compute_cost(&self, margins: MarginProfile) -> f32 {
@@ -117,6 +58,7 @@ impl ProbeCurves<'_> {
         let mut margins = Vec::from_iter(self.rows.iter().map(RecallCurve::get_initial_margin));
         // A query whose nearest rows are all copies of one vector has no meaningful margin.
         margins.retain(|margin| (MIN_MARGIN..MAX_MARGIN).contains(margin));
+        margins.sort_unstable_by(f32::total_cmp);
         get_quantile(&margins, 0.5).unwrap_or(MIN_MARGIN)
     }
 
@@ -124,41 +66,31 @@ impl ProbeCurves<'_> {
     /// least far margin that compensates for it.
     fn list_profiles(&self) -> Option<Vec<MarginProfile>> {
         let min_margin = self.find_min_margin();
-        let mut ratios = Vec::from_iter(self.rows.iter().map(|row| row.distance_ratio));
+        let mut ratios = Vec::from_iter(self.rows.iter().map(|row| row.difficulty.distance_ratio));
         ratios.sort_unstable_by(f32::total_cmp);
 
         let mut profiles = Vec::new();
         let list_variants = |profile: MarginProfile| {
-            FAR_MARGIN_FACTORS.map(|factor| MarginProfile {
-                far_margin: profile.far_margin * factor,
-                ..profile
-            })
+            FAR_MARGIN_FACTORS.map(|factor| profile.with_far_margin(profile.far.margin * factor))
         };
-        for (near_quantile, far_quantile) in RATIO_QUANTILES {
-            let near_ratio = get_quantile(&ratios, near_quantile)?;
-            let far_ratio = get_quantile(&ratios, far_quantile)?;
+        for (start_quantile, end_quantile) in RATIO_QUANTILES {
+            let start = get_quantile(&ratios, start_quantile)?;
+            let end = get_quantile(&ratios, end_quantile)?;
             let create_constant = |margin| MarginProfile {
                 near_margin: margin,
-                far_margin: margin,
-                near_ratio,
-                far_ratio,
+                far: Ramp { start, end, margin },
+                regions: self.regions,
             };
             let is_sufficient = |margin| self.is_sufficient(create_constant(margin));
             let mut profile = create_constant(find_least_sufficient(min_margin, is_sufficient)?);
             profiles.extend(list_variants(profile));
             while profile.near_margin > min_margin {
                 profile.near_margin = min_margin.max(profile.near_margin / NEAR_MARGIN_STEP);
-                let is_sufficient = |far_margin| {
-                    self.is_sufficient(MarginProfile {
-                        far_margin,
-                        ..profile
-                    })
-                };
-                let Some(far_margin) = find_least_sufficient(profile.far_margin, is_sufficient)
-                else {
+                let is_sufficient = |margin| self.is_sufficient(profile.with_far_margin(margin));
+                let Some(margin) = find_least_sufficient(profile.far.margin, is_sufficient) else {
                     break;
                 };
-                profile.far_margin = far_margin;
+                profile.far.margin = margin;
                 profiles.extend(list_variants(profile));
             }
         }
@@ -169,95 +101,51 @@ impl ProbeCurves<'_> {
 /// Returns the cheapest margins that suffice for `rows` and for each of `synthetic_sets`, unless a
 /// scan is cheaper. A beam of `max_width` costs as much as a scan.
 pub(crate) fn fit_profile(
-    rows: &mut [RecallCurve],
+    rows: &[RecallCurve],
     synthetic_sets: &[Vec<RecallCurve>],
+    regions: [Ramp; REGION_SIGNAL_COUNT],
     max_width: usize,
 ) -> Option<FittedProfile> {
-    sort_by_difficulty(rows);
     let max_width = max_width as f32;
     let curves = ProbeCurves {
         rows,
         synthetic_sets,
+        regions,
         max_width,
     };
     let profiles = curves.list_profiles()?.into_iter();
-    let margins = profiles
-        .min_by_key(|&margins| ordered_float::OrderedFloat(curves.compute_cost(margins)))?;
-    let evaluation = Evaluation::new(rows, margins, max_width);
-    (evaluation.mean_width <= max_width).then_some(FittedProfile {
-        margins,
-        mean_width: evaluation.mean_width,
-        recall: evaluation.mean_recall,
-    })
+    let margins = profiles.min_by_key(|&margins| OrderedFloat(curves.compute_cost(margins)))?;
+    FittedProfile::new(rows, margins, max_width)
 }
 
-pub(crate) struct FittedFactor {
-    pub margin_factor: f32,
-    /// The mean recall with that factor.
-    pub recall: f32,
-}
-
-/// Returns the least factor from 1 on by which `margins` suffice for `curves`.
-pub(crate) fn fit_margin_factor(
-    curves: &[RecallCurve],
-    margins: MarginProfile,
-    max_width: usize,
-) -> FittedFactor {
-    let evaluate =
-        |factor| Evaluation::new(curves, margins.scale_margins(factor), max_width as f32);
-    let factor = find_least_sufficient(1.0, |factor| evaluate(factor).is_sufficient());
-    FittedFactor {
-        // An infinite factor makes the expected width infinite too, so every query scans.
-        margin_factor: factor.unwrap_or(f32::INFINITY),
-        recall: factor.map_or(1.0, |factor| evaluate(factor).mean_recall),
-    }
-}
-
-/// Like `fit_margin_factor`, for a sample of the newest rows. Many such samples are measured, so the
-/// factor stays 1 unless the recall is below the promise. It then also suffices for the harder half.
-pub(crate) fn fit_recent_rows(
+/// Returns the margin for `rows`, which have the greatest values of one region signal.
+pub(crate) fn fit_region_margin(
     rows: &mut [RecallCurve],
-    margins: MarginProfile,
+    signal_index: usize,
     max_width: usize,
-) -> FittedFactor {
-    let recall = Evaluation::new(rows, margins, max_width as f32).mean_recall;
-    if rows.is_empty() || recall >= MIN_RECALL_BOUND {
-        return FittedFactor {
-            margin_factor: 1.0,
-            recall,
-        };
-    }
-    sort_by_difficulty(rows);
-    let [all, hard] = [rows.len(), rows.len().div_ceil(2)]
-        .map(|count| fit_margin_factor(&rows[..count], margins, max_width));
-    std::cmp::max_by(all, hard, |a, b| {
-        a.margin_factor.total_cmp(&b.margin_factor)
-    })
+) -> f32 {
+    rows.sort_by_key(|row| OrderedFloat(-row.difficulty.get_region_signals()[signal_index]));
+    let extreme_rows = &rows[..rows.len() / ROWS_PER_EXTREME_ROW];
+    let is_sufficient = |margin| {
+        let (margins, max_width) = (MarginProfile::from_constant(margin), max_width as f32);
+        is_region_sufficient(rows, margins, max_width)
+            && !Evaluation::new(extreme_rows, margins, max_width)
+                .is_clearly_insufficient(REGION_RECALL_RESERVE)
+    };
+    find_least_sufficient(MIN_MARGIN, is_sufficient).unwrap_or(MAX_MARGIN)
 }
 
-/// Puts the hardest first.
-fn sort_by_difficulty(curves: &mut [RecallCurve]) {
-    curves.sort_by(|a, b| a.get_initial_margin().total_cmp(&b.get_initial_margin()));
+pub(super) fn is_region_sufficient(
+    rows: &[RecallCurve],
+    margins: MarginProfile,
+    max_width: f32,
+) -> bool {
+    rows.is_empty()
+        || Evaluation::new(rows, margins, max_width)
+            .is_sufficient_for_small_group(REGION_RECALL_RESERVE)
 }
 
-/// Returns the least value from `low` to `MAX_MARGIN` that satisfies the monotonic `is_sufficient`.
-fn find_least_sufficient(mut low: f32, is_sufficient: impl Fn(f32) -> bool) -> Option<f32> {
-    if is_sufficient(low) {
-        return Some(low);
-    }
-    let mut high = is_sufficient(MAX_MARGIN).then_some(MAX_MARGIN)?;
-    while high > low * MARGIN_RESOLUTION {
-        let middle = (low * high).sqrt();
-        if is_sufficient(middle) {
-            high = middle;
-        } else {
-            low = middle;
-        }
-    }
-    Some(high)
-}
-
-fn get_quantile(sorted_values: &[f32], share: f32) -> Option<f32> {
+pub(crate) fn get_quantile(sorted_values: &[f32], share: f32) -> Option<f32> {
     let last_index = sorted_values.len().checked_sub(1)?;
     Some(sorted_values[(last_index as f32 * share) as usize])
 }
@@ -265,7 +153,19 @@ fn get_quantile(sorted_values: &[f32], share: f32) -> Option<f32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::calibration::Observation;
+    use crate::calibration::{Difficulty, Observation, fit_follow_ups, fit_margin_factor};
+
+    fn create_difficulty(distance_ratio: f32) -> Difficulty {
+        Difficulty {
+            distance_ratio,
+            ..Difficulty::default()
+        }
+    }
+
+    fn fit_margins(rows: &[RecallCurve], sets: &[Vec<RecallCurve>]) -> MarginProfile {
+        let profile = fit_profile(rows, sets, Default::default(), 1000);
+        profile.unwrap().margins
+    }
 
     /// Returns queries whose recall is 0.5 up to a margin just below `required_margin`, and then 1.
     fn create_curves(distance_ratio: f32, required_margin: f32) -> Vec<RecallCurve> {
@@ -280,7 +180,7 @@ mod tests {
             recall,
         });
         let curve = RecallCurve {
-            distance_ratio,
+            difficulty: create_difficulty(distance_ratio),
             observations: observations.into(),
             is_saturated: true,
         };
@@ -290,32 +190,31 @@ mod tests {
     #[test]
     fn only_distant_queries_get_the_margin_of_a_hard_distant_set() {
         let sets = [create_curves(2.0, 0.3), create_curves(2.0, 0.9)];
-        let margins = fit_profile(&mut create_curves(1.0, 0.2), &sets, 1000)
-            .unwrap()
-            .margins;
-        assert!(
-            (0.199..0.22).contains(&margins.get_margin(1.0)),
-            "{margins:?}"
-        );
-        for distance_ratio in [2.0, f32::NAN] {
-            assert!(
-                (0.899..1.1).contains(&margins.get_margin(distance_ratio)),
-                "{margins:?}"
-            );
+        let margins = fit_margins(&create_curves(1.0, 0.2), &sets);
+        let get_margin = |ratio| margins.get_margin(create_difficulty(ratio));
+        assert!((0.199..0.22).contains(&get_margin(1.0)), "{margins:?}");
+        for ratio in [2.0, f32::NAN] {
+            assert!((0.899..1.1).contains(&get_margin(ratio)), "{margins:?}");
         }
     }
 
     #[test]
     fn hard_set_that_looks_like_the_rows_raises_their_margin_or_makes_them_scan() {
-        let (mut rows, sets) = (create_curves(1.0, 0.2), [create_curves(1.0, 0.9)]);
-        assert!(
-            fit_profile(&mut rows, &sets, 1000)
-                .unwrap()
-                .margins
-                .near_margin
-                > 0.899
-        );
-        assert!(fit_profile(&mut rows, &sets, 80).is_none());
+        let (rows, sets) = (create_curves(1.0, 0.2), [create_curves(1.0, 0.9)]);
+        assert!(fit_margins(&rows, &sets).near_margin > 0.899);
+        assert!(fit_profile(&rows, &sets, Default::default(), 80).is_none());
+    }
+
+    #[test]
+    fn margins_do_not_depend_on_the_order_of_the_rows() {
+        let mut rows = create_curves(1.0, 0.2);
+        for observation in &mut rows[0].observations {
+            observation.margin *= 50.0;
+        }
+        for _ in 0..rows.len() {
+            rows.rotate_left(1);
+            assert!(fit_margins(&rows, &[]).near_margin < 1.0);
+        }
     }
 
     #[test]
@@ -324,17 +223,26 @@ mod tests {
         rows[..14].clone_from_slice(&create_curves(1.0, 0.9)[..14]);
         rows[..14]
             .iter_mut()
-            .for_each(|row| row.observations[0].margin = 0.05);
+            .for_each(|row| row.difficulty.flatness = 20.0);
         rows.reverse();
-        let margins = fit_profile(&mut rows, &[], 1000).unwrap().margins;
-        assert!(margins.get_margin(1.0) > 0.899, "{margins:?}");
+        assert!(fit_region_margin(&mut rows, 1, 1000) > 0.891);
+    }
+
+    #[test]
+    fn follow_ups_raise_the_margins_within_a_limit_and_never_lower_them() {
+        let rows = create_curves(1.0, 0.4);
+        let margins = MarginProfile::from_constant(0.4);
+        for (required_margin, expected) in [(0.2, 0.4), (0.6, 0.6), (9.0, 0.8)] {
+            let profile =
+                fit_follow_ups(&rows, &create_curves(1.0, required_margin), margins, 1000);
+            let actual = profile.unwrap().margins.near_margin;
+            assert!((actual - expected).abs() < 0.01, "near_margin={actual}");
+        }
     }
 
     #[test]
     fn sampled_queries_raise_the_margins_and_never_lower_them() {
-        let margins = fit_profile(&mut create_curves(1.0, 0.4), &[], 1000)
-            .unwrap()
-            .margins;
+        let margins = fit_margins(&create_curves(1.0, 0.4), &[]);
         let fit_factor =
             |margin| fit_margin_factor(&create_curves(1.0, margin), margins, 1000).margin_factor;
         assert_eq!((fit_factor(0.2), fit_factor(1.2).round()), (1.0, 3.0));

@@ -1,48 +1,91 @@
-//! The margin of a search as a function of how unlike the rows its query is.
+//! The margin of a search as a function of its query's [`Difficulty`].
 
 use serde::{Deserialize, Serialize};
 
-/// The share by which the margin is raised from twice the `far_ratio` on.
+use super::{Difficulty, REGION_SIGNAL_COUNT};
+
+/// The share by which the far margin is raised from twice the end of its ramp on.
 const MAX_RESERVE: f32 = 0.3;
 
-/// A query's *distance ratio* is its distance from its nearest nodes over their distance from their
-/// own neighbors. It is near 1 for a query that could be a row. The edges were chosen for such
-/// queries: the nearest nodes of any other are rarely linked to each other, and need a wider margin.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Raises the margin while one signal grows from `start` to `end`. The default has no effect.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ramp {
+    pub start: f32,
+    pub end: f32,
+    /// The least margin from `end` on.
+    pub margin: f32,
+}
+
+impl Ramp {
+    fn get_margin(self, near_margin: f32, signal: f32) -> f32 {
+        if signal <= self.start || self.margin <= near_margin {
+            near_margin
+        } else if signal < self.end {
+            let weight = (signal - self.start) / (self.end - self.start);
+            interpolate_geometrically(near_margin, self.margin, weight)
+        } else {
+            self.margin
+        }
+    }
+}
+
+/// A query gets the greatest margin of any ramp.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct MarginProfile {
-    /// The margin up to `near_ratio`.
+    /// The margin of a query whose signals are below all ramps.
     pub near_margin: f32,
-    /// The margin from `far_ratio` on. At least `near_margin`.
-    pub far_margin: f32,
-    pub near_ratio: f32,
-    pub far_ratio: f32,
+    /// For [`Difficulty::distance_ratio`].
+    pub far: Ramp,
+    /// One per [`Difficulty::get_region_signals`].
+    pub regions: [Ramp; REGION_SIGNAL_COUNT],
 }
 
 impl MarginProfile {
-    pub fn get_margin(self, distance_ratio: f32) -> f32 {
-        if distance_ratio <= self.near_ratio {
-            self.near_margin
-        } else if distance_ratio < self.far_ratio {
-            let weight = (distance_ratio - self.near_ratio) / (self.far_ratio - self.near_ratio);
-            interpolate_geometrically(self.near_margin, self.far_margin, weight)
-        } else {
-            self.far_margin
+    pub fn from_constant(near_margin: f32) -> Self {
+        Self {
+            near_margin,
+            ..Self::default()
         }
+    }
+
+    pub fn get_margin(&self, difficulty: Difficulty) -> f32 {
+        let pairs = self.regions.iter().zip(difficulty.get_region_signals());
+        pairs
+            .chain([(&self.far, difficulty.distance_ratio)])
+            .map(|(ramp, signal)| ramp.get_margin(self.near_margin, signal))
+            .fold(0.0, f32::max)
     }
 
     /// Like `get_margin`, with a reserve that grows with the distance beyond the rows' own ratios.
     /// The probes cover few of the possible queries at such ratios, and ordinary queries are unaffected.
-    pub fn get_margin_with_reserve(self, distance_ratio: f32) -> f32 {
-        let excess = (distance_ratio / self.far_ratio.max(f32::MIN_POSITIVE) - 1.0).clamp(0.0, 1.0);
-        self.get_margin(distance_ratio) * (1.0 + MAX_RESERVE * excess)
+    pub fn get_margin_with_reserve(self, difficulty: Difficulty) -> f32 {
+        let excess = difficulty.distance_ratio / self.far.end.max(f32::MIN_POSITIVE) - 1.0;
+        let factor = 1.0 + MAX_RESERVE * excess.clamp(0.0, 1.0);
+        self.with_far_margin(self.far.margin.max(self.near_margin) * factor)
+            .get_margin(difficulty)
+    }
+
+    pub fn with_far_margin(mut self, margin: f32) -> Self {
+        self.far.margin = margin;
+        self
+    }
+
+    pub fn scale_near_margin(mut self, factor: f32) -> Self {
+        self.near_margin *= factor;
+        self
+    }
+
+    pub fn scale_region_margins(mut self, factor: f32) -> Self {
+        for ramp in &mut self.regions {
+            ramp.margin = ramp.margin.max(self.near_margin) * factor;
+        }
+        self
     }
 
     pub fn scale_margins(self, factor: f32) -> Self {
-        Self {
-            near_margin: self.near_margin * factor,
-            far_margin: self.far_margin * factor,
-            ..self
-        }
+        self.scale_region_margins(factor)
+            .scale_near_margin(factor)
+            .with_far_margin(self.far.margin * factor)
     }
 }
 

@@ -5,15 +5,23 @@
 //! on and for any mix of queries. Sampled queries can only raise it: easy and hard queries can look
 //! alike, so a period of easy ones says nothing about those that follow.
 
+mod difficulty;
+mod evaluation;
+mod factor_fit;
 mod fit;
 mod margin_profile;
 mod recall_curve;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use fit::{fit_margin_factor, fit_profile, fit_recent_rows};
-pub(crate) use margin_profile::MarginProfile;
+pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT};
+use evaluation::Evaluation;
+pub(crate) use factor_fit::{
+    fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_region_factor,
+};
+pub(crate) use fit::{fit_profile, fit_region_margin, get_quantile};
 use margin_profile::interpolate_geometrically;
+pub(crate) use margin_profile::{MarginProfile, Ramp};
 pub(crate) use recall_curve::{Observation, RecallCurve};
 
 use crate::workload::Workload;
@@ -35,6 +43,8 @@ const MAX_AGE: f32 = 0.5;
 /// Recent rows are measured whenever the changes reach this fraction of the nodes, and this count.
 const MAX_RECENT_AGE: f32 = 0.04;
 const MIN_RECENT_CHANGE_COUNT: u64 = 1000;
+/// The same fraction for the screening of recent rows, which rarely leads to a scan.
+const MAX_SCREENING_AGE: f32 = 0.005;
 /// The result for sampled queries is dropped at this age, if no queries have renewed it.
 const EXPIRY_AGE: f32 = 2.0;
 /// The margin grows by this times the squared age: little until a new measurement is due, and fast
@@ -101,6 +111,18 @@ pub(crate) struct FittedProfile {
     pub recall: f32,
 }
 
+impl FittedProfile {
+    /// Returns `None` if a scan, which costs as much as a beam of `max_width`, is cheaper.
+    fn new(rows: &[RecallCurve], margins: MarginProfile, max_width: f32) -> Option<Self> {
+        let evaluation = Evaluation::new(rows, margins, max_width);
+        (evaluation.mean_width <= max_width).then_some(Self {
+            margins,
+            mean_width: evaluation.mean_width,
+            recall: evaluation.mean_recall,
+        })
+    }
+}
+
 /// The result of measuring probes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ProbeCalibration {
@@ -127,6 +149,8 @@ pub(crate) enum QuerySource {
     SampledQueries,
     /// The newest rows, which may be harder to search among than those that were calibrated.
     RecentRows,
+    /// Those of the newest rows that have extreme region signals, if unusually many do.
+    UnusualRows,
 }
 
 /// The latest result for each [`QuerySource`].
@@ -137,23 +161,29 @@ pub(crate) struct Calibrations {
     queries: Option<QueryCalibration>,
     /// Its factor is the greatest since `probes`.
     recent_rows: Option<QueryCalibration>,
+    /// Likewise, but its factor applies only to the region margins.
+    unusual_rows: Option<QueryCalibration>,
 }
 
 impl Calibrations {
-    /// Returns the effort for a query with `distance_ratio`, which [`MarginProfile`] defines.
     /// Returns `None` if the query must scan, as every query does before the first calibration.
     pub fn get_effort(
         &self,
         k: usize,
-        distance_ratio: f32,
+        difficulty: Difficulty,
         change_count: u64,
     ) -> Option<SearchEffort> {
         let probes = self.probes.as_ref()?;
         let index = CALIBRATED_KS.iter().rposition(|&lower_k| lower_k <= k)?;
         let k_ratio = k as f32 / CALIBRATED_KS[index] as f32;
         let lower = probes.profiles[index]?;
+        let region_factor = self.unusual_rows.map_or(1.0, |rows| rows.margin_factor);
+        let get_margin = |profile: &FittedProfile| {
+            let margins = profile.margins.scale_region_margins(region_factor);
+            margins.get_margin_with_reserve(difficulty)
+        };
         let mut effort = SearchEffort {
-            margin: lower.margins.get_margin_with_reserve(distance_ratio),
+            margin: get_margin(&lower),
             // From k = 10 on, the required margin and the width per result fall as k grows.
             mean_width: lower.mean_width * k_ratio,
             max_width: probes.max_width,
@@ -162,10 +192,7 @@ impl Calibrations {
             _ if k == CALIBRATED_KS[index] => {}
             Some(Some(upper)) => {
                 let interpolate = |low, high| interpolate_geometrically(low, high, k_ratio.log10());
-                effort.margin = interpolate(
-                    effort.margin,
-                    upper.margins.get_margin_with_reserve(distance_ratio),
-                );
+                effort.margin = interpolate(effort.margin, get_margin(upper));
                 effort.mean_width = interpolate(lower.mean_width, upper.mean_width);
             }
             _ if index == 0 => return None,
@@ -175,9 +202,7 @@ impl Calibrations {
         if index == 0
             && let Some(upper) = probes.profiles[1]
         {
-            effort.margin = effort
-                .margin
-                .max(upper.margins.get_margin_with_reserve(distance_ratio));
+            effort.margin = effort.margin.max(get_margin(&upper));
         }
         let age = probes.version.get_age(change_count);
         let results = self.queries.iter().chain(&self.recent_rows);
@@ -218,6 +243,12 @@ impl Calibrations {
         Some(self.recent_rows.map_or(version, |result| result.version))
     }
 
+    /// Returns the latest version whose rows have been screened for extreme region signals.
+    pub fn get_screened_version(&self) -> Option<GraphVersion> {
+        let version = self.probes.as_ref()?.version;
+        Some(self.unusual_rows.map_or(version, |result| result.version))
+    }
+
     /// Returns the source that needs a new measurement, if any.
     pub fn find_due_source(&self, change_count: u64, workload: &Workload) -> Option<QuerySource> {
         let is_old = |version: GraphVersion| version.get_age(change_count) >= MAX_AGE;
@@ -230,11 +261,15 @@ impl Calibrations {
         };
         // Nothing needs to be checked while searches scan.
         probes.profiles[SAMPLED_K_INDEX]?;
-        let checked = self.get_checked_version()?;
-        if checked.get_age(change_count) >= MAX_RECENT_AGE
-            && change_count.saturating_sub(checked.change_count) >= MIN_RECENT_CHANGE_COUNT
-        {
+        let has_reached = |version: GraphVersion, max_age| {
+            version.get_age(change_count) >= max_age
+                && change_count.saturating_sub(version.change_count) >= MIN_RECENT_CHANGE_COUNT
+        };
+        if has_reached(self.get_checked_version()?, MAX_RECENT_AGE) {
             return Some(QuerySource::RecentRows);
+        }
+        if has_reached(self.get_screened_version()?, MAX_SCREENING_AGE) {
+            return Some(QuerySource::UnusualRows);
         }
         let is_due = self.queries.is_none_or(|QueryCalibration { version, .. }| {
             let scan_count = workload.get_serving_cost() / version.node_count.max(MIN_SCAN_COST);
@@ -249,7 +284,7 @@ impl Calibrations {
         let change_count = calibration.version.change_count;
         self.queries
             .take_if(|queries| queries.version.get_age(change_count) >= EXPIRY_AGE);
-        self.recent_rows = None;
+        (self.recent_rows, self.unusual_rows) = (None, None);
         self.probes = Some(Box::new(calibration));
     }
 
@@ -258,12 +293,16 @@ impl Calibrations {
         source: QuerySource,
         mut calibration: QueryCalibration,
     ) {
-        if source == QuerySource::RecentRows {
-            let old_factor = self.recent_rows.map_or(1.0, |old| old.margin_factor);
-            calibration.margin_factor = calibration.margin_factor.max(old_factor);
-            self.recent_rows = Some(calibration);
-        } else {
-            self.queries = Some(calibration);
-        }
+        let result = match source {
+            QuerySource::RecentRows => &mut self.recent_rows,
+            QuerySource::UnusualRows => &mut self.unusual_rows,
+            QuerySource::Probes | QuerySource::SampledQueries => {
+                self.queries = Some(calibration);
+                return;
+            }
+        };
+        let old_factor = result.map_or(1.0, |old| old.margin_factor);
+        calibration.margin_factor = calibration.margin_factor.max(old_factor);
+        *result = Some(calibration);
     }
 }

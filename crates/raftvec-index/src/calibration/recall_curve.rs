@@ -1,6 +1,6 @@
 //! One query's recall at every beam width, from which a search with any margins can be replayed.
 
-use super::{MarginProfile, estimate_width_factor};
+use super::{Difficulty, MarginProfile, estimate_width_factor};
 
 /// The state of a search for one k at one beam width.
 #[derive(Clone, Copy)]
@@ -13,7 +13,7 @@ pub(crate) struct Observation {
 
 /// How a replayed search ends.
 #[derive(Clone, Copy)]
-pub(super) struct Outcome {
+pub(crate) struct Outcome {
     /// The cost, including that of a scan, as a beam width.
     pub width: f32,
     pub recall: f32,
@@ -21,8 +21,7 @@ pub(super) struct Outcome {
 
 #[derive(Clone)]
 pub(crate) struct RecallCurve {
-    /// See [`MarginProfile`].
-    pub(super) distance_ratio: f32,
+    pub(super) difficulty: Difficulty,
     /// In ascending order of width and margin. The first has the least width for this k.
     pub(super) observations: Vec<Observation>,
     /// Whether the observations end because the search has found the nearest rows. Otherwise a
@@ -31,9 +30,9 @@ pub(crate) struct RecallCurve {
 }
 
 impl RecallCurve {
-    pub fn new(distance_ratio: f32) -> Self {
+    pub fn new(difficulty: Difficulty) -> Self {
         Self {
-            distance_ratio,
+            difficulty,
             observations: Vec::new(),
             is_saturated: false,
         }
@@ -55,13 +54,13 @@ impl RecallCurve {
     }
 
     /// Follows the steps of a real search, which scans once its beam exceeds `max_width`.
-    pub(super) fn replay_search(&self, margins: MarginProfile, max_width: f32) -> Outcome {
+    pub fn replay_search(&self, margins: &MarginProfile, max_width: f32) -> Outcome {
         let points = &self.observations;
         let scan = Outcome {
             width: max_width + points.last().map_or(0.0, |last| last.width),
             recall: 1.0,
         };
-        let margin = margins.get_margin(self.distance_ratio);
+        let margin = margins.get_margin(self.difficulty);
         let index = points.partition_point(|point| point.margin < margin);
         let Some(before) = points.get(index.saturating_sub(1)) else {
             return scan;

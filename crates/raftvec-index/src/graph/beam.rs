@@ -10,6 +10,7 @@ use super::adjacency::iter_targets;
 use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Neighborhood, Status};
 use super::visited_set::VisitedSet;
 use super::{Graph, MAX_DEGREE};
+use crate::calibration::Difficulty;
 use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 
@@ -51,7 +52,7 @@ pub(crate) struct BeamSearch<'a> {
     neighborhood: Option<Neighborhood>,
     has_visited_entry_points: bool,
     /// The result of `assess_query`.
-    distance_ratio: Option<f32>,
+    difficulty: Option<Difficulty>,
     /// The last node whose mirror image was searched for.
     reflected_slot: Option<u32>,
 }
@@ -78,7 +79,7 @@ impl<'a> BeamSearch<'a> {
             frontier,
             neighborhood: None,
             has_visited_entry_points: false,
-            distance_ratio: None,
+            difficulty: None,
             reflected_slot: None,
         }
     }

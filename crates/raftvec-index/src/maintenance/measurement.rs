@@ -3,18 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rand::prelude::*;
-
 use super::Progress;
-use super::probe::{Probe, ProbeBatch, ProbeQuery};
-use super::probe_kind::{PROBE_KINDS, sample_recent_rows};
+use super::factor_series::FactorSeries;
+use super::probe::{Probe, ProbeBatch, ProbeQuery, ProbeResult};
+use super::probe_series::ProbeSeries;
 use super::query_pacer::QueryPacer;
 use crate::RowSource;
 use crate::calibration::{
     CALIBRATED_KS, Calibrations, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
-    RecallCurve, SAMPLED_K_INDEX, fit_margin_factor, fit_profile, fit_recent_rows, get_sample_size,
 };
-use crate::graph::get_min_beam_width;
 use crate::table::Table;
 
 /// Divides the number of a set's queries for each of `CALIBRATED_KS`. A large k is expensive to
@@ -27,20 +24,39 @@ const MAX_PACED_AGE: f32 = 0.25;
 /// Calibrating this many nodes costs about as much as linking one.
 const CALIBRATED_NODES_PER_LINK: u64 = 16;
 
+/// Returns, for each of `CALIBRATED_KS`, how many of the first queries of a set are measured.
+pub(super) fn get_query_counts(set_size: usize) -> [usize; CALIBRATED_KS.len()] {
+    QUERY_COUNT_DIVISORS.map(|divisor| MIN_QUERY_COUNT.max(set_size / divisor))
+}
+
+/// What a series of sets needs next. Its next call gets the results of any `Measure`.
+pub(super) enum SeriesStep {
+    Continue,
+    /// `k_count` is the positive number of `CALIBRATED_KS`. See also [`get_query_counts`].
+    Measure {
+        queries: Vec<ProbeQuery>,
+        k_count: usize,
+    },
+    SetProfiles(Box<ProbeCalibration>),
+    SetFactor(QuerySource, QueryCalibration),
+}
+
+enum Series {
+    Probes(Box<ProbeSeries>),
+    Factor(Box<FactorSeries>),
+}
+
 pub(super) struct Measurement {
-    source: QuerySource,
+    series: Series,
     version: GraphVersion,
     /// The table's calibrations, which only this job changes.
     calibrations: Calibrations,
     /// The widest beam that is cheaper than a scan.
     max_width: usize,
-    /// The number of `CALIBRATED_KS` for which a graph search may be cheaper than a scan.
-    k_count: usize,
-    rng: SmallRng,
-    /// The unmeasured probes of the last started set.
+    /// The unmeasured probes of the current set.
     batch: ProbeBatch,
-    /// By k, then by started set.
-    curves: [Vec<Vec<RecallCurve>>; CALIBRATED_KS.len()],
+    /// Those of its other probes.
+    results: Vec<ProbeResult>,
     pacer: QueryPacer,
 }
 
@@ -51,32 +67,28 @@ impl Measurement {
             .calibrations
             .find_due_source(state.change_count, &table.workload)
             .filter(|_| state.is_graph_usable())?;
-        let max_width = match (source, state.calibrations.get_probe_calibration()) {
-            (QuerySource::SampledQueries | QuerySource::RecentRows, Some(probes)) => {
-                probes.max_width
-            }
-            _ => table
-                .context
-                .cost_model
-                .get_break_even_width(state.get_live_count()),
+        let calibrations = Calibrations::clone(&state.calibrations);
+        let version = GraphVersion {
+            node_count: state.get_node_count() as u64,
+            change_count: state.change_count,
+        };
+        let (series, max_width) = if source == QuerySource::Probes {
+            let cost_model = table.context.cost_model;
+            let max_width = cost_model.get_break_even_width(state.get_live_count());
+            let series = ProbeSeries::new(version, max_width);
+            (Series::Probes(series.into()), max_width)
+        } else {
+            let series = FactorSeries::new(source, version, &calibrations)?;
+            let max_width = calibrations.get_probe_calibration()?.max_width;
+            (Series::Factor(series.into()), max_width)
         };
         Some(Self {
-            source,
-            version: GraphVersion {
-                node_count: state.get_node_count() as u64,
-                change_count: state.change_count,
-            },
-            calibrations: Calibrations::clone(&state.calibrations),
+            series,
+            version,
+            calibrations,
             max_width,
-            k_count: match source {
-                QuerySource::Probes => {
-                    CALIBRATED_KS.partition_point(|&k| get_min_beam_width(k) <= max_width)
-                }
-                QuerySource::SampledQueries | QuerySource::RecentRows => SAMPLED_K_INDEX + 1,
-            },
-            rng: SmallRng::seed_from_u64(state.change_count),
             batch: ProbeBatch::default(),
-            curves: Default::default(),
+            results: Vec::new(),
             pacer: QueryPacer::default(),
         })
     }
@@ -104,110 +116,47 @@ impl Measurement {
         if !self.batch.is_scanned() {
             self.batch.scan_next_slots(table, rows);
         } else if let Some(probe) = self.batch.probes.pop() {
-            let sets = self.curves.iter_mut().filter_map(|sets| sets.last_mut());
-            for (set, curve) in sets.zip(probe.measure_curves(table, rows, self.max_width)) {
-                set.push(curve);
-            }
-        } else if let Some(queries) = self.sample_next_set(table, rows) {
-            self.start_set(table, queries);
+            self.results
+                .push(probe.measure_curves(table, rows, self.max_width));
         } else {
-            match self.source {
-                QuerySource::Probes => {
-                    self.fit_probes();
-                    // This makes a snapshot due. Without one, queries would scan after a restart.
-                    let link_count = self.version.node_count / CALIBRATED_NODES_PER_LINK;
-                    table
-                        .context
-                        .link_count
-                        .fetch_add(link_count, Ordering::Relaxed);
-                }
-                QuerySource::SampledQueries | QuerySource::RecentRows => self.fit_factor(),
-            }
-            table.state.lock().calibrations = Arc::new(std::mem::take(&mut self.calibrations));
-            return Progress::Finished;
+            return self.advance_series(table, rows);
         }
         Progress::Advanced
     }
 
-    /// Returns `None` after the last set.
-    fn sample_next_set(&mut self, table: &Table, rows: &impl RowSource) -> Option<Vec<ProbeQuery>> {
-        let set_count = self.curves[0].len();
-        if self.source == QuerySource::SampledQueries {
-            let vectors = (set_count == 0).then(|| table.workload.copy_sample())?;
-            return Some(Vec::from_iter(vectors.into_iter().map(|vector| {
-                ProbeQuery {
-                    vector,
-                    excluded_slots: Vec::new(),
-                }
-            })));
+    fn advance_series(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
+        let results = std::mem::take(&mut self.results);
+        let step = match &mut self.series {
+            Series::Probes(series) => series.run_step(table, rows, results),
+            Series::Factor(series) => series.run_step(table, rows, &results),
+        };
+        match step {
+            SeriesStep::Continue => return Progress::Advanced,
+            SeriesStep::Measure { queries, k_count } => {
+                self.start_set(table, queries, k_count);
+                return Progress::Advanced;
+            }
+            SeriesStep::SetProfiles(calibration) => {
+                self.calibrations.set_probe_calibration(*calibration);
+                // This makes a snapshot due. Without one, queries would scan after a restart.
+                let link_count = self.version.node_count / CALIBRATED_NODES_PER_LINK;
+                let total = &table.context.link_count;
+                total.fetch_add(link_count, Ordering::Relaxed);
+            }
+            SeriesStep::SetFactor(source, calibration) => {
+                self.calibrations.set_query_calibration(source, calibration);
+            }
         }
-        if self.source == QuerySource::RecentRows {
-            let age = self
-                .calibrations
-                .get_checked_version()?
-                .get_age(self.version.change_count);
-            return (set_count == 0).then(|| sample_recent_rows(table, rows, age, &mut self.rng));
-        }
-        if set_count == 1 {
-            self.limit_k_count();
-        }
-        let kind = PROBE_KINDS.get(set_count).filter(|_| self.k_count > 0)?;
-        let count = get_sample_size(self.version.node_count) / kind.sample_divisor;
-        Some(Vec::from_iter((0..count).filter_map(|_| {
-            kind.sample_query(table, rows, &mut self.rng)
-        })))
+        table.state.lock().calibrations = Arc::new(std::mem::take(&mut self.calibrations));
+        Progress::Finished
     }
 
-    /// Stops measuring the greatest k for which the stored rows alone make a scan cheaper.
-    fn limit_k_count(&mut self) {
-        let last_index = self
-            .curves
-            .iter_mut()
-            .rposition(|sets| fit_profile(&mut sets[0], &[], self.max_width).is_some());
-        self.k_count = last_index.map_or(0, |index| index + 1);
-    }
-
-    fn start_set(&mut self, table: &Table, queries: Vec<ProbeQuery>) {
-        let counts =
-            QUERY_COUNT_DIVISORS.map(|divisor| MIN_QUERY_COUNT.max(queries.len() / divisor));
+    fn start_set(&mut self, table: &Table, queries: Vec<ProbeQuery>, max_k_count: usize) {
+        let counts = get_query_counts(queries.len());
         let probes = queries.into_iter().enumerate().map(|(index, query)| {
             let k_count = counts.partition_point(|&count| index < count);
-            Probe::new(table, query, k_count.min(self.k_count))
+            Probe::new(table, query, k_count.min(max_k_count))
         });
         self.batch = ProbeBatch::new(probes.collect(), table.state.get_counters().slot_count);
-        self.curves
-            .iter_mut()
-            .for_each(|sets| sets.push(Vec::new()));
-    }
-
-    fn fit_probes(&mut self) {
-        let profiles = self.curves.each_mut().map(|sets| {
-            let (stored_rows, synthetic_sets) = sets.split_first_mut()?;
-            fit_profile(stored_rows, synthetic_sets, self.max_width)
-        });
-        self.calibrations.set_probe_calibration(ProbeCalibration {
-            profiles,
-            max_width: self.max_width,
-            version: self.version,
-        });
-    }
-
-    fn fit_factor(&mut self) {
-        let probes = self.calibrations.get_probe_calibration();
-        if let Some(profile) = probes.and_then(|probes| probes.profiles[SAMPLED_K_INDEX]) {
-            let curves = &mut self.curves[SAMPLED_K_INDEX][0];
-            let fitted = match self.source {
-                QuerySource::RecentRows => fit_recent_rows(curves, profile.margins, self.max_width),
-                _ => fit_margin_factor(curves, profile.margins, self.max_width),
-            };
-            self.calibrations.set_query_calibration(
-                self.source,
-                QueryCalibration {
-                    margin_factor: fitted.margin_factor,
-                    recall: fitted.recall,
-                    version: self.version,
-                },
-            );
-        }
     }
 }

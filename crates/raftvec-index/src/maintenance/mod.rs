@@ -4,13 +4,16 @@
 //! Each is triggered by a count of changes or queries in proportion to its own cost, which bounds
 //! its share of the CPU without a clock.
 
+mod factor_series;
 mod linking;
 mod measurement;
 mod migration;
 mod probe;
 mod probe_kind;
+mod probe_series;
 mod query_pacer;
 mod reachability;
+mod screening;
 mod sweep;
 mod sweep_task;
 

@@ -23,6 +23,8 @@ const DISTANCES_PER_COST_UNIT: usize = 16;
 const SCAN_BLOCK_LENGTH: usize = 256;
 /// Between observations, a beam grows by its width divided by this.
 const WIDTH_STEP_DIVISOR: usize = 3;
+/// Limits the follow-up probes that one probe leads to.
+const NEAR_SLOT_COUNT: usize = 16;
 
 /// One per `CALIBRATED_KS`.
 type Margins = [f32; CALIBRATED_KS.len()];
@@ -31,6 +33,34 @@ pub(super) struct ProbeQuery {
     pub vector: Box<[f32]>,
     /// Slots that count as absent.
     pub excluded_slots: Vec<u32>,
+}
+
+impl ProbeQuery {
+    /// Returns the query for the other rows near the one in `slot`, if that is live.
+    pub fn from_slot(table: &Table, rows: &impl RowSource, slot: u32) -> Option<Self> {
+        let is_searchable = table.slots.get_state(slot).is_searchable();
+        let row =
+            Some(table.slots.get_row(slot)).filter(|&row| is_searchable && rows.is_live(row))?;
+        Some(Self {
+            vector: rows.get_vector(row)?.into(),
+            excluded_slots: vec![slot],
+        })
+    }
+}
+
+pub(super) struct ProbeResult {
+    /// For the first `CALIBRATED_KS`.
+    pub curves: Vec<RecallCurve>,
+    /// The nearest `NEAR_SLOT_COUNT` that the widest search found.
+    pub near_slots: Vec<u32>,
+}
+
+/// Returns the curves that `results` have for one of `CALIBRATED_KS`.
+pub(super) fn list_curves(results: &[ProbeResult], k_index: usize) -> Vec<RecallCurve> {
+    let curves = results
+        .iter()
+        .filter_map(|result| result.curves.get(k_index));
+    curves.cloned().collect()
 }
 
 /// A derived or sampled query that is being measured, and its nearest rows among the slots scanned so far.
@@ -52,14 +82,13 @@ impl Probe {
         }
     }
 
-    /// Widens one search until it has found the nearest rows or has `max_width`. Returns a curve
-    /// for each measured k.
+    /// Widens one search until it has found the nearest rows or has `max_width`.
     pub fn measure_curves(
         &self,
         table: &Table,
         rows: &impl RowSource,
         max_width: usize,
-    ) -> Vec<RecallCurve> {
+    ) -> ProbeResult {
         let (metric, mut candidates) = (table.context.config.metric, Vec::new());
         self.nearest.append_rows(&mut candidates);
         let nearest = rerank_rows(metric, &self.query.vector, usize::MAX, candidates, rows);
@@ -90,7 +119,10 @@ impl Probe {
             }
             recorder.finish_step(&mut search, sufficient_margins);
         }
-        recorder.curves
+        ProbeResult {
+            curves: recorder.curves,
+            near_slots: search.iter_slots().take(NEAR_SLOT_COUNT).collect(),
+        }
     }
 }
 

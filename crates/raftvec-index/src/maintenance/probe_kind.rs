@@ -7,8 +7,6 @@ use crate::metric::compute_squared_distance;
 use crate::table::Table;
 use crate::{Metric, RowSource, normalize_vector};
 
-const RECENT_ROW_COUNT: usize = 200;
-
 /// Queries that are weighted sums of random rows.
 pub(super) struct ProbeKind {
     /// Their sum is 1, so the queries keep any offset that the rows share.
@@ -72,22 +70,33 @@ pub(super) const PROBE_KINDS: [ProbeKind; 7] = [
     },
 ];
 
-/// Returns a sample of the newest `share` of the rows. `share` is at least a few percent.
-pub(super) fn sample_recent_rows(
+/// Returns up to `count` random slots of the newest `share` of the rows. `share` is positive.
+pub(super) fn sample_slots(
     table: &Table,
     rows: &impl RowSource,
     share: f32,
+    count: usize,
     rng: &mut SmallRng,
-) -> Vec<ProbeQuery> {
-    let draw_count = (RECENT_ROW_COUNT as f32 / share) as usize;
-    let mut sample = Vec::from_iter((0..draw_count).filter_map(|_| table.sample_row(rows, rng)));
+) -> Vec<u32> {
+    let counters = table.state.get_counters();
+    let slot_count = counters.slot_count as usize;
+    let slots_per_row = slot_count as f32 / table.state.lock().get_node_count().max(1) as f32;
+    let draw_count = ((count as f32 * slots_per_row / share.min(1.0)) as usize).min(slot_count);
+    let drawn = rand::seq::index::sample(rng, slot_count, draw_count).into_iter();
+    let linked = drawn
+        .map(|slot| slot as u32)
+        .filter(|&slot| table.slots.is_linked(slot));
+    let mut sample = Vec::from_iter(linked.map(|slot| (table.slots.get_row(slot), slot)));
+    sample.retain(|&(row, _)| {
+        raftvec_priority::yield_if_due();
+        rows.is_live(row)
+    });
     // Row numbers ascend with the log.
-    sample.sort_by_cached_key(|&(slot, _)| table.slots.get_row(slot));
-    let newest = sample.into_iter().rev().take(RECENT_ROW_COUNT);
-    Vec::from_iter(newest.map(|(slot, vector)| ProbeQuery {
-        vector: vector.into(),
-        excluded_slots: vec![slot],
-    }))
+    sample.sort_unstable();
+    let count = count.min((sample.len() as f32 * share).ceil() as usize);
+    let mut slots = Vec::from_iter(sample.iter().rev().take(count).map(|&(_, slot)| slot));
+    slots.shuffle(rng);
+    slots
 }
 
 impl ProbeKind {

@@ -167,7 +167,11 @@ impl Fixture {
     pub fn get_beam_width(&self, k: usize) -> Option<f32> {
         let table = self.index.get_tenant(TENANT)?.get_tables().current;
         let calibrations = &table.state.pin_search_state().calibrations;
-        let effort = calibrations.get_effort(k, 0.0, table.state.get_counters().change_count)?;
+        let effort = calibrations.get_effort(
+            k,
+            Default::default(),
+            table.state.get_counters().change_count,
+        )?;
         Some(effort.mean_width)
     }
 

@@ -3,6 +3,7 @@
 use std::hint::select_unpredictable;
 
 use super::{BeamSearch, Entry, Extent, get_min_beam_width};
+use crate::calibration::Difficulty;
 use crate::graph::frontier::Margin;
 use crate::graph::{Edge, MAX_DEGREE};
 use crate::query::{EncodedQuery, Estimates};
@@ -16,12 +17,11 @@ const RADIUS_TRIM_COUNT: usize = 2;
 const MAX_MATCH_DISTANCE_RATIO: f32 = 1.5;
 
 impl BeamSearch<'_> {
-    /// Runs the first, narrow search, unless it has run. Returns the finite distance ratio that it
-    /// has found, which [`MarginProfile`](crate::calibration::MarginProfile) defines.
-    pub fn assess_query(&mut self) -> f32 {
-        self.distance_ratio.unwrap_or_else(|| {
+    /// Runs the first, narrow search, unless it has run, and returns what it has observed.
+    pub fn assess_query(&mut self) -> Difficulty {
+        self.difficulty.unwrap_or_else(|| {
             self.expand_beam(get_min_beam_width(1));
-            *self.distance_ratio.insert(self.compute_distance_ratio())
+            *self.difficulty.insert(self.compute_difficulty())
         })
     }
 
@@ -32,8 +32,9 @@ impl BeamSearch<'_> {
         let nearest_distance = neighborhood.get_margin_unit(self.frontier.compute_mean_distance(1));
         let match_distance =
             neighborhood.get_margin_unit(self.frontier.beam[match_index].get_distance());
+        let ratio = &mut self.difficulty.get_or_insert_default().distance_ratio;
         match_distance > MAX_MATCH_DISTANCE_RATIO * nearest_distance
-            && self.distance_ratio.replace(f32::MAX) != Some(f32::MAX)
+            && std::mem::replace(ratio, f32::MAX) != f32::MAX
     }
 
     /// Continues until every visited node that is within `margin` of the mean distance of the
@@ -84,19 +85,22 @@ impl BeamSearch<'_> {
         (last - mean) / (unit * self.frontier.compute_decay(rank))
     }
 
-    /// Returns the query's distance from the nearest nodes over the geometric mean of their radii.
-    fn compute_distance_ratio(&self) -> f32 {
+    /// The distance ratio is a geometric mean over the nearest nodes.
+    fn compute_difficulty(&self) -> Difficulty {
         let nearest = self.frontier.iter_distinct().take(RADIUS_NODE_COUNT);
         let slots = Vec::from_iter(nearest.map(Entry::get_slot));
         if slots.len() < RADIUS_NODE_COUNT {
-            return f32::MAX;
+            return Difficulty {
+                distance_ratio: f32::MAX,
+                ..Difficulty::default()
+            };
         }
         self.graph.slots.prefetch_records(&slots);
         let neighborhood = self.neighborhood.unwrap_or_default();
         let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
         let distance = distance.max(neighborhood.error);
         let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
-        let mut product = 1.0;
+        let (mut product, mut distance_sum) = (1.0, 0.0);
         for slot in slots {
             let record = self.graph.slots.get_record(slot);
             let targets = self.graph.adjacency.iter_edges(slot).map(Edge::get_target);
@@ -110,13 +114,17 @@ impl BeamSearch<'_> {
                 &batch,
                 &mut estimates,
             );
-            product *= self.query.convert_to_squared_distance(distance, record)
-                / compute_radius(&estimates.distances[..batch.count]);
+            let distance = self.query.convert_to_squared_distance(distance, record);
+            distance_sum += distance;
+            product *= distance / compute_radius(&estimates.distances[..batch.count]);
         }
-        // This also replaces NaN.
-        product
-            .powf((RADIUS_NODE_COUNT as f32).recip())
-            .min(f32::MAX)
+        let ratio = product.powf((RADIUS_NODE_COUNT as f32).recip());
+        // `min` also replaces NaN.
+        Difficulty {
+            distance_ratio: ratio.min(f32::MAX),
+            sparseness: (distance_sum / RADIUS_NODE_COUNT as f32).min(f32::MAX),
+            flatness: (self.compute_margin(1) * ratio).recip().min(f32::MAX),
+        }
     }
 }
 

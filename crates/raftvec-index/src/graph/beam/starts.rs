@@ -52,7 +52,7 @@ impl BeamSearch<'_> {
     /// A query between clusters has near rows in several of them, and no path between those stays
     /// within the beam. But the others lie on the opposite side of the query from the one found.
     pub fn visit_opposite_region(&mut self) -> bool {
-        let is_distant = self.distance_ratio > Some(MIN_REFLECTING_RATIO);
+        let is_distant = self.assess_query().distance_ratio > MIN_REFLECTING_RATIO;
         let Some(nearest) = self.iter_slots().next().filter(|_| is_distant) else {
             return false;
         };

@@ -1,0 +1,129 @@
+//! The checks between full calibrations. Each measures one set, and may raise the margins by a factor.
+
+use rand::prelude::*;
+
+use super::measurement::SeriesStep;
+use super::probe::{ProbeQuery, ProbeResult, list_curves};
+use super::probe_kind::sample_slots;
+use super::screening::Screening;
+use crate::RowSource;
+use crate::calibration::{
+    Calibrations, GraphVersion, MarginProfile, QueryCalibration, QuerySource, SAMPLED_K_INDEX,
+    fit_margin_factor, fit_recent_rows, fit_region_factor,
+};
+use crate::table::Table;
+
+/// The number of the newest rows that are measured or screened.
+const RECENT_ROW_COUNT: usize = 200;
+/// If this many of them are beyond the end of a region's ramp, they include a new topic. It is four
+/// times the expected number.
+const MIN_UNUSUAL_ROW_COUNT: usize = 24;
+
+pub(super) struct FactorSeries {
+    /// Not `Probes`.
+    source: QuerySource,
+    version: GraphVersion,
+    /// The changes since the last check of `source`, as a share of the nodes.
+    recent_share: f32,
+    /// For `SAMPLED_K_INDEX`.
+    margins: MarginProfile,
+    max_width: usize,
+    screening: Option<Screening>,
+    is_set_started: bool,
+}
+
+impl FactorSeries {
+    /// Returns `None` if searches scan.
+    pub fn new(
+        source: QuerySource,
+        version: GraphVersion,
+        calibrations: &Calibrations,
+    ) -> Option<Self> {
+        let probes = calibrations.get_probe_calibration()?;
+        let previous_version = match source {
+            QuerySource::UnusualRows => calibrations.get_screened_version()?,
+            _ => calibrations.get_checked_version()?,
+        };
+        Some(Self {
+            source,
+            version,
+            recent_share: previous_version.get_age(version.change_count),
+            margins: probes.profiles[SAMPLED_K_INDEX]?.margins,
+            max_width: probes.max_width,
+            screening: None,
+            is_set_started: false,
+        })
+    }
+
+    pub fn run_step(
+        &mut self,
+        table: &Table,
+        rows: &impl RowSource,
+        results: &[ProbeResult],
+    ) -> SeriesStep {
+        if self.is_set_started {
+            return SeriesStep::SetFactor(self.source, self.fit_factor(results));
+        }
+        let Some(queries) = self.select_queries(table, rows) else {
+            return SeriesStep::Continue;
+        };
+        self.is_set_started = true;
+        let k_count = SAMPLED_K_INDEX + 1;
+        SeriesStep::Measure { queries, k_count }
+    }
+
+    /// Returns `None` if it needs another step.
+    fn select_queries(&mut self, table: &Table, rows: &impl RowSource) -> Option<Vec<ProbeQuery>> {
+        let sample_recent_slots = || {
+            let rng = &mut SmallRng::seed_from_u64(self.version.change_count);
+            sample_slots(table, rows, self.recent_share, RECENT_ROW_COUNT, rng)
+        };
+        let slots = match self.source {
+            QuerySource::RecentRows => sample_recent_slots(),
+            QuerySource::UnusualRows => {
+                let create_screening = || Screening::new(sample_recent_slots());
+                let screening = self.screening.get_or_insert_with(create_screening);
+                let is_finished = screening.assess_next_slots(table, rows);
+                is_finished.then(|| list_unusual_slots(screening, &self.margins))?
+            }
+            QuerySource::Probes | QuerySource::SampledQueries => {
+                let vectors = table.workload.copy_sample().into_iter();
+                return Some(Vec::from_iter(vectors.map(|vector| ProbeQuery {
+                    vector,
+                    excluded_slots: Vec::new(),
+                })));
+            }
+        };
+        let create_query = |slot| ProbeQuery::from_slot(table, rows, slot);
+        Some(slots.into_iter().filter_map(create_query).collect())
+    }
+
+    fn fit_factor(&self, results: &[ProbeResult]) -> QueryCalibration {
+        let curves = &mut list_curves(results, SAMPLED_K_INDEX);
+        let fitted = match self.source {
+            QuerySource::RecentRows => fit_recent_rows(curves, self.margins, self.max_width),
+            QuerySource::UnusualRows => fit_region_factor(curves, self.margins, self.max_width),
+            _ => fit_margin_factor(curves, self.margins, self.max_width),
+        };
+        QueryCalibration {
+            margin_factor: fitted.margin_factor,
+            recall: fitted.recall,
+            version: self.version,
+        }
+    }
+}
+
+fn list_unusual_slots(screening: &Screening, margins: &MarginProfile) -> Vec<u32> {
+    let groups = margins
+        .regions
+        .iter()
+        .enumerate()
+        .map(|(signal_index, ramp)| {
+            Vec::from_iter(screening.iter_slots_above(signal_index, ramp.end))
+        });
+    let large_groups = groups.filter(|slots| slots.len() >= MIN_UNUSUAL_ROW_COUNT);
+    let mut slots = Vec::from_iter(large_groups.flatten());
+    slots.sort_unstable();
+    slots.dedup();
+    slots
+}
