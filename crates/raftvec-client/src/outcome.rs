@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use raftvec_api::{Error, ErrorCode, Result};
+use raftvec_api::{Error, Result};
 
 use crate::batching::Dispatch;
 use crate::retry::ShardCall;
@@ -50,26 +50,16 @@ where
     let result = ShardCall::new(route, shard, destination)
         .run(run_attempt)
         .await;
-    result.map_err(|error| {
+    result.map_err(|mut error| {
+        // The flag covers one shard, whereas the caller's write may span several.
+        let is_recorded = std::mem::take(&mut error.is_recorded);
         let may_apply = destination.is_write() && unresolved_count.load(Relaxed) > 0;
-        if may_apply && !is_recorded_refusal(error.code()) {
+        if may_apply && !is_recorded {
             Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
         } else {
             convert_to_refusal(error)
         }
     })
-}
-
-/// Returns whether only a shard's state machine produces `code`. It records that result under the
-/// write id, so no other attempt of the write has applied or will apply.
-fn is_recorded_refusal(code: ErrorCode) -> bool {
-    use ErrorCode::{
-        AlreadyExists, FailedPrecondition, GenerationIncomplete, NotFound, StaleLayout,
-    };
-    matches!(
-        code,
-        AlreadyExists | FailedPrecondition | GenerationIncomplete | NotFound | StaleLayout
-    )
 }
 
 /// Converts the error of a call that had no side effect, and therefore has no unknown outcome.

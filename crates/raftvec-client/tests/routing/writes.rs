@@ -96,13 +96,19 @@ async fn refusal_after_an_unknown_attempt_stays_unknown() {
 
 #[tokio::test(start_paused = true)]
 async fn recorded_refusal_settles_an_unknown_attempt() {
-    let (_cluster, session) = MockCluster::new(1)
-        .script_writes(|call| match call.index {
-            0 => Err(Error::outcome_unknown("the leader changed")),
-            _ => Err(Error::already_exists("recorded by the shard")),
-        })
-        .open_session();
-    assert_eq!(delete_item(&session).await, Err(ErrorCode::AlreadyExists));
+    for code in [ErrorCode::AlreadyExists, ErrorCode::InvalidArgument] {
+        let (_cluster, session) = MockCluster::new(1)
+            .script_writes(move |call| match call.index {
+                0 => Err(Error::outcome_unknown("the leader changed")),
+                _ => Err(Error {
+                    is_recorded: true,
+                    ..Error::new(code, "refused")
+                }),
+            })
+            .open_session();
+        let error = session.delete(build_ids([1])).await.unwrap_err();
+        assert_eq!((error.code(), error.is_recorded), (code, false));
+    }
 }
 
 #[tokio::test(start_paused = true)]

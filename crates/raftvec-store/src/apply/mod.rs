@@ -98,7 +98,10 @@ impl State {
         {
             Admission::Duplicate(result) => Ok(result),
             Admission::New(client_id) => {
-                let result = encode_result(self.apply_write(request));
+                let result = encode_result(self.apply_write(request).map_err(|error| Error {
+                    is_recorded: true,
+                    ..error
+                }));
                 self.deduplication
                     .record_result(client_id, write_id, log_index, result.clone());
                 Ok(result)

@@ -48,11 +48,22 @@ fn refused_write_stays_refused_after_it_becomes_valid() {
     let error = replica
         .try_write_with_id(upsert.clone(), create_id(1, 1, 1, 0))
         .unwrap_err();
+    assert!(error.is_recorded);
     replica.write(change_generation(Change::Add(create_spec("b"))));
     assert_eq!(
         replica.try_write_with_id(upsert, create_id(1, 1, 1, 0)),
         Err(error)
     );
+}
+
+#[test]
+fn refusal_without_a_record_is_not_marked_as_recorded() {
+    let mut replica = Replica::new(&["a"]);
+    let without_id = replica.try_write_with_id(upsert_ids([1], &["b"]), None);
+    assert!(!without_id.unwrap_err().is_recorded);
+    expire_clients(&mut replica, 1);
+    let expired = upsert_one(&mut replica, create_id(1, 1, 1, 0));
+    assert!(!expired.unwrap_err().is_recorded);
 }
 
 #[test]
