@@ -1,46 +1,180 @@
-//! Slows a donor while its queries have a backlog.
+//! Limits a donor to the rate at which its queries are rarely late.
 //!
-//! Thread priorities cannot do that, because much of the cost of sending is the kernel's.
+//! Thread priorities cannot do that, because much of the cost of sending is the kernel's or the
+//! hypervisor's. Journal 130 compares this with pausing while queries wait.
 
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 /// An overloaded shard needs its returning replica most, so a donor never stops.
 const MIN_BYTES_PER_S: f64 = 10e6;
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// After this time without a response, the next transfer starts without a limit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const DECREASE_FACTOR: f64 = 0.7;
+/// The n-th consecutive interval without a late query raises the limit by n times this fraction.
+const GROWTH_STEP: f64 = 0.01;
+/// The weight of the last interval in the mean rate.
+const SMOOTHING_FACTOR: f64 = 0.5;
+/// Responses may be this far ahead of the limit, which covers the timer's resolution.
+const BURST_DURATION: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct BacklogThrottle {
     /// Responses wait one after another, so the limit applies to their sum.
-    queue: Mutex<()>,
+    state: Mutex<Option<State>>,
+}
+
+struct State {
+    max_bytes_per_s: f64,
+    mean_bytes_per_s: f64,
+    /// Consecutive intervals without a late query.
+    timely_interval_count: u32,
+    next_send_time: Instant,
+    interval_start_time: Instant,
+    interval_byte_count: usize,
+    /// At `interval_start_time`.
+    late_query_count: u64,
 }
 
 impl BacklogThrottle {
-    /// Waits until `has_backlog` is false, or for as long as `byte_count` takes at the least rate.
-    pub async fn wait_for_admission(&self, byte_count: usize, has_backlog: impl Fn() -> bool) {
-        let _guard = self.queue.lock().await;
-        let deadline =
-            Instant::now() + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_S);
-        while has_backlog() && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
+    /// Waits until `byte_count` may be sent. `get_late_query_count` returns a cumulative count.
+    pub async fn wait_for_admission(
+        &self,
+        byte_count: usize,
+        get_late_query_count: impl FnOnce() -> u64,
+    ) {
+        let mut state = self.state.lock().await;
+        let (now, late_query_count) = (Instant::now(), get_late_query_count());
+        state.take_if(|state| now - state.next_send_time > IDLE_TIMEOUT);
+        let state = state.get_or_insert_with(|| State::new(now, late_query_count));
+        state.update_limit(now, late_query_count);
+        let send_time = state.reserve_send_time(now, byte_count);
+        if send_time - now > BURST_DURATION {
+            sleep_until(send_time - BURST_DURATION).await;
         }
+    }
+}
+
+impl State {
+    fn new(now: Instant, late_query_count: u64) -> Self {
+        Self {
+            max_bytes_per_s: f64::INFINITY,
+            mean_bytes_per_s: 0.0,
+            timely_interval_count: 0,
+            next_send_time: now,
+            interval_start_time: now,
+            interval_byte_count: 0,
+            late_query_count,
+        }
+    }
+
+    fn update_limit(&mut self, now: Instant, late_query_count: u64) {
+        let elapsed = now - self.interval_start_time;
+        if elapsed < UPDATE_INTERVAL {
+            return;
+        }
+        let bytes_per_s = self.interval_byte_count as f64 / elapsed.as_secs_f64();
+        self.mean_bytes_per_s += (bytes_per_s - self.mean_bytes_per_s) * SMOOTHING_FACTOR;
+        if late_query_count == self.late_query_count {
+            self.timely_interval_count += 1;
+            self.max_bytes_per_s *= 1.0 + GROWTH_STEP * f64::from(self.timely_interval_count);
+        } else {
+            let current_bytes_per_s = self.max_bytes_per_s.min(self.mean_bytes_per_s);
+            self.timely_interval_count = 0;
+            self.max_bytes_per_s = MIN_BYTES_PER_S.max(current_bytes_per_s * DECREASE_FACTOR);
+        }
+        self.interval_start_time = now;
+        self.interval_byte_count = 0;
+        self.late_query_count = late_query_count;
+    }
+
+    fn reserve_send_time(&mut self, now: Instant, byte_count: usize) -> Instant {
+        let send_time = self.next_send_time.max(now);
+        self.next_send_time =
+            send_time + Duration::from_secs_f64(byte_count as f64 / self.max_bytes_per_s);
+        self.interval_byte_count += byte_count;
+        send_time
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
+    use tokio::time::sleep;
 
     use super::*;
 
+    const RESPONSE_BYTES: usize = 1_000_000;
+    const LATE_DELAY: Duration = Duration::from_millis(15);
+
+    /// A donor whose queries wait for the CPU time that its responses take.
+    struct SimulatedDonor {
+        throttle: BacklogThrottle,
+        late_query_count: u64,
+        busy_end_time: Instant,
+    }
+
+    impl SimulatedDonor {
+        fn new() -> Self {
+            Self {
+                throttle: BacklogThrottle::default(),
+                late_query_count: 7,
+                busy_end_time: Instant::now(),
+            }
+        }
+
+        /// Requests up to 1 GB/s for 4 s. Returns the rate in MB/s and the longest query delay.
+        async fn run_transfer(&mut self, response_cost: Duration) -> (u32, Duration) {
+            let (start_time, mut response_count, mut max_delay) =
+                (Instant::now(), 0, Duration::ZERO);
+            while start_time.elapsed() < Duration::from_secs(4) {
+                self.throttle
+                    .wait_for_admission(RESPONSE_BYTES, || self.late_query_count)
+                    .await;
+                self.busy_end_time = self.busy_end_time.max(Instant::now()) + response_cost;
+                let delay = self.busy_end_time - Instant::now();
+                self.late_query_count += u64::from(delay > LATE_DELAY);
+                max_delay = max_delay.max(delay);
+                response_count += 1;
+                sleep(Duration::from_millis(1)).await;
+            }
+            (response_count / 4, max_delay)
+        }
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn responses_share_the_least_rate_until_the_backlog_ends() {
-        for (backlog_ms, expected_ms) in [(0, 0), (150, 150), (9_000, 400)] {
-            let (throttle, start_time) = (BacklogThrottle::default(), Instant::now());
-            let has_backlog = || start_time.elapsed().as_millis() < backlog_ms;
-            join_all((0..4).map(|_| throttle.wait_for_admission(1_000_000, has_backlog))).await;
+    async fn rate_follows_the_spare_capacity() {
+        let mut donor = SimulatedDonor::new();
+        assert_eq!(donor.run_transfer(Duration::ZERO).await.0, 1_000);
+
+        let response_cost = Duration::from_millis(5);
+        donor.run_transfer(response_cost).await;
+        let (rate, max_delay) = donor.run_transfer(response_cost).await;
+        assert!((130..=200).contains(&rate), "rate={rate}");
+        assert!(max_delay < 2 * LATE_DELAY, "max_delay={max_delay:?}");
+
+        donor.run_transfer(Duration::ZERO).await;
+        assert_eq!(donor.run_transfer(Duration::ZERO).await.0, 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_responses_share_the_least_rate_until_the_donor_is_idle() {
+        let mut donor = SimulatedDonor::new();
+        donor.run_transfer(Duration::from_secs(1)).await;
+        assert_eq!(donor.run_transfer(Duration::from_secs(1)).await.0, 10);
+
+        for (pause, expected_ms) in [(Duration::ZERO, 399), (2 * IDLE_TIMEOUT, 0)] {
+            sleep(pause).await;
+            let start_time = Instant::now();
+            let send_response = |index| {
+                donor
+                    .throttle
+                    .wait_for_admission(RESPONSE_BYTES, move || index)
+            };
+            join_all((0..4).map(send_response)).await;
             assert_eq!(start_time.elapsed().as_millis(), expected_ms);
         }
     }

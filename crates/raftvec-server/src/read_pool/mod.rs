@@ -81,6 +81,8 @@ struct QueuedRead {
     read: ReadyRead,
     /// Set for the queries that may run in [`LaneKind::Inline`].
     class: Option<QueryClass>,
+    /// The arrival time, plus the time that the read waited for the log.
+    wait_start_time: Instant,
     sender: oneshot::Sender<Result<ReadResponse>>,
 }
 
@@ -160,6 +162,7 @@ impl ReadPool {
     ) -> impl Future<Output = Result<ReadResponse>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let queued_read = QueuedRead {
+            wait_start_time: read.arrival.time + read.start_time.elapsed(),
             read,
             class,
             sender,
@@ -227,6 +230,9 @@ impl ReadPool {
         // Scans have no latency target.
         if has_backlog && !matches!(kind, LaneKind::Scan) {
             raftvec_priority::report_query_backlog();
+        }
+        for queued in reads.iter().filter(|queued| queued.class.is_some()) {
+            raftvec_priority::report_query_delay(queued.wait_start_time.elapsed());
         }
         reads.retain(|queued| !queued.sender.is_closed());
         reads.sort_by_key(|queued| Arc::as_ptr(&queued.read.shard));
