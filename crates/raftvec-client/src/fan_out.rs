@@ -4,11 +4,27 @@
 //! shard that may hold more than that gets a second request, for all k.
 
 use raftvec_api::read_response::Result as ReadResult;
-use raftvec_api::{QueryResult, ReadResponse, Result};
+use raftvec_api::{Query, QueryResult, ReadResponse, Result};
 
 /// With these margins, at most about 2% of the queries of 16 shards repeat a call.
 const MARGIN_DEVIATION_COUNT: f64 = 3.0;
 const MARGIN_HIT_COUNT: f64 = 1.5;
+/// The least k for which the index's calibration for merged results holds.
+const MIN_MERGED_K: u32 = 10;
+
+/// Returns the first request for each of `shard_count` shards.
+pub(crate) fn build_shard_query(query: &Query, shard_count: usize) -> Query {
+    let k = compute_shard_k(query.k, shard_count);
+    // Each other hit is in a hit's shard with probability 1 / `shard_count`. The mean rank of a hit
+    // within its shard is therefore that of a search for `effective_k` hits.
+    let effective_k = (k < query.k && query.k >= MIN_MERGED_K)
+        .then(|| 1 + (query.k - 1).div_ceil(shard_count as u32));
+    Query {
+        k,
+        effective_k,
+        ..query.clone()
+    }
+}
 
 /// Returns the number of hits to request first from each of `shard_count` shards.
 pub(crate) fn compute_shard_k(k: u32, shard_count: usize) -> u32 {
@@ -40,5 +56,30 @@ fn get_query_result(response: &Result<ReadResponse>) -> Option<&QueryResult> {
     match response.as_ref().ok()?.result.as_ref()? {
         ReadResult::Query(result) => Some(result),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn effort_is_lowered_only_for_a_share_of_ten_or_more_hits() {
+        for (k, shard_count, expected) in [
+            (10, 16, (5, Some(2))),
+            (40, 16, (9, Some(4))),
+            (9, 16, (5, None)),
+            (10, 2, (10, None)),
+            (1000, 1, (1000, None)),
+        ] {
+            let query = build_shard_query(
+                &Query {
+                    k,
+                    ..Query::default()
+                },
+                shard_count,
+            );
+            assert_eq!((query.k, query.effective_k), expected);
+        }
     }
 }

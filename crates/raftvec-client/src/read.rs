@@ -9,7 +9,7 @@ use raftvec_api::{
     Scroll, SessionToken,
 };
 
-use crate::fan_out::{compute_shard_k, find_truncated_responses};
+use crate::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
 use crate::merge::{extract_description, extract_page, merge_read_results};
 use crate::outcome::call_shard;
 use crate::replica::RequestClass;
@@ -45,8 +45,7 @@ impl Reader<'_> {
             .map(|(shard_index, part)| self.read_shard(*shard_index, part));
         let mut responses = join_all(reads).await;
         if let Operation::Query(query) = operation {
-            self.repeat_truncated_queries(operation, query.k, &mut responses)
-                .await;
+            self.repeat_truncated_queries(query, &mut responses).await;
         }
         merge_read_results(operation, responses)
     }
@@ -56,19 +55,22 @@ impl Reader<'_> {
     /// for further hits of other shards. The check therefore repeats until nothing is replaced.
     async fn repeat_truncated_queries(
         &self,
-        operation: &Operation,
-        k: u32,
+        query: &Query,
         responses: &mut [Result<ReadResponse>],
     ) {
         let shard_indexes = &self.route.shard_indexes;
-        let shard_k = compute_shard_k(k, shard_indexes.len());
+        let shard_k = compute_shard_k(query.k, shard_indexes.len());
         let mut replaced_indexes = Vec::new();
         loop {
-            let mut indexes = find_truncated_responses(responses, k, shard_k);
+            let mut indexes = find_truncated_responses(responses, query.k, shard_k);
             indexes.retain(|index| !replaced_indexes.contains(index));
             if indexes.is_empty() {
                 return;
             }
+            let operation = &Operation::Query(Query {
+                effective_k: None,
+                ..query.clone()
+            });
             let reads = indexes
                 .iter()
                 .map(|&index| self.read_shard(shard_indexes[index], operation));
@@ -99,10 +101,10 @@ impl Reader<'_> {
                     ..scroll.clone()
                 }))
             }
-            Operation::Query(query) => self.route.broadcast(&Operation::Query(Query {
-                k: compute_shard_k(query.k, self.route.shard_indexes.len()),
-                ..query.clone()
-            })),
+            Operation::Query(query) => {
+                let shard_query = build_shard_query(query, self.route.shard_indexes.len());
+                self.route.broadcast(&Operation::Query(shard_query))
+            }
             _ => self.route.broadcast(operation),
         }
     }

@@ -218,6 +218,7 @@ impl Search {
             filter,
             projection: Some(projection),
             exact: self.is_exact,
+            effective_k: None,
         };
         let mut result = self.session.query(query).await?;
         if let Some(threshold) = self.score_threshold {

@@ -14,7 +14,7 @@ use crate::maintenance::Progress;
 use crate::search::{SearchRequest, rerank_rows};
 use crate::table::Table;
 use crate::tenant::{Tables, Tenant};
-use crate::{IndexConfig, Neighbor, RowFilter, RowSource, SlotBlock};
+use crate::{IndexConfig, Neighbor, ResultCount, RowFilter, RowSource, SlotBlock};
 
 /// Counters of a [`GenerationIndex`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -162,16 +162,17 @@ impl GenerationIndex {
         }
     }
 
-    /// Returns the tenant's `k` nearest rows that are live in `rows` and satisfy `filter`, nearest
+    /// Returns the tenant's `count` nearest rows that are live in `rows` and satisfy `filter`, nearest
     /// first. Each row occurs at most once, and the result is short only if fewer rows match.
     pub fn search(
         &self,
         tenant: u32,
         query: &[f32],
-        k: usize,
+        count: impl Into<ResultCount>,
         rows: &impl RowSource,
         filter: Option<RowFilter<'_>>,
     ) -> Vec<Neighbor> {
+        let ResultCount { k, effective_k } = count.into();
         let tenants = self.tenants.load();
         let Some(tenant) = tenants.get(&tenant).filter(|_| k > 0) else {
             return Vec::new();
@@ -179,6 +180,7 @@ impl GenerationIndex {
         let request = SearchRequest {
             query,
             k,
+            effective_k: effective_k.clamp(1, k),
             rows,
             filter,
         };

@@ -58,6 +58,23 @@ pub struct IndexConfig {
     pub metric: Metric,
 }
 
+/// The number of rows that a search returns, and of those whose recall is promised.
+#[derive(Clone, Copy, Debug)]
+pub struct ResultCount {
+    /// The number of rows to return.
+    pub k: usize,
+    /// If this is less than `k`, the search has only the effort for this many rows. That is
+    /// sufficient for one shard's part of a merged result of at least ten rows, if the mean rank
+    /// of those rows within their shards is at most that of the nearest `effective_k`.
+    pub effective_k: usize,
+}
+
+impl From<usize> for ResultCount {
+    fn from(k: usize) -> Self {
+        Self { k, effective_k: k }
+    }
+}
+
 /// The rows of one generation at one log position. Any row number may be passed.
 pub trait RowSource {
     /// Returns whether `row` is visible at this position and has a vector of this generation.

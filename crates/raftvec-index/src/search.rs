@@ -30,6 +30,8 @@ pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
     /// Positive.
     pub k: usize,
+    /// From 1 to `k`. See [`ResultCount`](crate::ResultCount).
+    pub effective_k: usize,
     pub rows: &'a R,
     pub filter: Option<RowFilter<'a>>,
 }
@@ -37,6 +39,7 @@ pub(crate) struct SearchRequest<'a, R> {
 /// One query on one table.
 struct TableSearch<'a, R> {
     k: usize,
+    effective_k: usize,
     table: &'a Table,
     graph: &'a Graph<'a>,
     query: &'a EncodedQuery,
@@ -63,6 +66,7 @@ impl<R: RowSource> SearchRequest<'_, R> {
         let unlinked = state.is_graph_usable.then(|| table.unlinked.list_slots());
         let mut search = TableSearch {
             k: self.k,
+            effective_k: self.effective_k,
             table,
             graph: &Graph::new(table, state.in_place_view.as_deref()),
             query: &table.quantizer.encode_query(self.query),
@@ -133,10 +137,20 @@ impl<R: RowSource> TableSearch<'_, R> {
     fn get_calibrated_effort(&self, rank: usize, difficulty: Difficulty) -> Option<SearchEffort> {
         let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
         let change_count = self.counters.change_count;
-        let effort = self
-            .calibrations
-            .get_effort(rank, difficulty, change_count)?;
+        let get_effort = if self.effective_k < self.k {
+            Calibrations::get_merged_effort
+        } else {
+            Calibrations::get_effort
+        };
+        let effective_rank = self.compute_effective_rank(rank);
+        let mut effort = get_effort(self.calibrations, effective_rank, difficulty, change_count)?;
+        effort.mean_width = effort.mean_width.max(rank as f32);
         Some(effort.scale_margin(factor))
+    }
+
+    /// Returns how many of the nearest `rank` nodes hold the matches whose recall matters.
+    fn compute_effective_rank(&self, rank: usize) -> usize {
+        rank.saturating_mul(self.effective_k).div_ceil(self.k)
     }
 
     /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper.
@@ -158,9 +172,15 @@ impl<R: RowSource> TableSearch<'_, R> {
         let cost_model = self.table.context.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
         let max_width = max_width.min(effort.max_width);
-        let mut is_complete = search.expand_margin(rank, effort.margin, max_width);
+        let effective_rank = self.compute_effective_rank(rank);
+        let mut is_complete = search.expand_margin(effective_rank, effort.margin, max_width);
         while is_complete && search.visit_opposite_region() {
-            is_complete = search.expand_margin(rank, effort.margin, max_width);
+            is_complete = search.expand_margin(effective_rank, effort.margin, max_width);
+        }
+        let min_width = rank + rank / RANK_TOLERANCE_DIVISOR;
+        if is_complete && search.get_width() < min_width {
+            search.expand_beam(min_width);
+            is_complete = search.get_width() >= min_width;
         }
         self.cost = search.get_width() * cost_model.expansion_cost;
         is_complete.then_some(())

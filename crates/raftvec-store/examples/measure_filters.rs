@@ -184,6 +184,7 @@ impl Testbed {
                 vectors: false,
             }),
             exact,
+            effective_k: None,
         })
     }
 

@@ -7,7 +7,7 @@ use raftvec_api::{
     Error, Filter, Hit, Item, ItemPage, Projection, Query, QueryResult, Result, Scroll, Vector,
     check_complete, require_field,
 };
-use raftvec_index::{Neighbor, search_exact};
+use raftvec_index::{Neighbor, ResultCount, search_exact};
 
 use crate::filter::{ItemFilter, VectorFilter};
 use crate::generation::Generation;
@@ -132,17 +132,23 @@ impl View {
         query: &Query,
     ) -> Result<Vec<Neighbor>> {
         let k = query.k as usize;
+        let effective_k = query.effective_k.map_or(k, |count| count as usize);
+        let count = ResultCount { k, effective_k };
         if query.filter.is_none() && !query.exact {
             return Ok(generation
                 .index
-                .search(tenant.id, values, k, generation, None));
+                .search(tenant.id, values, count, generation, None));
         }
         let predicate = self.compile_filter(query.filter.as_ref())?;
         if !query.exact && !ItemFilter::has_few_ids(self, tenant, &predicate) {
             let filter = VectorFilter::new(self, tenant, generation, predicate);
-            return Ok(generation
-                .index
-                .search(tenant.id, values, k, generation, Some(&filter)));
+            return Ok(generation.index.search(
+                tenant.id,
+                values,
+                count,
+                generation,
+                Some(&filter),
+            ));
         }
         let filter = ItemFilter::new(self, tenant, predicate);
         let vectors = filter

@@ -178,6 +178,7 @@ mod tests {
             width: 100.0 * margin,
             margin,
             recall,
+            leading_recall: recall,
         });
         let curve = RecallCurve {
             difficulty: create_difficulty(distance_ratio),

@@ -10,6 +10,7 @@ mod evaluation;
 mod factor_fit;
 mod fit;
 mod margin_profile;
+mod merged_fit;
 mod recall_curve;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ pub(crate) use factor_fit::{
 pub(crate) use fit::{fit_profile, fit_region_margin, get_quantile};
 use margin_profile::interpolate_geometrically;
 pub(crate) use margin_profile::{MarginProfile, Ramp};
+pub(crate) use merged_fit::MergedCurves;
 pub(crate) use recall_curve::{Observation, RecallCurve};
 
 use crate::workload::Workload;
@@ -30,6 +32,8 @@ use crate::workload::Workload;
 pub(crate) const CALIBRATED_KS: [usize; 4] = [1, 10, 100, 1000];
 /// The index of the k at which sampled queries are measured. It is cheap, and less noisy than 1.
 pub(crate) const SAMPLED_K_INDEX: usize = 1;
+/// The least number of a shard's nearest rows whose recall is calibrated for a merged result.
+pub(crate) const MERGED_K: usize = 2;
 const MIN_SAMPLE_SIZE: usize = 200;
 const MAX_SAMPLE_SIZE: usize = 1000;
 /// Keeps the sampled queries at about one byte per row at 128 dimensions.
@@ -128,6 +132,8 @@ impl FittedProfile {
 pub(crate) struct ProbeCalibration {
     /// One per `CALIBRATED_KS`. `None` if a scan is cheaper.
     pub profiles: [Option<FittedProfile>; CALIBRATED_KS.len()],
+    /// Multiplies the margins for k = 10 if only the nearest `MERGED_K` rows matter. At most 1.
+    pub merged_factor: f32,
     /// See [`SearchEffort::max_width`].
     pub max_width: usize,
     pub version: GraphVersion,
@@ -212,6 +218,25 @@ impl Calibrations {
         let unchecked_age = self.get_checked_version()?.get_age(change_count);
         let reserve = MAX_UNCHECKED_RESERVE.min(UNCHECKED_GROWTH * unchecked_age);
         Some(effort.scale_margin(query_factor * (1.0 + reserve + MARGIN_GROWTH * age * age)))
+    }
+
+    /// Like `get_effort`, if the nearest `k` rows are merged with other shards' into ten or more.
+    pub fn get_merged_effort(
+        &self,
+        k: usize,
+        difficulty: Difficulty,
+        change_count: u64,
+    ) -> Option<SearchEffort> {
+        let base_k = CALIBRATED_KS[SAMPLED_K_INDEX];
+        let effort = self.get_effort(k.max(base_k), difficulty, change_count)?;
+        let [k_ratio, base_ratio] =
+            [k.clamp(MERGED_K, base_k), base_k].map(|k| k as f32 / MERGED_K as f32);
+        let factor = self.probes.as_ref()?.merged_factor;
+        Some(effort.scale_margin(interpolate_geometrically(
+            factor,
+            1.0,
+            k_ratio.log(base_ratio),
+        )))
     }
 
     /// Returns whether searches are slow, or scan, until a new calibration finishes.

@@ -9,6 +9,8 @@ pub(crate) struct Observation {
     /// A search with at most this margin stops at `width` or earlier.
     pub margin: f32,
     pub recall: f32,
+    /// The recall of the nearest [`MERGED_K`](super::MERGED_K) rows. Meaningless for a smaller k.
+    pub leading_recall: f32,
 }
 
 /// How a replayed search ends.
@@ -42,6 +44,13 @@ impl RecallCurve {
         let previous_margin = self.observations.last().map_or(0.0, |last| last.margin);
         observation.margin = observation.margin.max(previous_margin);
         self.observations.push(observation);
+    }
+
+    /// Makes replays report `leading_recall`.
+    pub(super) fn use_leading_recall(&mut self) {
+        for observation in &mut self.observations {
+            observation.recall = observation.leading_recall;
+        }
     }
 
     pub fn has_observations(&self) -> bool {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 
 use super::STEP_BUDGET;
-use crate::calibration::{CALIBRATED_KS, Observation, RecallCurve};
+use crate::calibration::{CALIBRATED_KS, MERGED_K, Observation, RecallCurve};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::query::EncodedQuery;
@@ -182,15 +182,18 @@ impl CurveRecorder<'_> {
             return;
         }
         let margins = self.compute_margins(search);
+        let compute_recall = |k: usize| {
+            // Fewer than `k` remain if some were deleted after the scan.
+            let expected_count = k.min(self.ranks.len()).max(1);
+            let found_count = found_ranks.iter().filter(|&&rank| rank < k).count();
+            found_count.min(expected_count) as f32 / expected_count as f32
+        };
         for (index, curve) in self.curves.iter_mut().enumerate() {
             let k = CALIBRATED_KS[index];
             if width < get_min_beam_width(k) {
                 break;
             }
-            // Fewer than `k` remain if some were deleted after the scan.
-            let expected_count = k.min(self.ranks.len()).max(1);
-            let found_count = found_ranks.iter().filter(|&&rank| rank < k).count();
-            let recall = found_count.min(expected_count) as f32 / expected_count as f32;
+            let recall = compute_recall(k);
             let earlier_margin = Some(sufficient_margins[index])
                 .filter(|&margin| margin < margins[index] && curve.has_observations());
             for margin in earlier_margin.into_iter().chain([margins[index]]) {
@@ -198,6 +201,7 @@ impl CurveRecorder<'_> {
                     width: width as f32,
                     margin,
                     recall,
+                    leading_recall: compute_recall(MERGED_K),
                 });
             }
             curve.is_saturated = recall >= SATURATED_RECALL;

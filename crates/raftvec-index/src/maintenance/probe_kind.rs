@@ -12,12 +12,15 @@ pub(super) struct ProbeKind {
     /// Their sum is 1, so the queries keep any offset that the rows share.
     weights: &'static [f32],
     /// Whether the summed rows count as absent, as they would be for a query made of new vectors.
-    excludes_rows: bool,
+    pub excludes_rows: bool,
     /// Whether a vector of random direction is added, as long as the rows' deviation from their mean.
     adds_noise: bool,
     /// Divides the sample size. A kind whose recall varies little between queries needs fewer.
     pub sample_divisor: usize,
 }
+
+/// The index of the means of three absent rows in [`PROBE_KINDS`].
+pub(super) const ABSENT_MEAN_KIND_INDEX: usize = 3;
 
 /// The stored rows come first.
 pub(super) const PROBE_KINDS: [ProbeKind; 7] = [

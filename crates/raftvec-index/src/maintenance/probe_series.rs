@@ -11,12 +11,12 @@ use rand::prelude::*;
 
 use super::measurement::{SeriesStep, get_query_counts};
 use super::probe::{ProbeQuery, ProbeResult, list_curves};
-use super::probe_kind::{PROBE_KINDS, sample_slots};
+use super::probe_kind::{ABSENT_MEAN_KIND_INDEX, PROBE_KINDS, sample_slots};
 use super::screening::Screening;
 use crate::RowSource;
 use crate::calibration::{
-    CALIBRATED_KS, GraphVersion, ProbeCalibration, REGION_SIGNAL_COUNT, Ramp, SAMPLED_K_INDEX,
-    fit_follow_ups, fit_profile, fit_region_margin, get_sample_size,
+    CALIBRATED_KS, GraphVersion, MergedCurves, ProbeCalibration, REGION_SIGNAL_COUNT, Ramp,
+    SAMPLED_K_INDEX, fit_follow_ups, fit_profile, fit_region_margin, get_sample_size,
 };
 use crate::graph::get_min_beam_width;
 use crate::table::Table;
@@ -65,6 +65,7 @@ impl ProbeSeries {
             stage: Stage::Start,
             calibration: ProbeCalibration {
                 profiles: Default::default(),
+                merged_factor: 1.0,
                 max_width,
                 version,
             },
@@ -91,7 +92,10 @@ impl ProbeSeries {
         }
         match self.finish_stage().filter(|_| self.k_count > 0) {
             Some(stage) => self.start_stage(table, rows, stage),
-            None => SeriesStep::SetProfiles(self.calibration.clone().into()),
+            None => SeriesStep::SetProfiles(Box::new(ProbeCalibration {
+                merged_factor: self.fit_merged_factor().unwrap_or(1.0),
+                ..self.calibration.clone()
+            })),
         }
     }
 
@@ -187,6 +191,22 @@ impl ProbeSeries {
             *profile =
                 profile.and_then(|old| fit_follow_ups(&rows, &follow_ups, old.margins, max_width));
         }
+    }
+
+    fn fit_merged_factor(&self) -> Option<f32> {
+        let margins = self.calibration.profiles[SAMPLED_K_INDEX]?.margins;
+        let list_set = |index: usize| list_curves(&self.sets[index], SAMPLED_K_INDEX);
+        let mut curves = MergedCurves::default();
+        for index in 0..self.sets.len() {
+            match PROBE_KINDS.get(index) {
+                Some(kind) if kind.excludes_rows => curves.excluding_sets.push(list_set(index)),
+                Some(_) => curves
+                    .including_sets
+                    .push([index, ABSENT_MEAN_KIND_INDEX].map(list_set)),
+                None => curves.hard_sets.push(list_set(index)),
+            }
+        }
+        Some(curves.fit_factor(margins, self.calibration.max_width))
     }
 
     /// Draws up to `count` slots near the probes of a set. Those that are measured at a greater k come

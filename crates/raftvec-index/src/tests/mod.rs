@@ -11,6 +11,7 @@ mod fixture;
 mod incremental;
 mod indexed_filters;
 mod linking;
+mod merged_results;
 mod rare_topics;
 mod recall;
 mod scan;

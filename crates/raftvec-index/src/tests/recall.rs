@@ -285,7 +285,7 @@ fn recall_holds_for_queries_between_two_separated_clusters() {
 }
 
 /// Returns `count` means of `term_count` random `vectors`.
-fn sample_means(vectors: &[Vec<f32>], term_count: usize, count: usize) -> Vec<Vec<f32>> {
+pub(super) fn sample_means(vectors: &[Vec<f32>], term_count: usize, count: usize) -> Vec<Vec<f32>> {
     let mut rng = SmallRng::seed_from_u64(term_count as u64);
     let sample_mean = |_| {
         let terms = Vec::from_iter(vectors.sample(&mut rng, term_count));

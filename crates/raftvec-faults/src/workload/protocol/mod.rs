@@ -155,6 +155,7 @@ pub fn encode_lookup(tenant: &Tenant, lookup: &Lookup) -> ReadOperation {
             filter: encode_filter(query.filter),
             projection,
             exact: query.is_exact,
+            effective_k: None,
         }),
     }
 }

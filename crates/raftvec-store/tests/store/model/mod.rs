@@ -111,6 +111,8 @@ impl CheckedReplica {
                     filter: filter.clone(),
                     projection: FULL_PROJECTION,
                     exact: random.random_bool(0.5),
+                    effective_k: [None, Some(0), Some(2), Some(u32::MAX)]
+                        [random.random_range(0..4)],
                 };
                 check_query(&reader, tenant, query);
             }
