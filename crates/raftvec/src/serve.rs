@@ -10,6 +10,8 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::memory_holder::MemoryHolder;
+
 /// openraft logs an error for each failed message to a stopped peer; the node logs state changes.
 const BASE_LOG_FILTER: &str = "info,openraft=off,raft_engine=warn";
 /// Enough for the mapped files of a 40 GB replica.
@@ -44,6 +46,8 @@ pub async fn run_serve(options: ServeOptions) -> anyhow::Result<()> {
     if let Some(path) = &options.config {
         tracing::info!(path = %path.display(), "read the configuration file");
     }
+    let _memory_holder = MemoryHolder::start()
+        .inspect_err(|error| tracing::warn!(%error, "failed to start the memory-holder process"));
     raise_resource_limits();
     reserve_file_descriptors();
     let result = run_node(options.node, listen_for_shutdown()?).await;

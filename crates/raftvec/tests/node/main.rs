@@ -6,6 +6,7 @@ mod commands;
 mod configuration;
 mod credentials;
 mod fairness;
+mod memory_holder;
 mod overload;
 mod permissions;
 mod rolling_restart;
