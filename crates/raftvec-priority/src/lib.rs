@@ -18,6 +18,7 @@ pub use crate::backlog::{
 };
 pub use crate::page_faults::PageFaultPermit;
 use crate::schedule::Schedule;
+pub use crate::schedule::get_thread_cpu_time;
 
 /// The share of a core that a background thread keeps while queries have a backlog. An overloaded
 /// shard needs its returning replica most, so `SCHED_IDLE`, which would stop a recovery, is not used.

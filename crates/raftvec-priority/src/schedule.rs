@@ -72,7 +72,8 @@ impl Sample {
     }
 }
 
-fn get_thread_cpu_time() -> Duration {
+/// Returns the CPU time of the calling thread. It makes a system call.
+pub fn get_thread_cpu_time() -> Duration {
     let mut time = libc::timespec::default();
     // SAFETY: `time` is writable. The call cannot fail with this clock.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };

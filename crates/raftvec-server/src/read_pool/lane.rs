@@ -89,6 +89,11 @@ impl<T> Lane<T> {
         Admission::NeedsWorker
     }
 
+    /// Returns whether any waiting read is not delayed.
+    pub fn has_new_reads(&self) -> bool {
+        !self.new_reads.is_empty()
+    }
+
     /// Returns whether the calling worker must end, because no read waits.
     pub fn release_idle_worker(&mut self) -> bool {
         let is_idle = self.new_reads.is_empty() && self.delayed_reads.is_empty();

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use raftvec_api::read_request::Operation;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Error, ReadRequest, ReadResponse, Result};
+use raftvec_priority::get_thread_cpu_time;
 use raftvec_replication::ReadPermit;
 use tokio::sync::oneshot;
 
@@ -29,6 +30,9 @@ use self::lane::{Admission, Batch, FULL_BATCH_COST, Lane, Scheduling};
 use crate::ShardReplica;
 
 const MAX_INLINE_COST: Duration = Duration::from_millis(1);
+/// A direct read is timed by the wall clock, which needs no system call but includes preemptions.
+/// With this bound, only several slow reads move a class to a lane, which measures CPU time.
+const MAX_DIRECT_COST_SAMPLE: Duration = FULL_BATCH_COST.saturating_mul(2);
 /// A query that has waited longer needs a lane, where tenants are served fairly and refused.
 const MAX_DIRECT_WAIT: Duration = Duration::from_millis(10);
 /// A read that waited longer than this for its stream's thread reveals a backlog.
@@ -134,11 +138,7 @@ impl ReadPool {
             && read.arrival.measures_backlog
             && now - read.arrival.time <= MAX_DIRECT_WAIT
         {
-            let result = read.shard.machine.shard.read(&read.request);
-            if result.is_ok() {
-                self.costs.record_cost(class, now.elapsed());
-            }
-            return Either::Left(ready(result));
+            return Either::Left(ready(self.run_directly(&read, class)));
         }
         let (kind, estimated_cost) = match cost {
             Some(cost) if cost <= MAX_INLINE_COST => (LaneKind::Inline, cost),
@@ -151,6 +151,26 @@ impl ReadPool {
             is_delayed: now - read.start_time > MAX_LOG_WAIT,
         };
         Either::Right(self.queue_read(read, class, kind, scheduling))
+    }
+
+    /// Evaluates `read` without queueing it. One batch of earlier reads goes first. Otherwise direct
+    /// reads would take half of the threads' time, however long the queued ones have waited.
+    fn run_directly(&self, read: &ReadyRead, class: QueryClass) -> Result<ReadResponse> {
+        let earlier_batch = {
+            let mut lane = self.lanes[LaneKind::Inline as usize].lock();
+            lane.has_new_reads()
+                .then(|| lane.take_batch(Instant::now()))
+        };
+        if let Some(batch) = earlier_batch {
+            self.run_batch(batch, LaneKind::Inline);
+        }
+        let start_time = Instant::now();
+        let result = read.shard.machine.shard.read(&read.request);
+        if result.is_ok() {
+            self.costs
+                .record_cost(class, start_time.elapsed().min(MAX_DIRECT_COST_SAMPLE));
+        }
+        result
     }
 
     fn queue_read(
@@ -221,11 +241,17 @@ impl ReadPool {
     /// Returns whether the calling worker must continue.
     fn run_next_batch(&self, kind: LaneKind) -> bool {
         let lane = &self.lanes[kind as usize];
+        let batch = lane.lock().take_batch(Instant::now());
+        self.run_batch(batch, kind);
+        !lane.lock().release_idle_worker()
+    }
+
+    fn run_batch(&self, batch: Batch<QueuedRead>, kind: LaneKind) {
         let Batch {
             mut reads,
             expired_reads,
             has_backlog,
-        } = lane.lock().take_batch(Instant::now());
+        } = batch;
         drop(expired_reads);
         // Scans have no latency target.
         if has_backlog && !matches!(kind, LaneKind::Scan) {
@@ -241,16 +267,15 @@ impl ReadPool {
         for (queued, result) in reads.into_iter().zip(results) {
             _ = queued.sender.send(result);
         }
-        !lane.lock().release_idle_worker()
     }
 
     /// Evaluates reads of one shard. Each is charged the mean cost. If one makes the batch slow,
     /// all their classes move to [`LaneKind::Lookup`], where each read is measured alone.
     fn evaluate_reads(&self, reads: &[QueuedRead]) -> Vec<Result<ReadResponse>> {
-        let start_time = Instant::now();
+        let initial_cpu_time = get_thread_cpu_time();
         let shard = &reads[0].read.shard.machine.shard;
         let results = Vec::from_iter(reads.iter().map(|queued| shard.read(&queued.read.request)));
-        let cost = start_time.elapsed();
+        let cost = get_thread_cpu_time() - initial_cpu_time;
         // A refused query says nothing about the cost of its class.
         let answered_reads = reads
             .iter()
