@@ -12,7 +12,7 @@ const LATENCY_MULTIPLE: u32 = 4;
 /// The factor by which the calls that are in progress at one time can raise the delay.
 const MAX_GROWTH_FACTOR: u32 = 2;
 const SMOOTHING_DIVISOR: u64 = 16;
-const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(15);
+pub(crate) const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(15);
 const MIN_SCAN_OR_WRITE_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// Hedges around one slow replica finish quickly, so this does not limit their rate. When all

@@ -33,6 +33,8 @@ mod retry;
 mod routing;
 mod selection;
 mod session;
+mod silent_node;
+mod stall;
 mod timestamp;
 mod topology;
 mod write;

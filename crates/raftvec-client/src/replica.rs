@@ -1,15 +1,16 @@
 //! What the client has observed of each node and replica: load, failures and latency.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftvec_api::Node;
+use raftvec_api::{ErrorCode, Node};
 use tokio::time::Instant;
 
 use crate::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
+use crate::stall::ResponseTimer;
 use crate::timestamp::Timestamp;
 
 /// Forwarding costs CPU on two nodes, so the local node is preferred until its load exceeds that of
@@ -57,6 +58,7 @@ pub(crate) struct NodeState {
     is_local: bool,
     in_flight_counts: PerClass<AtomicU32>,
     last_response_time: Timestamp,
+    is_silent: AtomicBool,
 }
 
 impl NodeState {
@@ -66,6 +68,7 @@ impl NodeState {
             is_local,
             in_flight_counts: PerClass::default(),
             last_response_time: Timestamp::new(),
+            is_silent: AtomicBool::new(false),
         }
     }
 
@@ -77,9 +80,30 @@ impl NodeState {
         self.get_in_flight_count(class) > MAX_IN_FLIGHT_COUNT
     }
 
-    pub fn set_responsive(&self, is_responsive: bool) {
-        self.last_response_time
-            .set(is_responsive.then(Instant::now));
+    pub fn record_response(&self) {
+        self.last_response_time.set(Some(Instant::now()));
+        if self.is_silent() {
+            self.is_silent.store(false, Relaxed);
+        }
+    }
+
+    /// Counts an error as a response if only the node can have produced its `code`.
+    pub fn record_error(&self, code: ErrorCode) {
+        match code {
+            ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => self.last_response_time.set(None),
+            _ => self.record_response(),
+        }
+    }
+
+    /// Marks a remote node that has not responded for `timeout`. Returns whether the mark is new.
+    pub fn try_mark_silent(&self, timeout: Duration) -> bool {
+        !self.is_local
+            && !self.last_response_time.is_within(timeout)
+            && !self.is_silent.swap(true, Relaxed)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.is_silent.load(Relaxed)
     }
 
     pub fn has_responded_recently(&self) -> bool {
@@ -94,7 +118,10 @@ pub(crate) struct InFlightRequest {
 }
 
 impl InFlightRequest {
-    pub fn new(replica: Arc<Replica>, class: RequestClass) -> Self {
+    pub fn new(replica: Arc<Replica>, class: RequestClass, send_time: Instant) -> Self {
+        if class == RequestClass::SessionLookup {
+            replica.response_timer.add_request(send_time);
+        }
         replica.host.in_flight_counts[class as usize].fetch_add(1, Relaxed);
         Self { replica, class }
     }
@@ -103,6 +130,9 @@ impl InFlightRequest {
 impl Drop for InFlightRequest {
     fn drop(&mut self) {
         self.replica.host.in_flight_counts[self.class as usize].fetch_sub(1, Relaxed);
+        if self.class == RequestClass::SessionLookup {
+            self.replica.response_timer.remove_request();
+        }
     }
 }
 
@@ -111,7 +141,8 @@ impl Drop for InFlightRequest {
 pub(crate) struct Replica {
     pub host: Arc<NodeState>,
     /// Of the lookups with a token, which depend on no other node.
-    pub latency: LatencyEstimate,
+    latency: LatencyEstimate,
+    pub response_timer: ResponseTimer,
     /// Unset by a success.
     avoidance_end_time: Timestamp,
     avoidance_duration: Mutex<Duration>,
@@ -123,6 +154,7 @@ impl Replica {
         Self {
             host,
             latency: LatencyEstimate::default(),
+            response_timer: ResponseTimer::new(),
             avoidance_end_time: Timestamp::new(),
             avoidance_duration: Mutex::default(),
             last_overload_time: Timestamp::new(),
@@ -136,15 +168,27 @@ impl Replica {
     /// Returns the cost of the requests of `class` in flight, and of one more.
     pub fn estimate_load(&self, class: RequestClass) -> u64 {
         let request_count = u64::from(self.host.get_in_flight_count(class)) + 1;
-        request_count * self.latency.compute_request_cost()
+        let response_wait = self.response_timer.get_wait();
+        request_count
+            * self
+                .latency
+                .compute_request_cost(self.response_timer.get_request_count(), response_wait)
             + u64::from(!self.host.is_local) * REMOTE_LOAD_PENALTY
+    }
+
+    /// Records the latency of a [`RequestClass::SessionLookup`] that still counts as in flight.
+    pub fn record_latency(&self, latency: Duration) {
+        self.latency
+            .record_latency(latency, self.response_timer.get_request_count());
     }
 
     /// An avoided replica is tried last, but it is never excluded.
     pub fn is_avoided(&self) -> bool {
-        self.avoidance_end_time
-            .get()
-            .is_some_and(|end_time| Instant::now() < end_time)
+        self.host.is_silent()
+            || self
+                .avoidance_end_time
+                .get()
+                .is_some_and(|end_time| Instant::now() < end_time)
     }
 
     /// Returns whether the last attempt failed, even if the avoidance has ended.

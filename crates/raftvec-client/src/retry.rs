@@ -1,9 +1,9 @@
 //! Sends one request to one shard, with hedges and retries.
 //!
 //! A call proceeds in rounds that try each replica at most once. The next attempt starts when one
-//! fails or outlasts the hedge delay. Slow attempts keep running, and the first answer wins. Writes
-//! are hedged too, since the shard deduplicates them: that finds the successor of a silent leader
-//! without abandoning a leader that is only slow.
+//! fails, stalls or outlasts the hedge delay. Slow attempts keep running, and the first answer wins.
+//! Writes are hedged too, since the shard deduplicates them: that finds the successor of a silent
+//! leader without abandoning a leader that is only slow.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::batching::Dispatch;
-use crate::hedging::HedgePolicy;
+use crate::hedging::{HedgePolicy, MIN_LOOKUP_DELAY};
 use crate::replica::{InFlightRequest, Replica, RequestClass};
 use crate::routing::{Route, ShardState};
 use crate::selection::Destination;
@@ -54,6 +54,8 @@ pub(crate) struct ShardCall<'a> {
     hedge_policy: &'a HedgePolicy,
     hedge_delay: Duration,
     hedge_permit: Option<SemaphorePermit<'a>>,
+    /// Allows one hedge without a permit. It moves load, since a stalled replica does no work.
+    has_stalled: bool,
     start_time: Instant,
     next_attempt_time: Instant,
     /// Replicas with a running attempt, oldest first.
@@ -75,6 +77,7 @@ impl<'a> ShardCall<'a> {
             hedge_policy,
             hedge_delay: hedge_policy.get_delay(),
             hedge_permit: None,
+            has_stalled: false,
             start_time: now,
             next_attempt_time: now,
             pending_replicas: Vec::new(),
@@ -109,8 +112,11 @@ impl<'a> ShardCall<'a> {
                 && let Some(dispatch) = self.start_attempt(now)?
             {
                 let send_time = dispatch.send_time.unwrap_or(now);
-                let request =
-                    InFlightRequest::new(dispatch.replica.clone(), self.destination.class);
+                let request = InFlightRequest::new(
+                    dispatch.replica.clone(),
+                    self.destination.class,
+                    send_time,
+                );
                 let attempt = Box::pin(run_attempt(dispatch));
                 attempts.push(attempt.map(move |result| (result, request, send_time.elapsed())));
             }
@@ -129,17 +135,45 @@ impl<'a> ShardCall<'a> {
     }
 
     fn may_start_attempt(&self) -> bool {
-        self.pending_replicas.is_empty() || self.hedge_permit.is_some()
+        let is_second_attempt = self.pending_replicas.len() == 1 && self.last_error.is_none();
+        self.pending_replicas.is_empty()
+            || (self.has_stalled && is_second_attempt)
+            || self.hedge_permit.is_some()
     }
 
     /// Waits until another attempt may start, or until the deadline.
     async fn wait_for_next_attempt(&mut self) {
         let deadline = self.route.deadline;
-        sleep_until(self.next_attempt_time.min(deadline)).await;
+        if self
+            .wait_for_stall(self.next_attempt_time.min(deadline))
+            .await
+        {
+            (self.has_stalled, self.next_attempt_time) = (true, Instant::now());
+        }
         if !self.may_start_attempt() {
             let acquisition = self.hedge_policy.acquire_permit();
             self.hedge_permit = timeout_at(deadline, acquisition).await.ok();
         }
+    }
+
+    /// Returns true as soon as the call's only attempt has stalled, or false at `end_time`.
+    async fn wait_for_stall(&self, end_time: Instant) -> bool {
+        if let [replica] = &self.pending_replicas[..]
+            && self.destination.is_unrestricted_lookup()
+            && self.last_error.is_none()
+            && !self.has_stalled
+        {
+            let mut check_time = self.start_time + MIN_LOOKUP_DELAY;
+            while check_time < end_time {
+                sleep_until(check_time).await;
+                match self.shard.get_stall_check_delay(replica) {
+                    Some(delay) => check_time = Instant::now() + delay,
+                    None => return true,
+                }
+            }
+        }
+        sleep_until(end_time).await;
+        false
     }
 
     /// Returns the next attempt, or ends the round if no replica is left.
@@ -219,21 +253,23 @@ impl<'a> ShardCall<'a> {
 
     fn handle_success(&self, replica: &Arc<Replica>, latency: Duration) {
         replica.record_success();
-        replica.host.set_responsive(true);
+        replica.host.record_response();
         if self.destination.is_write() {
             *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
         }
         if self.destination.class == RequestClass::SessionLookup {
-            replica
-                .latency
-                .record_latency(latency.min(self.hedge_delay));
+            replica.record_latency(latency.min(self.hedge_delay));
+            self.shard.restart_response_timer(replica);
         }
         // If the winner was slow too, as during an election, the race says nothing about the others.
         if latency < self.hedge_delay {
             self.pending_replicas
                 .iter()
                 .take_while(|earlier| !Arc::ptr_eq(earlier, replica))
-                .for_each(|slower| slower.record_failure());
+                .for_each(|slower| {
+                    slower.record_failure();
+                    self.route.topology.monitor_if_silent(&slower.host);
+                });
         }
         self.hedge_policy.record_latency(latency, self.hedge_delay);
     }
@@ -242,9 +278,7 @@ impl<'a> ShardCall<'a> {
     fn handle_error(&mut self, replica: &Arc<Replica>, error: Error) -> Result<()> {
         use ErrorCode::{NotLeader, OutcomeUnknown, Overloaded, StaleTopology, Unavailable};
         let (code, leader_hint) = (error.code(), error.leader_node_id);
-        replica
-            .host
-            .set_responsive(!matches!(code, OutcomeUnknown | Unavailable));
+        replica.host.record_error(code);
         let is_retryable = match self.destination.node_id {
             Some(_) => code == StaleTopology,
             None => matches!(

@@ -23,6 +23,10 @@ impl Destination {
     pub fn is_write(self) -> bool {
         self.class == RequestClass::Write
     }
+
+    pub fn is_unrestricted_lookup(self) -> bool {
+        self.node_id.is_none() && RequestClass::LOOKUPS.contains(&self.class)
+    }
 }
 
 impl ShardState {
@@ -46,7 +50,12 @@ impl ShardState {
         } else {
             candidates.min_by_key(|replica| {
                 let load = replica.estimate_load(destination.class);
-                (replica.is_avoided(), load, rand::random::<u32>())
+                (
+                    replica.host.is_silent(),
+                    replica.is_avoided(),
+                    load,
+                    rand::random::<u32>(),
+                )
             })
         };
         replica.cloned()
@@ -59,7 +68,7 @@ impl ShardState {
         connector: &dyn NodeConnector,
         now: Instant,
     ) -> Option<Dispatch> {
-        if destination.node_id.is_some() || !RequestClass::LOOKUPS.contains(&destination.class) {
+        if !destination.is_unrestricted_lookup() {
             return None;
         }
         let mean_latency = self.hedge_policies[destination.class as usize].get_mean_latency();

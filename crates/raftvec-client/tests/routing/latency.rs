@@ -121,3 +121,28 @@ async fn slow_replica_gets_few_reads_until_it_is_fast_again() {
         assert!(expected_percent.contains(&percent), "{percent}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_replica_is_hedged_early_and_gets_no_read_while_it_is_silent() {
+    const LATENCY_MS: u64 = 25;
+    let (cluster, interval) = (create_cluster(LATENCY_MS, 0), Duration::from_millis(1));
+    let client = Client::with_connector(["seed"], cluster.clone());
+    client.refresh_topology().await.unwrap();
+    send_reads(&client, interval).await;
+
+    cluster.reads.lock().clear();
+    let read_count = send_reads(&client, interval).await.len();
+    assert!(cluster.reads.lock().len() < read_count + read_count / 100);
+
+    let failure_time = Instant::now();
+    *cluster.silent_node_ids.lock() = vec![1];
+    let reads = send_reads(&client, interval).await;
+    let max_latency = reads.iter().map(|&(_, latency)| latency).max();
+    assert!(
+        max_latency < Some(Duration::from_millis(3 * LATENCY_MS)),
+        "{max_latency:?}"
+    );
+    let calls = cluster.reads.lock();
+    let last_call = calls.iter().rfind(|call| call.node_id == 1).unwrap();
+    assert!(last_call.arrival_time < failure_time + Duration::from_millis(4 * LATENCY_MS));
+}
