@@ -15,9 +15,12 @@ use raftvec_transfer::{Reservation, UploadPacer};
 use super::network::{AppendOutcome, PeerClient};
 use super::{MAX_BATCH_BYTES, TypeConfig, count_command_bytes, get_command_size};
 
-const MAX_IN_FLIGHT_COUNT: usize = 4;
+const MAX_LARGE_IN_FLIGHT_COUNT: usize = 4;
+/// A write takes two requests: its entry and its commit. If a follower with a slow fsync lacks
+/// either when the leader fails, the other follower gets every read with that token.
+const MAX_SMALL_IN_FLIGHT_COUNT: usize = 8;
 /// During a catch-up, a request is sent early only behind one of at least this size.
-const MIN_PIPELINED_BYTES: u64 = MAX_BATCH_BYTES / 2;
+const MIN_LARGE_REQUEST_BYTES: u64 = MAX_BATCH_BYTES / 2;
 /// A smaller backlog is sent at once.
 const MIN_PACED_BYTES: u64 = 32 << 10;
 
@@ -56,6 +59,7 @@ struct Pipeline<'a> {
     in_flight: FuturesOrdered<BoxFuture<'a, Option<AppendOutcome>>>,
     /// Before the first response, openraft would delay a further request by its backoff.
     has_response: bool,
+    /// A request without commands leaves it unchanged, unless no other is in flight.
     last_request_bytes: u64,
     pacer: Option<UploadPacer>,
     /// The unsent remainder of a request that is being split.
@@ -83,8 +87,11 @@ impl Pipeline<'_> {
     }
 
     fn accept_request(&mut self, request: Request) {
-        self.last_request_bytes = count_command_bytes(&request.entries);
-        let is_paced = self.last_request_bytes >= MIN_PACED_BYTES && self.client.is_catching_up();
+        let byte_count = count_command_bytes(&request.entries);
+        if byte_count > 0 || self.in_flight.is_empty() {
+            self.last_request_bytes = byte_count;
+        }
+        let is_paced = byte_count >= MIN_PACED_BYTES && self.client.is_catching_up();
         if !is_paced {
             self.pacer = None;
         } else if self.pacer.is_none() {
@@ -113,15 +120,14 @@ impl Pipeline<'_> {
     }
 
     fn may_send(&self) -> bool {
-        let min_preceding_bytes = if self.client.is_catching_up() {
-            MIN_PIPELINED_BYTES
+        let max_count = if self.last_request_bytes >= MIN_LARGE_REQUEST_BYTES {
+            MAX_LARGE_IN_FLIGHT_COUNT
+        } else if self.last_request_bytes > 0 && !self.client.is_catching_up() {
+            MAX_SMALL_IN_FLIGHT_COUNT
         } else {
             1
         };
-        self.in_flight.is_empty()
-            || (self.has_response
-                && self.last_request_bytes >= min_preceding_bytes
-                && self.in_flight.len() < MAX_IN_FLIGHT_COUNT)
+        self.in_flight.is_empty() || (self.has_response && self.in_flight.len() < max_count)
     }
 }
 
