@@ -44,6 +44,9 @@ const SCANS_PER_MEASUREMENT: u64 = 20_000;
 const MIN_SCAN_COST: u64 = 20_000;
 /// A measurement is repeated once the changes since reach this fraction of its node count.
 const MAX_AGE: f32 = 0.5;
+/// The same fraction whenever sampled queries are due again. The growth of the margins has then cost
+/// the queries about half as much as a calibration.
+const MAX_BUSY_AGE: f32 = 0.2;
 /// Recent rows are measured whenever the changes reach this fraction of the nodes, and this count.
 const MAX_RECENT_AGE: f32 = 0.04;
 const MIN_RECENT_CHANGE_COUNT: u64 = 1000;
@@ -55,7 +58,8 @@ const EXPIRY_AGE: f32 = 2.0;
 /// if that is late.
 const MARGIN_GROWTH: f32 = 1.0;
 /// Rows that no measurement has seen may be harder than all others. The margin therefore also grows
-/// by this times their share, up to `MAX_UNCHECKED_RESERVE`.
+/// by this times the share that is unscreened or overdue for a measurement, up to
+/// `MAX_UNCHECKED_RESERVE`.
 const UNCHECKED_GROWTH: f32 = 2.5;
 const MAX_UNCHECKED_RESERVE: f32 = 0.3;
 /// At this age, the margins of a calibration make queries slow.
@@ -215,7 +219,8 @@ impl Calibrations {
         let query_factor = results
             .map(|result| result.margin_factor)
             .fold(1.0, f32::max);
-        let unchecked_age = self.get_checked_version()?.get_age(change_count);
+        let overdue_age = self.get_checked_version()?.get_age(change_count) - MAX_RECENT_AGE;
+        let unchecked_age = overdue_age.max(self.get_screened_version()?.get_age(change_count));
         let reserve = MAX_UNCHECKED_RESERVE.min(UNCHECKED_GROWTH * unchecked_age);
         Some(effort.scale_margin(query_factor * (1.0 + reserve + MARGIN_GROWTH * age * age)))
     }
@@ -296,10 +301,12 @@ impl Calibrations {
         if has_reached(self.get_screened_version()?, MAX_SCREENING_AGE) {
             return Some(QuerySource::UnusualRows);
         }
-        let is_due = self.queries.is_none_or(|QueryCalibration { version, .. }| {
-            let scan_count = workload.get_serving_cost() / version.node_count.max(MIN_SCAN_COST);
-            is_old(version) || scan_count >= SCANS_PER_MEASUREMENT
-        });
+        let scan_count = workload.get_serving_cost() / probes.version.node_count.max(MIN_SCAN_COST);
+        let is_busy = scan_count >= SCANS_PER_MEASUREMENT;
+        if is_busy && has_reached(probes.version, MAX_BUSY_AGE) {
+            return Some(QuerySource::Probes);
+        }
+        let is_due = is_busy || self.queries.is_none_or(|queries| is_old(queries.version));
         (is_due && workload.get_sampled_count() >= self.get_sample_size())
             .then_some(QuerySource::SampledQueries)
     }

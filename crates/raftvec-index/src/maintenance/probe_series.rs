@@ -171,8 +171,13 @@ impl ProbeSeries {
 
     fn fit_margins(&mut self, k_index: usize) {
         let max_width = self.calibration.max_width;
-        let mut sets = Vec::from_iter(self.sets.iter().map(|set| list_curves(set, k_index)));
-        let (random_sets, region_sets) = sets.split_at_mut(PROBE_KINDS.len());
+        let (random_sets, region_sets) = self.sets.split_at(PROBE_KINDS.len());
+        let list_sets = |sets: &[Vec<ProbeResult>], k_index| {
+            Vec::from_iter(sets.iter().map(|set| list_curves(set, k_index)))
+        };
+        let random_sets = list_sets(random_sets, k_index);
+        // At k = 1, one or two misses would decide a region's margin.
+        let mut region_sets = list_sets(region_sets, k_index.max(SAMPLED_K_INDEX));
         let regions = std::array::from_fn(|signal_index| Ramp {
             start: self.screening.find_threshold(signal_index, RAMP_SHARE),
             end: self.screening.find_threshold(signal_index, REGION_SHARE),

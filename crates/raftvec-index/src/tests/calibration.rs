@@ -2,6 +2,7 @@
 
 use rand::prelude::*;
 
+use super::data::Generator;
 use super::fixture::Fixture;
 use crate::Metric;
 
@@ -16,4 +17,25 @@ fn rows_are_unindexed_until_the_calibration_which_is_unsaved_work() {
     }
     assert!(fixture.get_beam_width(10).is_some());
     assert!(fixture.index.get_unsaved_link_count() > ROW_COUNT);
+}
+
+#[test]
+fn busy_table_is_calibrated_again_after_fewer_changes() {
+    let mut generator = Generator::new(8, 1);
+    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_gaussian(5000));
+    fixture.append_vectors(generator.sample_gaussian(1500));
+    let table = fixture.get_current_table();
+    let get_calibrated_count = || {
+        fixture.finish_maintenance();
+        let calibrations = table.state.lock().calibrations.clone();
+        calibrations
+            .get_probe_calibration()
+            .unwrap()
+            .version
+            .node_count
+    };
+    assert!(get_calibrated_count() <= 5000);
+    table.workload.record_query(&[1.0; 8], 1 << 30, 1);
+    fixture.search(&[1.0; 8], 10, None);
+    assert_eq!(get_calibrated_count(), 6500);
 }
