@@ -3,14 +3,10 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::SLOTS_PER_BLOCK;
-use crate::kernels::Kernel;
+use crate::kernels::SketchKernel;
 
 const WORD_BITS: usize = u64::BITS as usize;
 const WORD_COUNT: usize = SLOTS_PER_BLOCK as usize / WORD_BITS;
-/// Offsets are listed on the stack, and appended to the output about this many at a time.
-const BUFFER_LENGTH: usize = 4 * WORD_BITS;
-/// The bits of a word are listed in groups, so that few branches depend on their number.
-const GROUP_BIT_COUNT: usize = 4;
 
 /// A set of `u16` offsets. It fits the L1 cache.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -48,39 +44,7 @@ impl BlockBitmap {
 
     /// Appends `base` plus each offset to `output`, in ascending order.
     pub fn append_offsets(&self, base: u32, output: &mut Vec<u32>) {
-        Kernel::get_fastest().run_vectorized(
-            #[inline(always)]
-            || self.append_offsets_inlined(base, output),
-        );
-    }
-
-    #[inline(always)]
-    fn append_offsets_inlined(&self, base: u32, output: &mut Vec<u32>) {
-        let (mut word_indexes, mut word_count) = ([0u16; WORD_COUNT], 0);
-        for (index, &word) in (0..).zip(&self.0) {
-            word_indexes[word_count % WORD_COUNT] = index;
-            word_count += usize::from(word != 0);
-        }
-        let (mut buffer, mut count) = ([0; BUFFER_LENGTH], 0);
-        for &index in &word_indexes[..word_count] {
-            if count + WORD_BITS + GROUP_BIT_COUNT > buffer.len() {
-                output.extend(&buffer[..std::mem::take(&mut count)]);
-            }
-            let (mut word, first) = (
-                self.0[usize::from(index)],
-                base + u64::BITS * u32::from(index),
-            );
-            let end = count + word.count_ones() as usize;
-            while count < end {
-                for value in &mut buffer[count..][..GROUP_BIT_COUNT] {
-                    *value = first + word.trailing_zeros();
-                    word &= word.wrapping_sub(1);
-                }
-                count += GROUP_BIT_COUNT;
-            }
-            count = end;
-        }
-        output.extend(&buffer[..count]);
+        SketchKernel::get_fastest().append_set_bits(&self.0, base, output);
     }
 }
 

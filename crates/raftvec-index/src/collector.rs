@@ -6,10 +6,9 @@ use ordered_float::OrderedFloat;
 
 use crate::kernels::visit_values_within;
 use crate::query::{EncodedQuery, Estimates};
+use crate::record_batch::BATCH_LENGTH;
 use crate::slots::Slots;
 
-/// The number of slots that a scan of a table lists at a time.
-const SCAN_BLOCK_LENGTH: u32 = 8192;
 /// Enough for a typical query.
 pub(crate) const INITIAL_CAPACITY: usize = 32;
 
@@ -30,8 +29,21 @@ pub(crate) struct Collector {
     upper_bounds: BinaryHeap<OrderedFloat<f32>>,
     /// The greatest of `upper_bounds` once there are `k`, and infinite before.
     threshold: f32,
-    /// Rows with their lower bounds.
-    candidates: Vec<(u64, f32)>,
+    candidates: Vec<Candidate>,
+}
+
+struct Candidate {
+    row: u64,
+    slot: u32,
+    lower_bound: f32,
+}
+
+/// A slot, and the bounds on its distance. Both are NaN or infinite if the estimate overflowed.
+#[derive(Clone, Copy)]
+struct Interval {
+    slot: u32,
+    lower_bound: f32,
+    upper_bound: f32,
 }
 
 impl Collector {
@@ -44,15 +56,11 @@ impl Collector {
         }
     }
 
-    /// Scans the searchable slots below `slot_count`.
-    pub fn scan_table(&mut self, scan: Scan, slot_count: u32) {
-        for start in (0..slot_count).step_by(SCAN_BLOCK_LENGTH as usize) {
-            let slots = start..slot_count.min(start + SCAN_BLOCK_LENGTH);
-            self.scan_list(scan, &scan.source.list_searchable(slots));
-        }
+    pub fn get_k(&self) -> usize {
+        self.k
     }
 
-    /// Like `scan_table`, for slots that need not be contiguous.
+    /// Compares the record of each of `slots`, and keeps those that are near enough and accepted.
     pub fn scan_list(&mut self, scan: Scan, slots: &[u32]) {
         if slots.is_empty() {
             return;
@@ -62,10 +70,49 @@ impl Collector {
             slots,
             self.threshold,
             |slots, estimates| {
-                self.offer_slots(scan, slots, estimates);
+                visit_intervals(slots, estimates, self.threshold, |interval| {
+                    self.offer_slot(scan, interval)
+                });
                 self.threshold
             },
         );
+    }
+
+    /// Like `scan_list`, for a short list with many results. A test is a chain of cache misses, and
+    /// this order needs at most about `k` of them, which `prefetch_tests` starts together.
+    pub fn scan_nearest_first(
+        &mut self,
+        scan: Scan,
+        slots: &[u32],
+        prefetch_tests: &dyn Fn(&[u32]),
+    ) {
+        let (threshold, mut intervals) = (self.threshold, Vec::with_capacity(BATCH_LENGTH));
+        scan.source
+            .estimate_near_distances(scan.query, slots, threshold, |slots, estimates| {
+                visit_intervals(slots, estimates, threshold, |interval| {
+                    intervals.push(interval)
+                });
+                threshold
+            });
+        if intervals.len() > self.k {
+            intervals.select_nth_unstable_by(self.k, |left, right| {
+                left.upper_bound.total_cmp(&right.upper_bound)
+            });
+        }
+        let mut near_slots = Vec::with_capacity(self.k.min(intervals.len()));
+        for intervals in intervals.chunks(self.k) {
+            let near = intervals
+                .iter()
+                .filter(|interval| !self.is_beyond_threshold(interval.lower_bound));
+            near_slots.extend(near.map(|interval| interval.slot));
+            if !near_slots.is_empty() {
+                prefetch_tests(&near_slots);
+                near_slots.clear();
+                intervals
+                    .iter()
+                    .for_each(|&interval| self.offer_slot(scan, interval));
+            }
+        }
     }
 
     /// Returns the greatest lower bound of a row that can still be kept.
@@ -74,19 +121,21 @@ impl Collector {
     }
 
     #[inline(always)]
-    fn offer_slots(&mut self, scan: Scan, slots: &[u32], estimates: &Estimates) {
-        let Estimates {
-            distances, errors, ..
-        } = estimates;
-        let lower_bounds = estimates.compute_lower_bounds();
-        // This includes NaN, so a slot whose estimate overflowed is reranked.
-        visit_values_within(&lower_bounds, slots.len(), self.threshold, |index| {
-            if !self.is_beyond_threshold(lower_bounds[index]) && (scan.accepts)(slots[index]) {
-                let row = scan.source.get_row(slots[index]);
-                self.candidates.push((row, lower_bounds[index]));
-                self.add_upper_bound(distances[index] + errors[index]);
-            }
-        });
+    fn offer_slot(&mut self, scan: Scan, interval: Interval) {
+        let Interval {
+            slot,
+            lower_bound,
+            upper_bound,
+        } = interval;
+        if !self.is_beyond_threshold(lower_bound) && (scan.accepts)(slot) {
+            let row = scan.source.get_row(slot);
+            self.candidates.push(Candidate {
+                row,
+                slot,
+                lower_bound,
+            });
+            self.add_upper_bound(upper_bound);
+        }
     }
 
     fn is_beyond_threshold(&self, lower_bound: f32) -> bool {
@@ -107,11 +156,38 @@ impl Collector {
         }
     }
 
+    fn iter_kept(&self) -> impl Iterator<Item = &Candidate> {
+        let candidates = self.candidates.iter();
+        candidates.filter(|candidate| !self.is_beyond_threshold(candidate.lower_bound))
+    }
+
+    /// Iterates over the slots of the rows to rerank.
+    pub fn iter_slots(&self) -> impl Iterator<Item = u32> {
+        self.iter_kept().map(|candidate| candidate.slot)
+    }
+
     /// Appends the rows to rerank to `rows`.
     pub fn append_rows(&self, rows: &mut Vec<u64>) {
-        let candidates = self.candidates.iter();
-        let kept = candidates.filter(|(_, lower_bound)| !self.is_beyond_threshold(*lower_bound));
         rows.reserve(INITIAL_CAPACITY);
-        rows.extend(kept.map(|&(row, _)| row));
+        rows.extend(self.iter_kept().map(|candidate| candidate.row));
     }
+}
+
+/// Passes each of `slots` whose lower bound is at most `threshold` to `consume`. This includes NaN,
+/// so a slot whose estimate overflowed is reranked.
+#[inline(always)]
+fn visit_intervals(
+    slots: &[u32],
+    estimates: &Estimates,
+    threshold: f32,
+    mut consume: impl FnMut(Interval),
+) {
+    let lower_bounds = estimates.compute_lower_bounds();
+    visit_values_within(&lower_bounds, slots.len(), threshold, |index| {
+        consume(Interval {
+            slot: slots[index],
+            lower_bound: lower_bounds[index],
+            upper_bound: estimates.distances[index] + estimates.errors[index],
+        });
+    });
 }

@@ -171,6 +171,16 @@ impl<T: Element> Column<T> {
         self.get_view().get(slot)
     }
 
+    /// Returns the slots and the elements of the chunk of a reserved slot.
+    #[inline]
+    pub fn get_chunk(&self, slot: u32) -> (Range<u32>, &[T]) {
+        let slots = get_chunk_slots(get_chunk_index(slot));
+        let address = self.get_view().get_address(slots.start);
+        // SAFETY: as in `ColumnView::get`. A chunk's slots are all reserved at once.
+        let elements = unsafe { std::slice::from_raw_parts(address, slots.len() * self.stride) };
+        (slots, elements)
+    }
+
     /// Returns the reserved `slots` and their elements, one chunk at a time.
     pub fn iter_chunks(
         &self,
@@ -178,11 +188,10 @@ impl<T: Element> Column<T> {
     ) -> impl Iterator<Item = (Range<u32>, ChunksExact<'_, T>)> {
         std::iter::from_fn(move || {
             let start = slots.next()?;
-            slots.start = get_chunk_slots(get_chunk_index(start)).end.min(slots.end);
-            let length = (slots.start - start) as usize * self.stride;
-            // SAFETY: as in `ColumnView::get`, for slots that are all in one chunk.
-            let elements =
-                unsafe { std::slice::from_raw_parts(self.get_view().get_address(start), length) };
+            let (chunk_slots, elements) = self.get_chunk(start);
+            slots.start = chunk_slots.end.min(slots.end);
+            let get_index = |slot: u32| (slot - chunk_slots.start) as usize * self.stride;
+            let elements = &elements[get_index(start)..get_index(slots.start)];
             Some((start..slots.start, elements.chunks_exact(self.stride)))
         })
     }

@@ -43,7 +43,7 @@ pub trait SlotFilter {
     /// Sets `bitmap` to those of these slots that are in a block and that indexes cover.
     fn select_indexed_slots(&self, block_index: usize, bitmap: &mut BlockBitmap);
 
-    /// Lists the others once each.
+    /// Lists the others in ascending order.
     fn list_unindexed_slots(&self) -> Vec<u32>;
 }
 

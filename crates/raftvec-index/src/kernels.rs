@@ -2,6 +2,7 @@
 
 mod dense;
 mod simd;
+mod sketch;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
@@ -9,6 +10,7 @@ use std::sync::LazyLock;
 
 pub(crate) use dense::TILE_ROW_COUNT;
 pub(crate) use simd::{KEYS_PER_VECTOR, LANE_COUNT, Line, Simd, SimdOperation};
+pub(crate) use sketch::{BoundedSlots, SketchKernel};
 
 const FLOAT_LANE_COUNT: usize = 16;
 /// The hardware prefetcher continues a longer sequence.

@@ -33,7 +33,7 @@ mod search;
 mod searchable_set;
 mod shared_scan;
 mod shared_state;
-mod shortlist;
+mod sketch;
 mod slots;
 mod table;
 mod table_filter;

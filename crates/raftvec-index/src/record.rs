@@ -71,6 +71,20 @@ impl<'a> Record<'a> {
         read_center_product(&self.get_planes().1[0])
     }
 
+    /// Returns for each group a bit per component, which is set unless the component is negative.
+    /// The first `SCALE_BIT_COUNT` bits are approximate.
+    pub fn iter_signs(self) -> impl Iterator<Item = [u32; 4]> {
+        self.get_planes().0.iter().map(|line| {
+            let (first, second) = line.split_at(LINE_BYTES / 2);
+            [
+                gather_bits::<3>(first),
+                gather_bits::<3>(second),
+                gather_bits::<7>(first),
+                gather_bits::<7>(second),
+            ]
+        })
+    }
+
     /// Writes the components, which are in -126..=126, to `code`.
     #[inline(always)]
     pub fn copy_code(self, code: &mut [i8]) {

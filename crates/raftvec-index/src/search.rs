@@ -9,6 +9,7 @@ use crate::graph::{BeamSearch, Graph, PossibleMatches};
 use crate::kernels::{prefetch_line, prefetch_slice};
 use crate::query::EncodedQuery;
 use crate::shared_state::Counters;
+use crate::sketch::{SketchQuery, SketchScan};
 use crate::table::Table;
 use crate::table_filter::TableFilter;
 use crate::{Metric, Neighbor, RowFilter, RowSource, search_exact};
@@ -25,6 +26,8 @@ const MAX_RANK_GROWTH: usize = 4;
 /// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
 /// a search for this many times `k` nodes.
 const MIN_SCAN_TO_TRIAL_RATIO: usize = 16;
+/// A shorter scan reads every record, because sketches would exclude too few to repay their cost.
+const MIN_SKETCH_SCAN_LENGTH: usize = 768;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -47,6 +50,7 @@ struct TableSearch<'a, R> {
     calibrations: &'a Calibrations,
     counters: Counters,
     is_filtered: bool,
+    has_sketches: bool,
     /// The work done so far, in the planner's unit.
     cost: usize,
 }
@@ -74,6 +78,10 @@ impl<R: RowSource> SearchRequest<'_, R> {
             calibrations: &state.calibrations,
             counters: table.state.get_counters(),
             is_filtered: self.filter.is_some(),
+            has_sketches: state
+                .in_place_view
+                .as_ref()
+                .is_none_or(|view| view.has_sketches()),
             cost: 0,
         };
         search
@@ -107,11 +115,39 @@ impl<R: RowSource> TableSearch<'_, R> {
             return collector;
         }
         self.cost += self.get_scan_cost();
-        filter.scan_candidates(self.k, scan).unwrap_or_else(|| {
-            let mut collector = Collector::new(self.k);
-            collector.scan_table(scan, self.counters.slot_count);
-            collector
-        })
+        let slot_count = self.counters.slot_count as usize;
+        let length = filter
+            .candidate_scan
+            .map_or(slot_count, |scan| scan.candidate_count);
+        let mut collector = Collector::new(self.k);
+        self.scan_lists(&mut collector, scan, length, |consume| {
+            filter.visit_candidates(consume)
+        });
+        collector
+    }
+
+    /// Scans the ascending lists that `visit_lists` produces, which have about `length` slots.
+    fn scan_lists(
+        &self,
+        collector: &mut Collector,
+        scan: Scan,
+        length: usize,
+        visit_lists: impl FnOnce(&mut dyn FnMut(&[u32])),
+    ) {
+        let prefetch_tests = &|slots: &[u32]| {
+            self.filter.prefetch_tests(slots.iter().copied());
+            self.filter.prefetch_slots(scan.source, slots);
+        };
+        if length >= MIN_SKETCH_SCAN_LENGTH
+            && self.has_sketches
+            && let Some(query) = SketchQuery::new(self.query, self.table.context.config.metric)
+        {
+            let mut sketch_scan = SketchScan::new(scan, &query, collector, prefetch_tests);
+            visit_lists(&mut |slots| sketch_scan.offer_slots(slots));
+            sketch_scan.finish();
+        } else {
+            visit_lists(&mut |slots| collector.scan_nearest_first(scan, slots, prefetch_tests));
+        }
     }
 
     /// Returns `None` as soon as a scan is estimated to be cheaper.
@@ -123,7 +159,12 @@ impl<R: RowSource> TableSearch<'_, R> {
         // A slot that was collected twice would count as two of the nearest `k`.
         let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
         let accepts = &|slot| (scan.accepts)(slot) && is_new(slot);
-        collector.scan_list(Scan { accepts, ..scan }, unlinked);
+        if !unlinked.is_empty() {
+            let scan = Scan { accepts, ..scan };
+            self.scan_lists(&mut collector, scan, unlinked.len(), |consume| {
+                consume(unlinked)
+            });
+        }
         self.cost += unlinked.len();
         Some(collector)
     }

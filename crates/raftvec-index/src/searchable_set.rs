@@ -1,4 +1,4 @@
-//! The searchable slots as a bitmap, which a filtered scan reads in an eighth of the states' time.
+//! The searchable slots as a bitmap, which a scan reads in an eighth of the states' time.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -43,10 +43,13 @@ impl SearchableSet {
     pub fn intersect_words(&self, first_slot: u32, words: &mut [u64]) {
         let group_indexes = first_slot / GROUP_SLOT_COUNT..self.0.get_reserved_count();
         let groups = self.0.get_view();
-        for index in group_indexes.clone().take(words.len() / GROUP_WORD_COUNT) {
+        for index in group_indexes
+            .clone()
+            .take(words.len().div_ceil(GROUP_WORD_COUNT))
+        {
             prefetch_line(groups.get(index).as_ptr().cast());
         }
-        for (index, words) in group_indexes.zip(words.as_chunks_mut::<GROUP_WORD_COUNT>().0) {
+        for (index, words) in group_indexes.zip(words.chunks_mut(GROUP_WORD_COUNT)) {
             for (word, mask) in words.iter_mut().zip(&groups.get(index)[..GROUP_WORD_COUNT]) {
                 *word &= mask.load(Ordering::Acquire);
             }

@@ -1,13 +1,12 @@
 //! The per-row arrays of a table. A slot is an index into all of them.
 //!
-//! Records are read with plain SIMD loads, so they must not be written while anyone reads them.
+//! Records and sketches are read with plain SIMD loads, so none may be written while it is read.
 //! The crate keeps this *reuse invariant*: a reader holds a [`Pin`](crate::pin::Pin), and reads
 //! only the records of slots that it saw in a searchable state, in the link queue, among the entry
 //! points or as the target of an edge while holding it. The sweep frees a slot only after it has
 //! removed all those references and every earlier pin has been dropped. Records are written under
 //! the table's lock, so its holder may read any.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 
@@ -18,6 +17,7 @@ use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record::{Record, find_max_magnitude};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
 use crate::searchable_set::SearchableSet;
+use crate::sketch::Sketches;
 
 /// The life cycle of a slot. The values are part of the file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, bytemuck::NoUninit)]
@@ -56,6 +56,7 @@ pub(crate) struct Slots {
     pub searchable: Arc<SearchableSet>,
     pub rows: Arc<Column<AtomicU64>>,
     pub records: Arc<Column<AtomicU32>>,
+    pub sketches: Arc<Sketches>,
     saved_records: Option<Arc<SavedBlocks<SavedRecords>>>,
 }
 
@@ -66,6 +67,7 @@ impl Slots {
             searchable: SearchableSet::new().into(),
             rows: Column::new(1).into(),
             records: Column::new(record_word_count).into(),
+            sketches: Sketches::new(record_word_count * size_of::<u32>()).into(),
             saved_records: None,
         }
     }
@@ -83,6 +85,7 @@ impl Slots {
         self.searchable.reserve(slot_count);
         self.rows.reserve(slot_count);
         self.records.reserve(slot_count);
+        self.sketches.reserve(slot_count);
     }
 
     pub fn get_code_length(&self) -> usize {
@@ -93,6 +96,7 @@ impl Slots {
         self.states.get_bytes_per_slot()
             + self.rows.get_bytes_per_slot()
             + self.records.get_bytes_per_slot()
+            + self.sketches.get_bytes_per_slot()
     }
 
     /// Stores a row in a free slot and publishes it as unlinked.
@@ -101,6 +105,7 @@ impl Slots {
         for (target, &word) in self.records.get(slot).iter().zip(record.0) {
             target.store(word, Ordering::Relaxed);
         }
+        self.sketches.store_sketch(slot, record);
         self.rows.get(slot)[0].store(row, Ordering::Relaxed);
         self.set_state(slot, SlotState::Unlinked);
     }
@@ -116,18 +121,6 @@ impl Slots {
             copy.extend(states.map(|state| SlotState::load(&state[0])));
         }
         copy
-    }
-
-    pub fn list_searchable(&self, slots: Range<u32>) -> Vec<u32> {
-        let (mut searchable, mut count) = (vec![0; slots.len()], 0);
-        for (slots, states) in self.states.iter_chunks(slots) {
-            for (slot, state) in slots.zip(states) {
-                searchable[count] = slot;
-                count += usize::from(SlotState::load(&state[0]).is_searchable());
-            }
-        }
-        searchable.truncate(count);
-        searchable
     }
 
     pub fn is_linked(&self, slot: u32) -> bool {

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::collector::{Collector, Scan};
-use crate::shortlist::Shortlist;
+use crate::kernels::SketchKernel;
 use crate::slots::Slots;
 use crate::table::Table;
 use crate::{BlockBitmap, RowFilter, RowSource, SLOTS_PER_BLOCK, SlotBlock, SlotFilter};
@@ -13,13 +12,16 @@ const SELECTION_COST: f32 = 0.01;
 /// Cost of scanning one row at a scattered address.
 const CANDIDATE_COST: f32 = 1.25;
 /// Enough slots to amortize the start of a scan's prefetching.
-const MIN_LIST_LENGTH: usize = 1024;
+const MIN_LIST_LENGTH: usize = 1536;
+/// A bitmap is listed in parts of this many slots, so that a list stays in the cache.
+const PART_SLOT_COUNT: usize = 8192;
 
-/// An estimate for [`TableFilter::scan_candidates`].
+/// An estimate for a scan of the slots that payload indexes do not reject.
 #[derive(Clone, Copy)]
 pub(crate) struct CandidateScan {
     /// In the planner's unit.
     pub cost: usize,
+    pub candidate_count: usize,
     pub rows_per_candidate: usize,
 }
 
@@ -28,7 +30,7 @@ pub(crate) struct TableFilter<'a, R> {
     rows: &'a R,
     filter: Option<RowFilter<'a>>,
     slot_filter: Option<Box<dyn SlotFilter + 'a>>,
-    /// The number of slots that `slot_filter` covers.
+    /// The number of slots that scans and `slot_filter` cover.
     slot_count: u32,
     /// A slot that is reused after `slot_filter` was created normally gets a row that `rows` lacks.
     /// Only a migration can give it a live row, which `slot_filter` would mistake for the old one.
@@ -45,7 +47,10 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         is_migrating: bool,
     ) -> Self {
         let blocks = filter.map_or_else(Vec::new, |_| SlotBlock::split_table(table));
-        let slot_count = blocks.last().map_or(0, |block| block.get_slots().end);
+        let slot_count = match filter {
+            Some(_) => blocks.last().map_or(0, |block| block.get_slots().end),
+            None => table.state.get_counters().slot_count,
+        };
         let slot_filter = filter.and_then(|filter| filter.bind_table(blocks));
         Self {
             slot_count,
@@ -82,62 +87,38 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         }
     }
 
-    /// Scans the slots that may be accepted, unless a scan of all slots is cheaper.
-    pub fn scan_candidates(&self, k: usize, scan: Scan) -> Option<Collector> {
-        let filter = self.candidate_scan.and(self.slot_filter.as_ref())?;
-        let mut collector = self.scan_likely_matches(k, scan, &**filter);
-        // These have slow tests, which only those nearer than the results so far need.
-        let mut unindexed_slots = filter.list_unindexed_slots();
-        unindexed_slots.retain(|&slot| scan.source.get_state(slot).is_searchable());
-        collector.scan_list(scan, &unindexed_slots);
-        Some(collector)
-    }
-
-    /// Passes the searchable slots that the indexes select to `consume`, in lists that fit the cache.
-    fn visit_indexed_slots(&self, filter: &dyn SlotFilter, mut consume: impl FnMut(&[u32])) {
-        let (mut bitmap, mut slots) = (BlockBitmap::EMPTY, Vec::with_capacity(2 * MIN_LIST_LENGTH));
-        for (block_index, first_slot) in (0..self.slot_count)
-            .step_by(SLOTS_PER_BLOCK as usize)
-            .enumerate()
-        {
-            if slots.len() >= MIN_LIST_LENGTH {
-                consume(&slots);
-                slots.clear();
+    /// Passes the searchable slots that a scan must examine to `consume`, in ascending lists.
+    pub fn visit_candidates(&self, consume: &mut dyn FnMut(&[u32])) {
+        let filter = self.candidate_scan.and(self.slot_filter.as_deref());
+        let (source, kernel) = (&self.table.slots, SketchKernel::get_fastest());
+        let mut slots = Vec::with_capacity(2 * MIN_LIST_LENGTH);
+        let mut bitmap = BlockBitmap::EMPTY;
+        for first_slot in (0..self.slot_count).step_by(SLOTS_PER_BLOCK as usize) {
+            let length = (self.slot_count - first_slot).min(SLOTS_PER_BLOCK) as usize;
+            let word_count = length.div_ceil(u64::BITS as usize);
+            match filter {
+                Some(filter) => filter
+                    .select_indexed_slots((first_slot / SLOTS_PER_BLOCK) as usize, &mut bitmap),
+                None => bitmap.0[..word_count].fill(u64::MAX),
             }
-            filter.select_indexed_slots(block_index, &mut bitmap);
-            self.table
-                .slots
-                .searchable
-                .intersect_words(first_slot, &mut bitmap.0);
-            bitmap.append_offsets(first_slot, &mut slots);
+            bitmap.truncate(length);
+            let words = &mut bitmap.0[..word_count];
+            source.searchable.intersect_words(first_slot, words);
+            let parts = words.chunks(PART_SLOT_COUNT / u64::BITS as usize);
+            for (part, base) in parts.zip((first_slot..).step_by(PART_SLOT_COUNT)) {
+                kernel.append_set_bits(part, base, &mut slots);
+                if slots.len() >= MIN_LIST_LENGTH {
+                    consume(&slots);
+                    slots.clear();
+                }
+            }
         }
         consume(&slots);
-    }
-
-    /// Scans the slots that the indexes select, most of which are expected to be accepted.
-    fn scan_likely_matches(&self, k: usize, scan: Scan, filter: &dyn SlotFilter) -> Collector {
-        let (source, mut shortlist) = (scan.source, Shortlist::new(k));
-        self.visit_indexed_slots(filter, |slots| {
-            source.estimate_near_distances(
-                scan.query,
-                slots,
-                shortlist.cutoff,
-                |slots, estimates| {
-                    shortlist.offer_slots(slots, estimates);
-                    shortlist.cutoff
-                },
-            );
-        });
-        let (nearest_slots, cutoff) = shortlist.into_slots();
-        self.prefetch_tests(nearest_slots.iter().copied());
-        self.prefetch_slots(source, &nearest_slots);
-        let mut collector = Collector::new(k);
-        collector.scan_list(scan, &nearest_slots);
-        if collector.get_threshold() > cutoff {
-            collector = Collector::new(k);
-            self.visit_indexed_slots(filter, |slots| collector.scan_list(scan, slots));
+        if let Some(filter) = filter {
+            let mut unindexed_slots = filter.list_unindexed_slots();
+            unindexed_slots.retain(|&slot| source.get_state(slot).is_searchable());
+            consume(&unindexed_slots);
         }
-        collector
     }
 
     /// Prefetches what testing `slots` reads from the payload indexes.
@@ -162,6 +143,7 @@ fn estimate_candidate_scan(table: &Table, filter: &dyn SlotFilter) -> Option<Can
     let cost = SELECTION_COST * slot_count + CANDIDATE_COST * candidate_count;
     (cost < slot_count).then_some(CandidateScan {
         cost: cost as usize,
+        candidate_count: candidate_count as usize,
         rows_per_candidate: (slot_count / candidate_count.max(1.0)).round() as usize,
     })
 }

@@ -4,6 +4,7 @@
 //! lists. Searches read them from the files until maintenance has copied them to the table. No other
 //! maintenance runs meanwhile, and appends use new slots, so the files stay current.
 //!
+//! The sketches are computed first, because they take little memory and save scans the most time.
 //! The lists are copied and their files released before the records are copied, so that only one of
 //! the two is in memory twice.
 
@@ -162,13 +163,20 @@ pub(super) fn store_words(targets: &[AtomicU32], words: impl IntoIterator<Item =
     }
 }
 
+/// What the tasks of an [`InPlaceView`] write to the table, in the order of the phases.
+enum Phase {
+    Sketches(Arc<SavedBlocks<SavedLists>>),
+    Lists(Arc<SavedBlocks<SavedLists>>),
+    Records,
+}
+
 /// What searches use instead of a loaded table's own `slots` and `adjacency`.
 pub(crate) struct InPlaceView {
     pub slots: Slots,
     pub adjacency: Adjacency,
     records: Arc<SavedBlocks<SavedRecords>>,
-    /// `None` once the table holds the lists. The tasks then copy the records.
-    lists: Option<Arc<SavedBlocks<SavedLists>>>,
+    saved_slot_count: u32,
+    phase: Phase,
     /// The first slot of each block, in the order of copying.
     copy_tasks: Vec<(u32, Once)>,
     next_task_index: AtomicUsize,
@@ -177,17 +185,24 @@ pub(crate) struct InPlaceView {
 impl InPlaceView {
     pub(super) fn new(
         table: &Table,
+        saved_slot_count: u32,
         records: Vec<Option<SavedRecords>>,
         lists: Vec<Option<SavedLists>>,
     ) -> Self {
-        let lists = SavedBlocks::new(table, lists);
-        Self::from_blocks(table, SavedBlocks::new(table, records), Some(lists))
+        let phase = Phase::Sketches(SavedBlocks::new(table, lists));
+        Self::for_phase(
+            table,
+            saved_slot_count,
+            SavedBlocks::new(table, records),
+            phase,
+        )
     }
 
-    fn from_blocks(
+    fn for_phase(
         table: &Table,
+        saved_slot_count: u32,
         records: Arc<SavedBlocks<SavedRecords>>,
-        lists: Option<Arc<SavedBlocks<SavedLists>>>,
+        phase: Phase,
     ) -> Self {
         let copy_tasks = (0..COPY_STRIDE)
             .flat_map(|first| (first..records.blocks.len()).step_by(COPY_STRIDE))
@@ -195,25 +210,52 @@ impl InPlaceView {
             .collect();
         Self {
             slots: table.slots.with_saved_records(records.clone()),
-            adjacency: match &lists {
-                Some(lists) => table.adjacency.with_saved_lists(lists.clone()),
-                None => table.adjacency.clone(),
+            adjacency: match &phase {
+                Phase::Sketches(lists) | Phase::Lists(lists) => {
+                    table.adjacency.with_saved_lists(lists.clone())
+                }
+                Phase::Records => table.adjacency.clone(),
             },
             records,
-            lists,
+            saved_slot_count,
+            phase,
             copy_tasks,
             next_task_index: AtomicUsize::new(0),
         }
     }
 
+    /// Returns whether a search may read the table's sketches.
+    pub fn has_sketches(&self) -> bool {
+        !matches!(self.phase, Phase::Sketches(_))
+    }
+
     /// Waits if another thread is running the task.
-    fn run_copy_task(&self, table: &Table, (slot, once): &(u32, Once)) {
-        once.call_once(|| match &self.lists {
-            Some(lists) => lists.copy_block(*slot, |block| block.copy_to_table(table)),
-            None => self
+    fn run_copy_task(&self, table: &Table, &(first_slot, ref once): &(u32, Once)) {
+        once.call_once(|| match &self.phase {
+            Phase::Sketches(_) => {
+                let end = self
+                    .saved_slot_count
+                    .min(first_slot + self.records.block_slot_count);
+                for slot in first_slot..end {
+                    self.slots
+                        .sketches
+                        .store_sketch(slot, self.slots.get_record(slot));
+                }
+            }
+            Phase::Lists(lists) => lists.copy_block(first_slot, |block| block.copy_to_table(table)),
+            Phase::Records => self
                 .records
-                .copy_block(*slot, |block| block.copy_to_table(table)),
+                .copy_block(first_slot, |block| block.copy_to_table(table)),
         });
+    }
+
+    fn create_successor(&self, table: &Table) -> Option<Arc<Self>> {
+        let phase = match &self.phase {
+            Phase::Sketches(lists) => Phase::Lists(lists.clone()),
+            Phase::Lists(_) => Phase::Records,
+            Phase::Records => return None,
+        };
+        Some(Self::for_phase(table, self.saved_slot_count, self.records.clone(), phase).into())
     }
 
     /// Waits for the running tasks, and replaces the view unless another thread has done so.
@@ -221,8 +263,7 @@ impl InPlaceView {
         for task in &self.copy_tasks {
             self.run_copy_task(table, task);
         }
-        let create_successor = || Arc::new(Self::from_blocks(table, self.records.clone(), None));
-        let successor = self.lists.is_some().then(create_successor);
+        let successor = self.create_successor(table);
         let view = &mut table.state.lock().in_place_view;
         if view.as_ref().is_some_and(|view| Arc::ptr_eq(view, self)) {
             *view = successor;

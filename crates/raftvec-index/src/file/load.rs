@@ -101,6 +101,7 @@ impl<'a> LoadedTables<'a> {
                 .count();
             let view = InPlaceView::new(
                 table,
+                header.saved_slot_count,
                 records.by_ref().take(block_count).collect(),
                 lists.by_ref().take(block_count).collect(),
             );

@@ -105,6 +105,72 @@ fn scan_survives_any_scale_offset_and_outlier_dimension() {
     }
 }
 
+/// Without maintenance, the tenant has neither a graph nor a center.
+fn assert_scan_recall(metric: Metric, rows: Vec<Vec<f32>>, queries: &[Vec<f32>]) {
+    let mut fixture = Fixture::new(rows[0].len(), metric);
+    fixture.append_vectors(rows);
+    let filter = |row: u64| row.is_multiple_of(50);
+    for (k, filter) in [(10, None), (300, None), (10, Some(&filter as RowFilter))] {
+        let recall = fixture.measure_recall(queries, k, filter);
+        assert!(recall >= 0.99, "{metric:?}, k={k}: recall={recall}");
+    }
+}
+
+#[test]
+fn scan_of_more_rows_than_its_buffer_holds_keeps_its_recall() {
+    let mut generator = Generator::new(64, 5);
+    // With the offset, the sketches exclude no row.
+    for (metric, offset) in METRICS.into_iter().zip([0.0, 0.0, 20.0]) {
+        let [rows, queries] = [60_000, 40].map(|count| {
+            map_components(generator.sample_gaussian(count), |_, value| value + offset)
+        });
+        assert_scan_recall(metric, rows, &queries);
+    }
+}
+
+#[test]
+fn scan_keeps_its_recall_in_any_dimension_and_with_zero_vectors() {
+    for metric in METRICS {
+        for dimension in [1, 2, 3, 8, 129, 1000] {
+            let mut generator = Generator::new(dimension, 6);
+            let mut rows = generator.sample_gaussian(3000);
+            rows.extend(vec![vec![0.0; dimension]; 5]);
+            assert_scan_recall(metric, rows, &generator.sample_gaussian(60));
+        }
+    }
+}
+
+#[test]
+fn no_query_loses_a_tight_cluster_whose_sketches_share_their_error() {
+    let mut generator = Generator::new(128, 7);
+    let center = generator.sample_gaussian(1).remove(0);
+    let mut fixture = Fixture::new(128, Metric::Cosine);
+    let noise = generator.sample_gaussian(1500);
+    fixture.append_vectors(map_components(noise, |axis, value| {
+        center[axis] + 0.1 * value
+    }));
+    for query in generator.sample_gaussian(3000) {
+        let recall = fixture.measure_recall(&[query], 10, None);
+        assert!(recall >= 0.9, "recall={recall}");
+    }
+}
+
+#[test]
+fn scan_finds_every_row_in_each_phase_of_a_load() {
+    let mut fixture = Fixture::new(64, Metric::Euclidean);
+    fixture.append_vectors(Generator::new(64, 8).sample_gaussian(2000));
+    let loaded = fixture.reload();
+    let table = loaded
+        .index
+        .get_tenant(TENANT)
+        .unwrap()
+        .get_tables()
+        .current;
+    while crate::file::copy_loaded_block(&table) {
+        assert_eq!(loaded.list_unfindable_rows((19..2000).step_by(60)), [0; 0]);
+    }
+}
+
 #[test]
 fn tiny_tenants_are_separate_and_use_little_memory() {
     const TENANT_COUNT: u64 = 9000;
