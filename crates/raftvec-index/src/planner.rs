@@ -1,6 +1,6 @@
 //! The cost model that chooses between a scan and a graph search.
 //!
-//! The unit of cost is the scan of one row, about 5 ns at 128 dimensions.
+//! The unit of cost is the scan of one record, about 5 ns at 128 dimensions.
 
 /// A table gets a graph once a search with this beam width is cheaper than a scan.
 const BREAK_EVEN_BEAM_WIDTH: usize = 40;
@@ -10,6 +10,15 @@ const EXPANSION_COST: usize = 64;
 const DOUBLE_COST_WIDTH: f64 = 4096.0;
 /// One filter call, about 300 ns, takes as long as scanning this many code bytes.
 const FILTER_COST_BYTES: f64 = 5_500.0;
+/// Cost of evaluating payload indexes, for each slot.
+const SELECTION_COST: f64 = 0.01;
+/// Cost of scanning one record at a scattered address.
+const SCATTERED_RECORD_COST: f64 = 2.0;
+/// The cost of a scan of sketches relative to one of records. It includes the records that the
+/// sketches do not exclude, for rows that are clustered as embeddings are.
+const SKETCH_COST_RATIO: f64 = 0.25;
+/// A scan of sketches also reads some hundred records, however short it is.
+const SKETCH_SCAN_FIXED_COST: f64 = 4000.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CostModel {
@@ -17,6 +26,8 @@ pub(crate) struct CostModel {
     pub expansion_cost: usize,
     /// Cost of one call of a filter.
     pub filter_cost: f64,
+    /// Cost of scanning one sketch.
+    pub sketch_cost: f64,
 }
 
 impl CostModel {
@@ -24,6 +35,7 @@ impl CostModel {
         Self {
             expansion_cost: EXPANSION_COST,
             filter_cost: FILTER_COST_BYTES / dimension.max(128) as f64,
+            sketch_cost: SKETCH_COST_RATIO,
         }
     }
 
@@ -33,6 +45,28 @@ impl CostModel {
             filter_cost: 0.0,
             ..self
         }
+    }
+
+    /// Returns the model for a query that cannot use sketches.
+    pub fn without_sketches(self) -> Self {
+        Self {
+            sketch_cost: 1.0,
+            ..self
+        }
+    }
+
+    /// Returns the cost of a scan of `slot_count` slots, or of the `candidate_count` among them that
+    /// payload indexes select.
+    pub fn estimate_scan_cost(self, slot_count: usize, candidate_count: Option<usize>) -> usize {
+        let slot_count = slot_count as f64;
+        let (selection_cost, record_cost) = candidate_count.map_or((0.0, slot_count), |count| {
+            (
+                SELECTION_COST * slot_count,
+                slot_count.min(SCATTERED_RECORD_COST * count as f64),
+            )
+        });
+        let sketch_cost = SKETCH_SCAN_FIXED_COST + self.sketch_cost * record_cost;
+        (selection_cost + record_cost.min(sketch_cost)) as usize
     }
 
     /// Returns the row count at which a table gets a graph.

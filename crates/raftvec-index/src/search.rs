@@ -7,7 +7,8 @@ use crate::calibration::{Calibrations, Difficulty, SearchEffort};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, Graph, PossibleMatches};
 use crate::kernels::{prefetch_line, prefetch_slice};
-use crate::query::EncodedQuery;
+use crate::planner::CostModel;
+use crate::query::{EncodedQuery, Precision};
 use crate::shared_state::Counters;
 use crate::sketch::{SketchQuery, SketchScan};
 use crate::table::Table;
@@ -24,10 +25,13 @@ const NEAR_MATCH_COUNT: usize = 4;
 /// Limits the effect of a selectivity that was estimated from few matches.
 const MAX_RANK_GROWTH: usize = 4;
 /// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
-/// a search for this many times `k` nodes.
-const MIN_SCAN_TO_TRIAL_RATIO: usize = 16;
-/// A shorter scan reads every record, because sketches would exclude too few to repay their cost.
-const MIN_SKETCH_SCAN_LENGTH: usize = 768;
+/// this many searches for `k` nodes.
+const MIN_SCAN_TO_TRIAL_RATIO: f32 = 12.0;
+/// Sketches repay their cost in a scan of this many slots, plus a number for each result.
+const MIN_SKETCH_SCAN_LENGTH: usize = 512;
+const MIN_SKETCH_SCAN_LENGTH_PER_RESULT: usize = 32;
+/// A scan of records lowers its threshold after this many slots, and then at doubling intervals.
+const FIRST_SCAN_STEP_LENGTH: usize = 128;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -49,7 +53,8 @@ struct TableSearch<'a, R> {
     filter: &'a TableFilter<'a, R>,
     calibrations: &'a Calibrations,
     counters: Counters,
-    is_filtered: bool,
+    cost_model: CostModel,
+    /// False until a loaded table has computed them, and if the query needs a field that they lack.
     has_sketches: bool,
     /// The work done so far, in the planner's unit.
     cost: usize,
@@ -68,20 +73,30 @@ impl<R: RowSource> SearchRequest<'_, R> {
         // The unlinked slots are listed before the entry points and the edges are read, so a row
         // that is linked in between is found through at least one of them.
         let unlinked = state.is_graph_usable.then(|| table.unlinked.list_slots());
+        let query = &table.quantizer.encode_query(self.query);
+        let has_sketches = query.get_min_precision() == Precision::Coarse
+            && state
+                .in_place_view
+                .as_ref()
+                .is_none_or(|view| view.has_sketches());
+        let mut cost_model = table.context.cost_model;
+        if self.filter.is_none() || filter.candidate_scan.is_some() {
+            cost_model = cost_model.without_filter();
+        }
+        if !has_sketches {
+            cost_model = cost_model.without_sketches();
+        }
         let mut search = TableSearch {
             k: self.k,
             effective_k: self.effective_k,
             table,
             graph: &Graph::new(table, state.in_place_view.as_deref()),
-            query: &table.quantizer.encode_query(self.query),
+            query,
             filter: &filter,
             calibrations: &state.calibrations,
             counters: table.state.get_counters(),
-            is_filtered: self.filter.is_some(),
-            has_sketches: state
-                .in_place_view
-                .as_ref()
-                .is_none_or(|view| view.has_sketches()),
+            cost_model,
+            has_sketches,
             cost: 0,
         };
         search
@@ -138,7 +153,8 @@ impl<R: RowSource> TableSearch<'_, R> {
             self.filter.prefetch_tests(slots.iter().copied());
             self.filter.prefetch_slots(scan.source, slots);
         };
-        if length >= MIN_SKETCH_SCAN_LENGTH
+        if length.saturating_sub(MIN_SKETCH_SCAN_LENGTH) / MIN_SKETCH_SCAN_LENGTH_PER_RESULT
+            >= self.k
             && self.has_sketches
             && let Some(query) = SketchQuery::new(self.query, self.table.context.config.metric)
         {
@@ -146,7 +162,13 @@ impl<R: RowSource> TableSearch<'_, R> {
             visit_lists(&mut |slots| sketch_scan.offer_slots(slots));
             sketch_scan.finish();
         } else {
-            visit_lists(&mut |slots| collector.scan_nearest_first(scan, slots, prefetch_tests));
+            let mut step_length = FIRST_SCAN_STEP_LENGTH;
+            visit_lists(&mut |mut slots| {
+                while let Some(step @ [_, ..]) = slots.split_off(..step_length.min(slots.len())) {
+                    collector.scan_nearest_first(scan, step, prefetch_tests);
+                    step_length += step.len();
+                }
+            });
         }
     }
 
@@ -165,14 +187,18 @@ impl<R: RowSource> TableSearch<'_, R> {
                 consume(unlinked)
             });
         }
-        self.cost += unlinked.len();
+        self.cost += self.cost_model.estimate_scan_cost(unlinked.len(), None);
         Some(collector)
     }
 
     /// Returns the cost of the scan that is the alternative to the graph.
     fn get_scan_cost(&self) -> usize {
-        let candidate_scan = self.filter.candidate_scan;
-        candidate_scan.map_or(self.counters.linked_count as usize, |scan| scan.cost)
+        let (slot_count, candidate_count) = match self.filter.candidate_scan {
+            Some(scan) => (self.counters.slot_count, Some(scan.candidate_count)),
+            None => (self.counters.linked_count, None),
+        };
+        self.cost_model
+            .estimate_scan_cost(slot_count as usize, candidate_count)
     }
 
     fn get_calibrated_effort(&self, rank: usize, difficulty: Difficulty) -> Option<SearchEffort> {
@@ -196,12 +222,8 @@ impl<R: RowSource> TableSearch<'_, R> {
 
     /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper.
     fn find_effort(&self, rank: usize) -> Option<SearchEffort> {
-        let mut cost_model = self.table.context.cost_model;
-        if !self.is_filtered || self.filter.candidate_scan.is_some() {
-            cost_model = cost_model.without_filter();
-        }
         let effort = self.get_calibrated_effort(rank, Difficulty::default())?;
-        cost_model
+        self.cost_model
             .is_graph_cheaper(effort.mean_width, self.get_scan_cost(), rank)
             .then_some(effort)
     }
@@ -210,7 +232,7 @@ impl<R: RowSource> TableSearch<'_, R> {
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
         self.find_effort(rank)?;
         let effort = self.get_calibrated_effort(rank, search.assess_query())?;
-        let cost_model = self.table.context.cost_model;
+        let cost_model = self.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
         let max_width = max_width.min(effort.max_width);
         let effective_rank = self.compute_effective_rank(rank);
@@ -238,9 +260,13 @@ impl<R: RowSource> TableSearch<'_, R> {
             .filter
             .candidate_scan
             .map_or(0, |scan| scan.rows_per_candidate);
-        if rows_per_match > 1 {
+        if rows_per_match > 1 && self.find_effort(self.k * rows_per_match).is_none() {
             // The matches may be near the query, so a first beam is tried if it costs little.
-            self.find_effort(self.k * rows_per_match.min(MIN_SCAN_TO_TRIAL_RATIO))?;
+            let trial_cost =
+                self.find_effort(self.k)?.mean_width * self.cost_model.expansion_cost as f32;
+            if MIN_SCAN_TO_TRIAL_RATIO * trial_cost > self.get_scan_cost() as f32 {
+                return None;
+            }
         }
         let mut search = BeamSearch::new(self.graph, self.query, &[]);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;

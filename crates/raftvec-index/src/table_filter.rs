@@ -7,10 +7,8 @@ use crate::slots::Slots;
 use crate::table::Table;
 use crate::{BlockBitmap, RowFilter, RowSource, SLOTS_PER_BLOCK, SlotBlock, SlotFilter};
 
-/// Cost of evaluating payload indexes, for each slot, in the planner's unit.
-const SELECTION_COST: f32 = 0.01;
-/// Cost of scanning one row at a scattered address.
-const CANDIDATE_COST: f32 = 1.25;
+/// If payload indexes select a greater share of the slots, a scan examines all slots.
+const MAX_CANDIDATE_SHARE: f32 = 0.8;
 /// Enough slots to amortize the start of a scan's prefetching.
 const MIN_LIST_LENGTH: usize = 1536;
 /// A bitmap is listed in parts of this many slots, so that a list stays in the cache.
@@ -19,8 +17,6 @@ const PART_SLOT_COUNT: usize = 8192;
 /// An estimate for a scan of the slots that payload indexes do not reject.
 #[derive(Clone, Copy)]
 pub(crate) struct CandidateScan {
-    /// In the planner's unit.
-    pub cost: usize,
     pub candidate_count: usize,
     pub rows_per_candidate: usize,
 }
@@ -140,9 +136,7 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
 fn estimate_candidate_scan(table: &Table, filter: &dyn SlotFilter) -> Option<CandidateScan> {
     let candidate_count = filter.estimate_candidate_count();
     let slot_count = table.state.get_counters().slot_count as f32;
-    let cost = SELECTION_COST * slot_count + CANDIDATE_COST * candidate_count;
-    (cost < slot_count).then_some(CandidateScan {
-        cost: cost as usize,
+    (candidate_count < MAX_CANDIDATE_SHARE * slot_count).then_some(CandidateScan {
         candidate_count: candidate_count as usize,
         rows_per_candidate: (slot_count / candidate_count.max(1.0)).round() as usize,
     })

@@ -9,7 +9,7 @@ use super::{NORM_BIT_COUNT, NORM_TOLERANCE, SketchGroup, read_norm};
 use crate::Metric;
 use crate::kernels::gather_bits;
 use crate::metric::compute_inner_product;
-use crate::query::{EncodedQuery, Precision};
+use crate::query::EncodedQuery;
 use crate::record::{GROUP_LENGTH, round_to_component};
 
 const MAX_WEIGHT: f32 = 3.0;
@@ -39,11 +39,11 @@ pub(crate) struct SketchQuery {
 }
 
 impl SketchQuery {
-    /// Returns `None` if the distances need a field that sketches lack, or the norm is out of range.
+    /// Returns `None` if the norm is out of range. The minimum precision of `query` is coarse.
     pub fn new(query: &EncodedQuery, metric: Metric) -> Option<Self> {
         let mut components = query.decode_code();
         let squared_norm = compute_inner_product(&components, &components) as f32;
-        if query.get_min_precision() == Precision::Full || !squared_norm.is_normal() {
+        if !squared_norm.is_normal() {
             return None;
         }
         components[..NORM_BIT_COUNT].fill(0.0);

@@ -62,6 +62,8 @@ pub fn create_index(config: IndexConfig) -> GenerationIndex {
     let cost_model = CostModel {
         expansion_cost: default.expansion_cost / 32,
         filter_cost: default.filter_cost / 32.0,
+        // A lower cost would make the tests of graphs scan.
+        sketch_cost: 1.0,
     };
     let file_sizes = FileSizes {
         block_slot_count: 64,
