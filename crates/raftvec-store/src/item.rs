@@ -61,8 +61,7 @@ impl Record for ItemRecord {
     fn compute_key_order(segment: &Segment<Self>) -> Vec<u16> {
         let mut offsets: Vec<_> = (0..=u16::MAX).take(segment.get_row_count()).collect();
         if segment
-            .records
-            .iter()
+            .iter_records()
             .any(|record| record.id_text_bytes > 0)
         {
             offsets.sort_by_cached_key(|&offset| segment.get_key(offset.into()));
@@ -70,7 +69,7 @@ impl Record for ItemRecord {
         }
         // Integers give the same order several times faster.
         let mut sort_keys =
-            Vec::from_iter(segment.records.iter().zip(offsets).map(|(record, offset)| {
+            Vec::from_iter(segment.iter_records().zip(offsets).map(|(record, offset)| {
                 u128::from(record.tenant_id) << 80
                     | u128::from(record.id_number) << 16
                     | u128::from(offset)
@@ -82,7 +81,7 @@ impl Record for ItemRecord {
 
 impl Segment<ItemRecord> {
     pub fn get_key(&self, offset: usize) -> Key<'_> {
-        let record = &self.records[offset];
+        let record = self.get_record(offset);
         let id = match record.id_text_bytes {
             0 => Id::Number(record.id_number),
             length => Id::Text(&self.get_data(offset)[..length as usize]),
@@ -94,7 +93,7 @@ impl Segment<ItemRecord> {
     }
 
     pub fn check_id_lengths(&self) -> ParseResult<()> {
-        for (offset, record) in self.records.iter().enumerate() {
+        for (offset, record) in self.iter_records().enumerate() {
             ensure!(
                 record.id_text_bytes == 0
                     || record.id_text_bytes as usize <= self.get_data(offset).len(),
@@ -128,13 +127,9 @@ impl Segment<ItemRecord> {
 impl TableSegment<ItemRecord> {
     /// Iterates over the tenant's live rows that the key order omits: those of an unsealed segment.
     fn iter_unordered_offsets(&self, tenant_id: u32) -> impl Iterator<Item = usize> {
-        let records = self.rows.records.iter().enumerate();
-        records
-            .skip(self.rows.key_order.len())
-            .filter(move |(offset, record)| {
-                record.tenant_id == tenant_id && self.liveness.is_live(*offset)
-            })
-            .map(|(offset, _)| offset)
+        (self.rows.key_order.len()..self.rows.get_row_count()).filter(move |&offset| {
+            self.rows.get_record(offset).tenant_id == tenant_id && self.liveness.is_live(offset)
+        })
     }
 }
 

@@ -164,7 +164,7 @@ impl<'a> ItemFilter<'a> {
         let is_visible = |&offset: &u16| {
             segment.liveness.is_live(offset.into())
                 && (is_only_tenant
-                    || segment.rows.records[usize::from(offset)].tenant_id == self.tenant.id)
+                    || segment.rows.get_record(offset.into()).tenant_id == self.tenant.id)
         };
         let is_match = |&offset: &u16| {
             let indexed_result = filter.test_row(offset);
@@ -193,7 +193,7 @@ impl<'a> ItemFilter<'a> {
     /// Returns true only if all live rows of `segment` belong to the tenant.
     fn is_only_tenant(&self, segment: &Segment<ItemRecord>) -> bool {
         let is_own =
-            |offset: &u16| segment.records[usize::from(*offset)].tenant_id == self.tenant.id;
+            |offset: &u16| segment.get_record(usize::from(*offset)).tenant_id == self.tenant.id;
         let ends = [segment.key_order.first(), segment.key_order.last()];
         self.tenant.item_count == self.view.items.live.row_count as u64
             || ends.iter().all(|end| end.is_some_and(is_own))

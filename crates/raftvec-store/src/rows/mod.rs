@@ -5,6 +5,7 @@ mod column_file;
 mod compaction;
 mod deferred_column;
 mod liveness;
+mod record_column;
 mod row_data;
 mod row_numbers;
 mod segment;

@@ -8,11 +8,12 @@ use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::column::Column;
+use super::record_column::RecordColumn;
 use super::row_data::RowData;
 use super::row_numbers::RowNumbers;
 use super::{ParseResult, ensure};
 
-/// The fixed-size part of a row.
+/// The fixed-size part of a row: up to three 64-bit words.
 pub(crate) trait Record: Pod + Send + Sync {
     /// The first bytes of a segment file with this kind of record.
     const MAGIC: [u8; 8];
@@ -36,7 +37,7 @@ pub(crate) trait Record: Pod + Send + Sync {
 pub(crate) struct Segment<R> {
     pub row_numbers: RowNumbers,
     /// Empty while every row has the result of [`Record::predict_record`].
-    pub records: Column<R>,
+    pub(super) records: RecordColumn<R>,
     /// Computed when a row is first appended. Compaction copies it.
     pub(super) checksums: Column<u32>,
     pub data: RowData,
@@ -58,7 +59,7 @@ impl<R: Record> Segment<R> {
     pub(super) fn with_capacity(row_count: usize, data: Column<u8>) -> Self {
         Self {
             row_numbers: RowNumbers::new(),
-            records: Column::with_capacity(R::predict_record(0).map_or(row_count, |_| 0)),
+            records: RecordColumn::with_capacity(R::predict_record(0).map_or(row_count, |_| 0)),
             checksums: Column::with_capacity(row_count),
             data: RowData::new(data),
             key_order: Column::with_capacity(0),
@@ -98,7 +99,11 @@ impl<R: Record> Segment<R> {
         {
             return record;
         }
-        self.records[offset]
+        self.records.get(offset)
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = R> {
+        (0..self.get_row_count()).map(|offset| self.get_record(offset))
     }
 
     pub fn get_data(&self, offset: usize) -> &[u8] {
@@ -147,8 +152,10 @@ impl<R: Record> Segment<R> {
     fn push_record(&mut self, row_number: u64, record: R) {
         let is_predicted = R::predict_record(row_number)
             .is_some_and(|predicted| bytemuck::bytes_of(&predicted) == bytemuck::bytes_of(&record));
-        if !is_predicted || !self.records.is_empty() {
-            let omitted = (self.records.len()..self.row_numbers.len())
+        if !self.records.is_empty() {
+            self.records.push(record);
+        } else if !is_predicted {
+            let omitted = (0..self.row_numbers.len())
                 .filter_map(|offset| R::predict_record(self.row_numbers.get(offset)));
             omitted.for_each(|record| self.records.push(record));
             self.records.push(record);
@@ -160,7 +167,7 @@ impl<R: Record> Segment<R> {
         let key_order = R::compute_key_order(self);
         self.key_order.extend_from_slice(&key_order);
         self.key_order.shrink_to_fit();
-        self.records.shrink_to_fit();
+        self.records.pack_records();
         self.data.ends.shrink_to_fit();
         self.row_numbers.seal();
         self.is_sealed = true;

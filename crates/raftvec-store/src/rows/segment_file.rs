@@ -5,12 +5,13 @@ use bytes::Bytes;
 use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 
 use super::column_file::{check_signature, pad_columns, take_column};
+use super::record_column::RecordColumn;
 use super::row_data::RowData;
 use super::row_numbers::RowNumbers;
 use super::{ParseResult, Record, Segment, ensure, hash_row_data};
 use crate::snapshot::create_damage_error;
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -24,7 +25,7 @@ struct Header {
     data_end_count: u32,
     key_order_count: u32,
     data_bytes: u32,
-    record_count: u32,
+    record_bytes: u32,
 }
 
 impl<R: Record> Segment<R> {
@@ -44,7 +45,7 @@ impl<R: Record> Segment<R> {
             listed_row_number_count: self.row_numbers.as_listed().len() as u32,
             data_end_count: self.data.ends.len() as u32,
             data_bytes: self.data.as_bytes().len() as u32,
-            record_count: self.records.len() as u32,
+            record_bytes: self.records.as_bytes().len() as u32,
         };
         let parts = self.list_file_parts(&header);
         self.verify_row_checksums()
@@ -100,18 +101,17 @@ impl<R: Record> Segment<R> {
             (1..=max_row_count).contains(&row_count),
             "row_count={row_count} is not from 1 to {max_row_count}"
         );
-        ensure!(
-            header.record_count == header.row_count
-                || (header.record_count == 0 && R::predict_record(0).is_some()),
-            "record_count={} does not match row_count={row_count}",
-            header.record_count
-        );
         let numbers = take_column(
             &mut remaining,
             "row_numbers",
             header.listed_row_number_count,
         )?;
-        let records = take_column(&mut remaining, "records", header.record_count)?;
+        let records = RecordColumn::take_stored(
+            &mut remaining,
+            header.record_bytes,
+            header.row_count,
+            is_sealed,
+        )?;
         let checksums = take_column(&mut remaining, "checksums", header.row_count)?;
         let data_ends = take_column(&mut remaining, "data_ends", header.data_end_count)?;
         let key_order = take_column::<u16>(&mut remaining, "key_order", header.key_order_count)?;

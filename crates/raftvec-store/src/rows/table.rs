@@ -88,7 +88,7 @@ impl<R: Record> TableSegment<R> {
     fn prefetch_row(&self, offset: usize) {
         self.liveness.prefetch_bit(offset);
         prefetch_element(self.rows.row_numbers.as_listed(), offset);
-        prefetch_element(&self.rows.records, offset);
+        self.rows.records.prefetch_record(offset);
         prefetch_element(&self.rows.checksums, offset);
         prefetch_element(&self.rows.data.ends, offset);
     }

@@ -174,7 +174,7 @@ fn rebuild_index(view: &View, generation: &Generation) -> GenerationIndex {
             ) {
                 let row_number = generation.vectors.get_row_number(vector);
                 index.append(
-                    segment.rows.records[offset].tenant_id,
+                    segment.rows.get_record(offset).tenant_id,
                     row_number,
                     generation.get_values(vector),
                 );

@@ -205,6 +205,18 @@ fn full_disk_keeps_the_previous_snapshot_and_saving_resumes() {
     assert_eq!(count_saved_items(), 1_000);
 }
 
+/// Returns the disk space that a first snapshot of the state of `replica` takes without indexes.
+fn measure_snapshot_bytes(replica: &Replica) -> u64 {
+    let replayed = Replica::from_config(replica.config.clone());
+    replayed.replay_log(&replica.log);
+    let file_system = SimulatedFileSystem::new(0);
+    let repository = open_repository(&file_system).unwrap();
+    let snapshot = replayed.try_save(&repository).unwrap();
+    let files = snapshot.manifest().contents.files.iter();
+    let index_files = files.filter(|entry| entry.is_derived);
+    file_system.get_used_bytes() - index_files.map(|entry| entry.file.length).sum::<u64>()
+}
+
 #[test]
 fn successive_snapshots_free_a_disk_on_which_the_compacted_segments_do_not_fit() {
     let mut replica = Replica::new(&["a"]);
@@ -215,7 +227,9 @@ fn successive_snapshots_free_a_disk_on_which_the_compacted_segments_do_not_fit()
     let initial_bytes = file_system.get_used_bytes();
     file_system.set_capacity(initial_bytes + 16_000);
     let mut snapshot_count = 0;
-    while file_system.get_used_bytes() > replica.shard.get_statistics().row_bytes * 11 / 10 {
+    while snapshot_count == 0
+        || file_system.get_used_bytes() > measure_snapshot_bytes(&replica) * 11 / 10
+    {
         let previous_index = replica.shard.get_applied_index();
         replica.write(delete_ids((0..3_000).step_by(2)));
         while replica.shard.has_pending_compaction() {

@@ -170,7 +170,7 @@ fn fixed_log_produces_fixed_files() {
     let state_file = replica.compute_state_files().pop().unwrap();
     assert_eq!(
         format!("{:032x}", state_file.hash),
-        "5860d11c58d70d3f0326787804f6753e"
+        "1e05b5daa36c3ae467f0470d4b9bb806"
     );
 }
 
