@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use crate::IndexConfig;
 use crate::file::{FileSizes, SaveHistory};
+use crate::maintenance::WritePacer;
 use crate::planner::CostModel;
 
 pub(crate) struct Context {
@@ -17,6 +18,7 @@ pub(crate) struct Context {
     pub file_sizes: FileSizes,
     /// A bulk linking session frees its partition after this long without a batch.
     pub bulk_idle_timeout: Duration,
+    pub write_pacer: Mutex<WritePacer>,
     pub next_table_id: AtomicU64,
     /// Locked for the duration of a save.
     pub save_history: Mutex<SaveHistory>,
@@ -40,6 +42,7 @@ impl Context {
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),
+            write_pacer: Mutex::default(),
             next_table_id: AtomicU64::new(0),
             save_history: Mutex::default(),
             unlinked_count: AtomicU64::new(0),

@@ -12,6 +12,11 @@ pub(crate) struct SharedScan {
     /// The queries, in order.
     panels: Vec<Panel>,
     query_count: usize,
+}
+
+/// The memory that one thread reuses between calls of [`SharedScan::select_slots`].
+#[derive(Default)]
+pub(crate) struct ScanBuffers {
     codes: CodeMatrix,
     distances: Vec<Lanes<f32>>,
     match_buffer: Vec<u32>,
@@ -32,20 +37,20 @@ impl SharedScan {
         Self {
             panels: panels.collect(),
             query_count,
-            ..Self::default()
         }
     }
 
     /// Returns, for each query, those of `slots` whose codes are within the squared distance
     /// `get_limit(query_index, header_limits)` of its code.
     pub fn select_slots(
-        &mut self,
+        &self,
         source: &Slots,
         slots: &[u32],
+        buffers: &mut ScanBuffers,
         get_limit: impl Fn(usize, HeaderLimits) -> f32,
     ) -> Vec<Vec<u32>> {
-        self.codes.load_slots(source, slots);
-        self.distances.resize(slots.len(), Lanes::default());
+        buffers.codes.load_slots(source, slots);
+        buffers.distances.resize(slots.len(), Lanes::default());
         let header_limits = HeaderLimits::new(slots.iter().map(|&slot| source.get_record(slot)));
         let mut selections = vec![Vec::new(); self.query_count];
         for (panel_index, selections) in selections.chunks_mut(LANE_COUNT).enumerate() {
@@ -56,9 +61,10 @@ impl SharedScan {
                     _ => selection.extend(slots),
                 }
             }
-            self.panels[panel_index].compute_distances(&self.codes, &mut self.distances);
+            self.panels[panel_index].compute_distances(&buffers.codes, &mut buffers.distances);
             let kernel = Kernel::get_fastest();
-            for &index in kernel.find_values_below(&self.distances, &limits, &mut self.match_buffer)
+            for &index in
+                kernel.find_values_below(&buffers.distances, &limits, &mut buffers.match_buffer)
             {
                 selections[index as usize % LANE_COUNT].push(slots[index as usize / LANE_COUNT]);
             }
@@ -113,10 +119,12 @@ mod tests {
                 bounds.sort_by(|a: &(f32, u32), b| a.0.total_cmp(&b.0));
                 bounds
             }));
-            let selections =
-                SharedScan::new(queries.iter()).select_slots(&source, &slots, |index, limits| {
-                    queries[index].bound_code_distance(rankings[index][9].0, limits)
-                });
+            let selections = SharedScan::new(queries.iter()).select_slots(
+                &source,
+                &slots,
+                &mut ScanBuffers::default(),
+                |index, limits| queries[index].bound_code_distance(rankings[index][9].0, limits),
+            );
             for (selection, ranking) in selections.iter().zip(rankings) {
                 assert!(
                     ranking[..10]

@@ -74,6 +74,8 @@ pub(crate) struct TableState {
     /// `change_count` at the start of the last reachability check.
     pub checked_change_count: u64,
     pub calibrations: Arc<Calibrations>,
+    /// Set from when a bulk load makes a calibration due until that finishes.
+    pub has_uncalibrated_load: bool,
 }
 
 impl TableState {
@@ -99,6 +101,11 @@ impl TableState {
     pub fn get_node_count(&self) -> usize {
         self.get_live_count()
             .saturating_sub(self.get_unlinked_count())
+    }
+
+    /// Returns whether all threads calibrate the graph, without pauses.
+    pub fn is_calibration_urgent(&self) -> bool {
+        self.has_uncalibrated_load || self.calibrations.is_obsolete(self.change_count)
     }
 
     /// Returns whether enough rows are linked for a graph search to beat a contiguous scan.

@@ -54,8 +54,9 @@ impl TenantState {
         );
         let mut overdue_count =
             count_overdue_slots(&current).min(current.overdue_append_count) as u64;
-        let is_uncalibrated =
-            current.is_graph_usable() && current.calibrations.is_overdue(current.change_count);
+        let is_uncalibrated = current.is_graph_usable()
+            && (current.has_uncalibrated_load
+                || current.calibrations.is_overdue(current.change_count));
         let mut uncalibrated_count = u64::from(is_uncalibrated) * current.get_node_count() as u64;
         drop(current);
         if let Some(previous) = &tables.previous {
@@ -177,12 +178,12 @@ impl Tenant {
         drop((state, previous));
     }
 
-    /// Returns whether rows wait to be linked or swept, or loaded blocks to be copied.
+    /// Returns whether rows wait to be linked, swept or calibrated, or loaded blocks to be copied.
     pub fn has_parallel_work(&self) -> bool {
         let state = self.state.lock();
         !state.is_removed
             && (state.published_unlinked_count > 0
-                || self.maintenance.has_sweep_tasks()
+                || self.maintenance.has_parallel_tasks()
                 || self
                     .pin_tables()
                     .current

@@ -64,6 +64,8 @@ const UNCHECKED_GROWTH: f32 = 2.5;
 const MAX_UNCHECKED_RESERVE: f32 = 0.3;
 /// At this age, the margins of a calibration make queries slow.
 const OVERDUE_AGE: f32 = 0.6;
+/// At this age they have doubled, and queries soon scan.
+const OBSOLETE_AGE: f32 = 1.0;
 
 /// Returns how much a beam typically widens if its margin is multiplied by `margin_factor`.
 fn estimate_width_factor(margin_factor: f32) -> f32 {
@@ -246,8 +248,17 @@ impl Calibrations {
 
     /// Returns whether searches are slow, or scan, until a new calibration finishes.
     pub fn is_overdue(&self, change_count: u64) -> bool {
+        self.has_reached_age(OVERDUE_AGE, change_count)
+    }
+
+    /// Returns whether searches take several times their usual time until then.
+    pub fn is_obsolete(&self, change_count: u64) -> bool {
+        self.has_reached_age(OBSOLETE_AGE, change_count)
+    }
+
+    fn has_reached_age(&self, age: f32, change_count: u64) -> bool {
         let probes = self.probes.as_ref();
-        probes.is_none_or(|probes| probes.version.get_age(change_count) >= OVERDUE_AGE)
+        probes.is_none_or(|probes| probes.version.get_age(change_count) >= age)
     }
 
     pub fn get_probe_calibration(&self) -> Option<&ProbeCalibration> {

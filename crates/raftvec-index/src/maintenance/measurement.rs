@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
-use super::Progress;
 use super::factor_series::FactorSeries;
-use super::probe::{Probe, ProbeBatch, ProbeQuery, ProbeResult};
+use super::probe::{Probe, ProbeQuery, ProbeResult};
+use super::probe_batch::{ProbeBatch, ProbeTask};
 use super::probe_series::ProbeSeries;
 use super::query_pacer::QueryPacer;
+use super::write_pacer::LinkSample;
+use super::{Progress, Step};
 use crate::RowSource;
 use crate::calibration::{
     CALIBRATED_KS, Calibrations, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
@@ -20,7 +23,7 @@ const QUERY_COUNT_DIVISORS: [usize; CALIBRATED_KS.len()] = [1, 1, 4, 16];
 /// With fewer queries, the confidence bound would demand almost full recall.
 const MIN_QUERY_COUNT: usize = 48;
 /// A measurement is no longer paced at this age, because its results become outdated.
-const MAX_PACED_AGE: f32 = 0.25;
+const MAX_PACED_AGE: f32 = 0.1;
 /// Calibrating this many nodes costs about as much as linking one.
 const CALIBRATED_NODES_PER_LINK: u64 = 16;
 
@@ -53,10 +56,8 @@ pub(super) struct Measurement {
     calibrations: Calibrations,
     /// The widest beam that is cheaper than a scan.
     max_width: usize,
-    /// The unmeasured probes of the current set.
+    /// The probes of the current set.
     batch: ProbeBatch,
-    /// Those of its other probes.
-    results: Vec<ProbeResult>,
     pacer: QueryPacer,
 }
 
@@ -88,44 +89,80 @@ impl Measurement {
             calibrations,
             max_width,
             batch: ProbeBatch::default(),
-            results: Vec::new(),
             pacer: QueryPacer::default(),
         })
     }
 
-    /// A large table's measurement would take a core for many seconds, which a node at peak load
-    /// cannot spare. It is therefore paced unless it is urgent.
-    pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
-        let start_cost = table.workload.get_serving_cost();
-        if self.pacer.is_paused(start_cost) && !self.is_urgent(table) {
-            return Progress::Blocked;
+    /// A large table's measurement would take a core for many seconds, which a node at peak load or
+    /// after a restart cannot spare. It is therefore paced at first, unless queries are slow without it.
+    pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
+        if table.state.lock().is_calibration_urgent() {
+            return self.take_next_step(table, rows);
         }
+        let change_count = table.state.get_counters().change_count;
+        Step::Done(if self.version.get_age(change_count) >= MAX_PACED_AGE {
+            self.measure_next_part(table, rows)
+        } else if self.is_paused(table, change_count) {
+            Progress::Blocked
+        } else {
+            self.run_paced_step(table, rows)
+        })
+    }
+
+    fn is_paused(&mut self, table: &Table, change_count: u64) -> bool {
+        let write_pacer = &table.context.write_pacer;
+        (self.is_calibration() && write_pacer.lock().is_paused(table.id, Instant::now()))
+            || (self.pacer.is_paused(table.workload.get_serving_cost())
+                && !self.calibrations.is_overdue(change_count))
+    }
+
+    /// The other measurements are short, and recall may depend on them.
+    fn is_calibration(&self) -> bool {
+        matches!(self.series, Series::Probes(_))
+    }
+
+    fn run_paced_step(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
+        let sample_links = || LinkSample {
+            time: Instant::now(),
+            link_count: table.context.link_count.load(Ordering::Relaxed),
+        };
+        let (start, start_cost) = (sample_links(), table.workload.get_serving_cost());
         let progress = self.measure_next_part(table, rows);
         self.pacer
             .record_step(start_cost, table.workload.get_serving_cost());
+        if self.is_calibration() && progress == Progress::Advanced {
+            let mut write_pacer = table.context.write_pacer.lock();
+            write_pacer.record_step(table.id, start, sample_links());
+        }
         progress
     }
 
-    fn is_urgent(&self, table: &Table) -> bool {
-        let change_count = table.state.get_counters().change_count;
-        self.calibrations.is_overdue(change_count)
-            || self.version.get_age(change_count) >= MAX_PACED_AGE
-    }
-
     fn measure_next_part(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
-        if !self.batch.is_scanned() {
-            self.batch.scan_next_slots(table, rows);
-        } else if let Some(probe) = self.batch.probes.pop() {
-            self.results
-                .push(probe.measure_curves(table, rows, self.max_width));
-        } else {
-            return self.advance_series(table, rows);
+        match self.take_next_step(table, rows) {
+            Step::Done(progress) => progress,
+            Step::Task(task) => {
+                task.measure_probes(table, rows);
+                Progress::Advanced
+            }
         }
-        Progress::Advanced
     }
 
-    fn advance_series(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
-        let results = std::mem::take(&mut self.results);
+    fn take_next_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
+        if let Some(task) = self.batch.take_task() {
+            return Step::Task(task);
+        }
+        Step::Done(match self.batch.take_results() {
+            Some(results) => self.advance_series(table, rows, results),
+            None => Progress::Blocked,
+        })
+    }
+
+    fn advance_series(
+        &mut self,
+        table: &Table,
+        rows: &impl RowSource,
+        results: Vec<ProbeResult>,
+    ) -> Progress {
         let step = match &mut self.series {
             Series::Probes(series) => series.run_step(table, rows, results),
             Series::Factor(series) => series.run_step(table, rows, &results),
@@ -147,7 +184,9 @@ impl Measurement {
                 self.calibrations.set_query_calibration(source, calibration);
             }
         }
-        table.state.lock().calibrations = Arc::new(std::mem::take(&mut self.calibrations));
+        let mut state = table.state.lock();
+        state.calibrations = Arc::new(std::mem::take(&mut self.calibrations));
+        state.has_uncalibrated_load &= !self.is_calibration();
         Progress::Finished
     }
 
@@ -157,6 +196,10 @@ impl Measurement {
             let k_count = counts.partition_point(|&count| index < count);
             Probe::new(table, query, k_count.min(max_k_count))
         });
-        self.batch = ProbeBatch::new(probes.collect(), table.state.get_counters().slot_count);
+        self.batch = ProbeBatch::new(
+            probes.collect(),
+            table.state.get_counters().slot_count,
+            self.max_width,
+        );
     }
 }

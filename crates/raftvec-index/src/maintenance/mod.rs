@@ -1,14 +1,16 @@
 //! Background work on one tenant, in steps of a few milliseconds.
 //!
-//! Any number of threads link rows and sweep at once. The other jobs run on one thread at a time.
-//! Each is triggered by a count of changes or queries in proportion to its own cost, which bounds
-//! its share of the CPU without a clock.
+//! Any number of threads link rows, sweep and run an urgent calibration at once. The other jobs run on
+//! one thread at a time. Each is triggered by a count of changes or queries in proportion to its own
+//! cost, which bounds its share of the CPU.
 
+mod deferral;
 mod factor_series;
 mod linking;
 mod measurement;
 mod migration;
 mod probe;
+mod probe_batch;
 mod probe_kind;
 mod probe_series;
 mod query_pacer;
@@ -16,16 +18,21 @@ mod reachability;
 mod screening;
 mod sweep;
 mod sweep_task;
+mod write_pacer;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use linking::link_batch;
+use deferral::{DeferredJobs, select_deferred_jobs};
+pub(crate) use linking::link_batch;
 use measurement::Measurement;
 use migration::Migration;
 use parking_lot::Mutex;
+use probe_batch::ProbeTask;
 use reachability::ReachabilityCheck;
+use sweep::Sweep;
 pub(crate) use sweep::count_overdue_slots;
-use sweep::{Sweep, SweepStep};
+pub(crate) use write_pacer::WritePacer;
 
 use crate::RowSource;
 use crate::table::Table;
@@ -35,11 +42,6 @@ use crate::tenant::Tenant;
 /// it is therefore the link backlog that grows, which throttles writers, and not the dead slots.
 /// Linking never stops, because throttled writers wait for it.
 const MAX_SWEEP_STEP_COUNT: usize = 4;
-/// A table is being loaded while more than one slot in this many is queued.
-const SLOTS_PER_LOADING_ROW: usize = 16;
-/// A larger table is calibrated during its load too. Otherwise its first queries would scan, and
-/// overload the cores that the calibration needs.
-const MAX_DEFERRED_SLOT_COUNT: usize = 1 << 19;
 
 /// The result of a step. Of several results, the greatest describes them all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +51,25 @@ pub(crate) enum Progress {
     Blocked,
     Advanced,
     Finished,
+}
+
+/// The result of a step of a job in which several threads can take part.
+enum Step<T> {
+    Done(Progress),
+    /// The caller runs the task after it has unlocked the job.
+    Task(T),
+}
+
+impl<T> Step<T> {
+    fn extract_task(self, destination: &mut Option<T>) -> Progress {
+        match self {
+            Self::Done(progress) => progress,
+            Self::Task(task) => {
+                *destination = Some(task);
+                Progress::Advanced
+            }
+        }
+    }
 }
 
 /// A tenant's jobs in progress. Boxed, because most tenants have none.
@@ -61,12 +82,14 @@ pub(crate) struct Maintenance {
     sweep: Mutex<Option<Box<Sweep>>>,
     /// Whether the last step of the sweep yielded a task.
     has_sweep_tasks: AtomicBool,
+    /// Likewise for the measurement.
+    has_probe_tasks: AtomicBool,
 }
 
 impl Maintenance {
-    /// Returns whether further threads could take part in the sweep.
-    pub fn has_sweep_tasks(&self) -> bool {
-        self.has_sweep_tasks.load(Ordering::Relaxed)
+    /// Returns whether further threads could take part in the sweep or the measurement.
+    pub fn has_parallel_tasks(&self) -> bool {
+        self.has_sweep_tasks.load(Ordering::Relaxed) || self.has_probe_tasks.load(Ordering::Relaxed)
     }
 
     /// Advances every job that is in progress or due.
@@ -93,7 +116,15 @@ impl Maintenance {
         {
             *jobs = SerialJobs::default();
         }
-        jobs.run_steps(tenant, rows)
+        let table = &*tenant.get_tables().current;
+        let (progress, task) = jobs.run_steps(tenant, table, rows);
+        self.has_probe_tasks
+            .store(task.is_some(), Ordering::Relaxed);
+        drop(jobs);
+        if let Some(task) = task {
+            task.measure_probes(table, rows);
+        }
+        progress
     }
 
     fn run_sweep_step(&self, tenant: &Tenant) -> Progress {
@@ -105,13 +136,7 @@ impl Maintenance {
         let progress = run_job(
             &mut sweep,
             || Sweep::start_if_due(&table),
-            |job| match job.run_step(&table) {
-                SweepStep::Done(progress) => progress,
-                SweepStep::Task(next_task) => {
-                    task = Some(next_task);
-                    Progress::Advanced
-                }
-            },
+            |job| job.run_step(&table).extract_task(&mut task),
         );
         self.has_sweep_tasks
             .store(task.is_some(), Ordering::Relaxed);
@@ -132,34 +157,32 @@ struct SerialJobs {
 }
 
 impl SerialJobs {
-    fn run_steps(&mut self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
-        let table = &*tenant.get_tables().current;
-        let migration = self.migration.run_step(tenant, rows);
-        if may_defer_checks(table) {
-            self.measurement = None;
-            return migration;
+    fn run_steps(
+        &mut self,
+        tenant: &Tenant,
+        table: &Table,
+        rows: &impl RowSource,
+    ) -> (Progress, Option<ProbeTask>) {
+        let (mut progress, mut task) = (self.migration.run_step(tenant, rows), None);
+        let deferred_jobs = select_deferred_jobs(table);
+        if deferred_jobs != DeferredJobs::All {
+            progress = progress.max(run_job(
+                &mut self.reachability_check,
+                || ReachabilityCheck::start_if_due(table),
+                |job| job.run_step(table),
+            ));
         }
-        let reachability_check = run_job(
-            &mut self.reachability_check,
-            || ReachabilityCheck::start_if_due(table),
-            |job| job.run_step(table),
-        );
-        let measurement = run_job(
-            &mut self.measurement,
-            || Measurement::start_if_due(table),
-            |job| job.run_step(table, rows),
-        );
-        migration.max(reachability_check).max(measurement)
+        if deferred_jobs == DeferredJobs::None {
+            progress = progress.max(run_job(
+                &mut self.measurement,
+                || Measurement::start_if_due(table),
+                |job| job.run_step(table, rows).extract_task(&mut task),
+            ));
+        } else {
+            self.measurement = None;
+        }
+        (progress, task)
     }
-}
-
-/// While a table is loaded without queries, a check or calibration would be outdated before its use.
-fn may_defer_checks(table: &Table) -> bool {
-    let state = table.state.lock();
-    let slot_count = state.slot_count as usize;
-    slot_count <= MAX_DEFERRED_SLOT_COUNT
-        && state.link_queue.len() > slot_count / SLOTS_PER_LOADING_ROW
-        && table.workload.get_sampled_count() == 0
 }
 
 fn run_job<T>(
@@ -175,6 +198,13 @@ fn run_job<T>(
         *job = None;
     }
     progress
+}
+
+/// Removes up to `max_length` elements from the start of `range`, and returns them.
+fn split_prefix(range: &mut Range<u32>, max_length: u32) -> Range<u32> {
+    let prefix = range.start..range.end.min(range.start + max_length);
+    range.start = prefix.end;
+    prefix
 }
 
 /// The work of one step, in units of about 10 ns at 128 dimensions.

@@ -1,26 +1,19 @@
 //! Finds the nearest rows of some queries by a scan, and measures when a graph search finds them.
 
-use std::ops::Range;
-
 use hashbrown::HashMap;
+use parking_lot::Mutex;
 
-use super::STEP_BUDGET;
 use crate::calibration::{CALIBRATED_KS, MERGED_K, Observation, RecallCurve};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::query::EncodedQuery;
 use crate::search::rerank_rows;
-use crate::shared_scan::SharedScan;
 use crate::slots::Slots;
 use crate::table::Table;
 use crate::{Neighbor, RowSource};
 
 /// A query that reaches this recall is not measured with wider beams.
 const SATURATED_RECALL: f32 = 0.99;
-/// The shared scan compares this many pairs per unit of `STEP_BUDGET`.
-const DISTANCES_PER_COST_UNIT: usize = 16;
-/// The number of slots whose codes stay in the cache while all queries are compared with them.
-const SCAN_BLOCK_LENGTH: usize = 256;
 /// Between observations, a beam grows by its width divided by this.
 const WIDTH_STEP_DIVISOR: usize = 3;
 /// Limits the follow-up probes that one probe leads to.
@@ -66,10 +59,10 @@ pub(super) fn list_curves(results: &[ProbeResult], k_index: usize) -> Vec<Recall
 /// A derived or sampled query that is being measured, and its nearest rows among the slots scanned so far.
 pub(super) struct Probe {
     query: ProbeQuery,
-    encoded_query: EncodedQuery,
+    pub encoded_query: EncodedQuery,
     /// The number of `CALIBRATED_KS` that are measured. Positive.
     k_count: usize,
-    nearest: Collector,
+    nearest: Mutex<Collector>,
 }
 
 impl Probe {
@@ -78,8 +71,27 @@ impl Probe {
             encoded_query: table.quantizer.encode_query(&query.vector),
             query,
             k_count,
-            nearest: Collector::new(CALIBRATED_KS[k_count - 1]),
+            nearest: Collector::new(CALIBRATED_KS[k_count - 1]).into(),
         }
+    }
+
+    /// See [`Collector::get_threshold`].
+    pub fn get_threshold(&self) -> f32 {
+        self.nearest.lock().get_threshold()
+    }
+
+    /// Adds those of `slots` that may be among the nearest rows. Returns the new threshold.
+    pub fn collect_nearest(&self, source: &Slots, rows: &impl RowSource, slots: &[u32]) -> f32 {
+        let scan = Scan {
+            source,
+            query: &self.encoded_query,
+            accepts: &|slot| {
+                !self.query.excluded_slots.contains(&slot) && rows.is_live(source.get_row(slot))
+            },
+        };
+        let mut nearest = self.nearest.lock();
+        nearest.scan_list(scan, slots);
+        nearest.get_threshold()
     }
 
     /// Widens one search until it has found the nearest rows or has `max_width`.
@@ -90,7 +102,7 @@ impl Probe {
         max_width: usize,
     ) -> ProbeResult {
         let (metric, mut candidates) = (table.context.config.metric, Vec::new());
-        self.nearest.append_rows(&mut candidates);
+        self.nearest.lock().append_rows(&mut candidates);
         let nearest = rerank_rows(metric, &self.query.vector, usize::MAX, candidates, rows);
         let graph = table.pin_graph();
         let mut search = BeamSearch::new(&graph, &self.encoded_query, &self.query.excluded_slots);
@@ -205,59 +217,6 @@ impl CurveRecorder<'_> {
                 });
             }
             curve.is_saturated = recall >= SATURATED_RECALL;
-        }
-    }
-}
-
-/// Probes that share one scan of the table.
-#[derive(Default)]
-pub(super) struct ProbeBatch {
-    pub probes: Vec<Probe>,
-    scan: SharedScan,
-    unscanned_slots: Range<u32>,
-}
-
-impl ProbeBatch {
-    pub fn new(probes: Vec<Probe>, slot_count: u32) -> Self {
-        Self {
-            scan: SharedScan::new(probes.iter().map(|probe| &probe.encoded_query)),
-            probes,
-            unscanned_slots: 0..slot_count,
-        }
-    }
-
-    pub fn is_scanned(&self) -> bool {
-        self.unscanned_slots.is_empty() || self.probes.is_empty()
-    }
-
-    /// Does one step of the scan, which must not be finished.
-    pub fn scan_next_slots(&mut self, table: &Table, rows: &impl RowSource) {
-        let graph = table.pin_graph();
-        let source = graph.slots;
-        let pair_count = SCAN_BLOCK_LENGTH * self.probes.len();
-        for _ in 0..(STEP_BUDGET * DISTANCES_PER_COST_UNIT).div_ceil(pair_count) {
-            raftvec_priority::yield_if_due();
-            let slots = self.unscanned_slots.by_ref().take(SCAN_BLOCK_LENGTH);
-            let slots = Vec::from_iter(slots.filter(|&slot| source.is_linked(slot)));
-            if slots.is_empty() {
-                continue;
-            }
-            let selections = self.scan.select_slots(source, &slots, |index, limits| {
-                let probe = &self.probes[index];
-                let threshold = probe.nearest.get_threshold();
-                probe.encoded_query.bound_code_distance(threshold, limits)
-            });
-            for (probe, slots) in self.probes.iter_mut().zip(selections) {
-                let scan = Scan {
-                    source,
-                    query: &probe.encoded_query,
-                    accepts: &|slot| {
-                        !probe.query.excluded_slots.contains(&slot)
-                            && rows.is_live(source.get_row(slot))
-                    },
-                };
-                probe.nearest.scan_list(scan, &slots);
-            }
         }
     }
 }

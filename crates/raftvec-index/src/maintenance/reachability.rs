@@ -19,6 +19,8 @@ const SAMPLES_PER_ENTRY_POINT: usize = 4;
 /// A check is due when the changes since the last one reach the node count divided by this, and it
 /// advances by this many slots per change. Its cost per write is then constant, also after a load.
 const SLOTS_PER_CHANGE: u64 = 3;
+/// The in-degrees are counted this many times as fast as the slots are checked.
+const COUNTED_SLOTS_PER_CHECKED_SLOT: u32 = 4;
 /// A check is this many slots ahead of the changes, so that a small one runs without a pause.
 const PACING_LEAD_SLOT_COUNT: u64 = 1 << 16;
 
@@ -45,7 +47,9 @@ impl ReachabilityCheck {
 
     pub fn run_step(&mut self, table: &Table) -> Progress {
         let slot_budget = get_slot_budget(&table.state.lock());
-        if u64::from(self.unchecked_slots.start) > slot_budget + PACING_LEAD_SLOT_COUNT {
+        let paid_slot_count = self.uncounted_slots.start / COUNTED_SLOTS_PER_CHECKED_SLOT
+            + self.unchecked_slots.start;
+        if u64::from(paid_slot_count) > slot_budget + PACING_LEAD_SLOT_COUNT {
             // The next write schedules the tenant again.
             Progress::Idle
         } else if self.count_in_degrees(table) && self.check_nodes(table) {

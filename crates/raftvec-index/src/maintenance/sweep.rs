@@ -10,7 +10,7 @@ use hashbrown::HashSet;
 
 use super::linking::add_entry_point;
 use super::sweep_task::{DeletedSlots, SweepTask, TaskKind};
-use super::{LIST_COST, Progress, process_within_budget};
+use super::{LIST_COST, Progress, Step, process_within_budget};
 use crate::graph::{Edge, EntryPoints};
 use crate::pin::GracePeriod;
 use crate::slots::SlotState;
@@ -35,13 +35,6 @@ enum Phase {
     Parallel(TaskKind),
     /// Frees the slots, once no search or capture can reach them.
     Free,
-}
-
-/// The result of [`Sweep::run_step`].
-pub(super) enum SweepStep {
-    Done(Progress),
-    /// The caller runs the task after it has unlocked the sweep.
-    Task(SweepTask),
 }
 
 pub(super) struct Sweep {
@@ -92,29 +85,29 @@ impl Sweep {
         })
     }
 
-    pub fn run_step(&mut self, table: &Table) -> SweepStep {
+    pub fn run_step(&mut self, table: &Table) -> Step<SweepTask> {
         if !self.grace_periods.iter().all(GracePeriod::has_ended) {
-            return SweepStep::Done(Progress::Blocked);
+            return Step::Done(Progress::Blocked);
         }
         if let Phase::Parallel(kind) = self.phase
             && !self.remaining.is_empty()
         {
             if self.is_ahead_of_writes(kind, &table.state.lock()) {
                 // The next write schedules the tenant again.
-                return SweepStep::Done(Progress::Idle);
+                return Step::Done(Progress::Idle);
             }
             let task = SweepTask::split_off(kind, &mut self.remaining, self.deleted.clone());
-            return SweepStep::Task(task);
+            return Step::Task(task);
         }
         let Some(deleted) = Arc::get_mut(&mut self.deleted) else {
-            return SweepStep::Done(Progress::Blocked);
+            return Step::Done(Progress::Blocked);
         };
         let is_complete = match &self.phase {
             Phase::Mark(rows) => mark_slots(table, rows, &mut self.remaining, deleted),
             Phase::Drain | Phase::Parallel(_) => true,
             Phase::Free => free_slots(table, &mut self.remaining, deleted),
         };
-        SweepStep::Done(if is_complete {
+        Step::Done(if is_complete {
             self.finish_phase(table)
         } else {
             Progress::Advanced

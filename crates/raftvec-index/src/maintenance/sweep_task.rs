@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::linking::add_entry_point;
+use super::split_prefix;
 use crate::graph::{Edge, SlotSet};
 use crate::table::Table;
 
@@ -57,11 +58,9 @@ impl SweepTask {
         remaining: &mut Range<u32>,
         deleted: Arc<DeletedSlots>,
     ) -> Self {
-        let range = remaining.start..remaining.end.min(remaining.start + kind.get_range_length());
-        remaining.start = range.end;
         Self {
             kind,
-            range,
+            range: split_prefix(remaining, kind.get_range_length()),
             deleted,
         }
     }

@@ -1,10 +1,11 @@
-//! What the index reports between a load and its calibration.
+//! When and on which threads a calibration runs, and what the index reports until it ends.
 
 use rand::prelude::*;
 
 use super::data::Generator;
 use super::fixture::Fixture;
 use crate::Metric;
+use crate::maintenance::link_batch;
 
 #[test]
 fn rows_are_unindexed_until_the_calibration_which_is_unsaved_work() {
@@ -38,4 +39,47 @@ fn busy_table_is_calibrated_again_after_fewer_changes() {
     table.workload.record_query(&[1.0; 8], 1 << 30, 1);
     fixture.search(&[1.0; 8], 10, None);
     assert_eq!(get_calibrated_count(), 6500);
+}
+
+fn maintain_until_indexed(fixture: &Fixture) {
+    while fixture.index.get_unindexed_count() > 0 {
+        if !fixture.run_maintenance() {
+            std::thread::yield_now();
+        }
+    }
+}
+
+#[test]
+fn calibration_has_the_same_result_on_any_number_of_threads() {
+    let vectors = Generator::new(16, 1).sample_clustered(6000);
+    let [serial, parallel] = [1, 4].map(|thread_count| {
+        let mut fixture = Fixture::new(16, Metric::Euclidean);
+        fixture.append_vectors(vectors.clone());
+        let table = fixture.get_current_table();
+        while table.state.lock().get_unlinked_count() > 0 {
+            link_batch(&table);
+        }
+        // A reachability check would change the graph during the calibration.
+        table.state.lock().checked_change_count = u64::MAX;
+        std::thread::scope(|scope| {
+            for _ in 0..thread_count {
+                scope.spawn(|| maintain_until_indexed(&fixture));
+            }
+        });
+        assert!(fixture.get_beam_width(10).is_some());
+        format!("{:?}", table.state.pin_search_state().calibrations)
+    });
+    assert_eq!(parallel, serial);
+}
+
+#[test]
+fn bulk_load_is_unindexed_until_the_calibration_that_it_makes_due() {
+    let mut generator = Generator::new(16, 1);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(4000));
+    // Too few to make the calibration overdue.
+    fixture.append_vectors(generator.sample_clustered(2200));
+    maintain_until_indexed(&fixture);
+    let state = fixture.get_current_table().state.pin_search_state();
+    let calibration = state.calibrations.get_probe_calibration().unwrap();
+    assert_eq!(calibration.version.node_count, 6200);
 }
