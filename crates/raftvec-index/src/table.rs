@@ -74,7 +74,7 @@ pub(crate) struct TableState {
     /// `change_count` at the start of the last reachability check.
     pub checked_change_count: u64,
     pub calibrations: Arc<Calibrations>,
-    /// Set from when a bulk load makes a calibration due until that finishes.
+    /// Set from when a bulk load makes a calibration due until a full one finishes.
     pub has_uncalibrated_load: bool,
 }
 

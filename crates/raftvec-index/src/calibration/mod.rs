@@ -74,7 +74,7 @@ fn estimate_width_factor(margin_factor: f32) -> f32 {
 
 /// Returns the number of queries per measured set. More narrow the confidence interval of the
 /// recall, and therefore the beams.
-pub(crate) fn get_sample_size(node_count: u64) -> usize {
+fn get_sample_size(node_count: u64) -> usize {
     (node_count as usize / NODES_PER_SAMPLED_QUERY).clamp(MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE)
 }
 
@@ -143,6 +143,20 @@ pub(crate) struct ProbeCalibration {
     /// See [`SearchEffort::max_width`].
     pub max_width: usize,
     pub version: GraphVersion,
+    /// Set if it was measured during a bulk load, which soon outdates it. It then has the least sample
+    /// size, and no profile for the greatest k.
+    pub is_provisional: bool,
+}
+
+impl ProbeCalibration {
+    /// Returns the number of stored rows that are probes.
+    pub fn get_probe_count(&self) -> usize {
+        if self.is_provisional {
+            MIN_SAMPLE_SIZE
+        } else {
+            get_sample_size(self.version.node_count)
+        }
+    }
 }
 
 /// The result of measuring sampled queries or recent rows.
@@ -248,12 +262,18 @@ impl Calibrations {
 
     /// Returns whether searches are slow, or scan, until a new calibration finishes.
     pub fn is_overdue(&self, change_count: u64) -> bool {
-        self.has_reached_age(OVERDUE_AGE, change_count)
+        self.is_provisional() || self.has_reached_age(OVERDUE_AGE, change_count)
     }
 
     /// Returns whether searches take several times their usual time until then.
     pub fn is_obsolete(&self, change_count: u64) -> bool {
         self.has_reached_age(OBSOLETE_AGE, change_count)
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.probes
+            .as_ref()
+            .is_some_and(|probes| probes.is_provisional)
     }
 
     fn has_reached_age(&self, age: f32, change_count: u64) -> bool {

@@ -52,6 +52,8 @@ enum Series {
 pub(super) struct Measurement {
     series: Series,
     version: GraphVersion,
+    /// Whether the table was being bulk loaded at the start.
+    is_loading: bool,
     /// The table's calibrations, which only this job changes.
     calibrations: Calibrations,
     /// The widest beam that is cheaper than a scan.
@@ -62,12 +64,17 @@ pub(super) struct Measurement {
 }
 
 impl Measurement {
-    pub fn start_if_due(table: &Table) -> Option<Self> {
+    pub fn start_if_due(table: &Table, is_loading: bool) -> Option<Self> {
         let state = table.state.lock();
-        let source = state
-            .calibrations
-            .find_due_source(state.change_count, &table.workload)
-            .filter(|_| state.is_graph_usable())?;
+        let follows_load = state.has_uncalibrated_load || state.calibrations.is_provisional();
+        let source = if follows_load && !is_loading {
+            Some(QuerySource::Probes)
+        } else {
+            state
+                .calibrations
+                .find_due_source(state.change_count, &table.workload)
+        };
+        let source = source.filter(|_| state.is_graph_usable())?;
         let calibrations = Calibrations::clone(&state.calibrations);
         let version = GraphVersion {
             node_count: state.get_node_count() as u64,
@@ -76,7 +83,7 @@ impl Measurement {
         let (series, max_width) = if source == QuerySource::Probes {
             let cost_model = table.context.cost_model;
             let max_width = cost_model.get_break_even_width(state.get_live_count());
-            let series = ProbeSeries::new(version, max_width);
+            let series = ProbeSeries::new(version, max_width, is_loading);
             (Series::Probes(series.into()), max_width)
         } else {
             let series = FactorSeries::new(source, version, &calibrations)?;
@@ -86,11 +93,17 @@ impl Measurement {
         Some(Self {
             series,
             version,
+            is_loading,
             calibrations,
             max_width,
             batch: ProbeBatch::default(),
             pacer: QueryPacer::default(),
         })
+    }
+
+    /// Returns whether it is a calibration during which a bulk load has started.
+    pub fn is_superseded(&self, is_loading: bool) -> bool {
+        self.is_calibration() && is_loading && !self.is_loading
     }
 
     /// A large table's measurement would take a core for many seconds, which a node at peak load or
@@ -186,7 +199,7 @@ impl Measurement {
         }
         let mut state = table.state.lock();
         state.calibrations = Arc::new(std::mem::take(&mut self.calibrations));
-        state.has_uncalibrated_load &= !self.is_calibration();
+        state.has_uncalibrated_load &= self.is_loading || !self.is_calibration();
         Progress::Finished
     }
 

@@ -4,9 +4,9 @@
 //! one thread at a time. Each is triggered by a count of changes or queries in proportion to its own
 //! cost, which bounds its share of the CPU.
 
-mod deferral;
 mod factor_series;
 mod linking;
+mod load_status;
 mod measurement;
 mod migration;
 mod probe;
@@ -23,8 +23,8 @@ mod write_pacer;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use deferral::{DeferredJobs, select_deferred_jobs};
 pub(crate) use linking::link_batch;
+use load_status::LoadStatus;
 use measurement::Measurement;
 use migration::Migration;
 use parking_lot::Mutex;
@@ -164,22 +164,23 @@ impl SerialJobs {
         rows: &impl RowSource,
     ) -> (Progress, Option<ProbeTask>) {
         let (mut progress, mut task) = (self.migration.run_step(tenant, rows), None);
-        let deferred_jobs = select_deferred_jobs(table);
-        if deferred_jobs != DeferredJobs::All {
+        let load = LoadStatus::update(table);
+        self.measurement
+            .take_if(|job| load.defers_measurements || job.is_superseded(load.is_loading));
+        if !load.defers_measurements {
+            progress = progress.max(run_job(
+                &mut self.measurement,
+                || Measurement::start_if_due(table, load.is_loading),
+                |job| job.run_step(table, rows).extract_task(&mut task),
+            ));
+        }
+        // While it runs, no other thread can take a task.
+        if !load.defers_reachability_check && task.is_none() {
             progress = progress.max(run_job(
                 &mut self.reachability_check,
                 || ReachabilityCheck::start_if_due(table),
                 |job| job.run_step(table),
             ));
-        }
-        if deferred_jobs == DeferredJobs::None {
-            progress = progress.max(run_job(
-                &mut self.measurement,
-                || Measurement::start_if_due(table),
-                |job| job.run_step(table, rows).extract_task(&mut task),
-            ));
-        } else {
-            self.measurement = None;
         }
         (progress, task)
     }

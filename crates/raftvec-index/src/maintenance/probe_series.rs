@@ -16,7 +16,7 @@ use super::screening::Screening;
 use crate::RowSource;
 use crate::calibration::{
     CALIBRATED_KS, GraphVersion, MergedCurves, ProbeCalibration, REGION_SIGNAL_COUNT, Ramp,
-    SAMPLED_K_INDEX, fit_follow_ups, fit_profile, fit_region_margin, get_sample_size,
+    SAMPLED_K_INDEX, fit_follow_ups, fit_profile, fit_region_margin,
 };
 use crate::graph::get_min_beam_width;
 use crate::table::Table;
@@ -60,7 +60,8 @@ pub(super) struct ProbeSeries {
 }
 
 impl ProbeSeries {
-    pub fn new(version: GraphVersion, max_width: usize) -> Self {
+    pub fn new(version: GraphVersion, max_width: usize, is_provisional: bool) -> Self {
+        let ks = &CALIBRATED_KS[..CALIBRATED_KS.len() - usize::from(is_provisional)];
         Self {
             stage: Stage::Start,
             calibration: ProbeCalibration {
@@ -68,8 +69,9 @@ impl ProbeSeries {
                 merged_factor: 1.0,
                 max_width,
                 version,
+                is_provisional,
             },
-            k_count: CALIBRATED_KS.partition_point(|&k| get_min_beam_width(k) <= max_width),
+            k_count: ks.partition_point(|&k| get_min_beam_width(k) <= max_width),
             rng: SmallRng::seed_from_u64(version.change_count),
             screening: Screening::default(),
             sets: Vec::new(),
@@ -129,7 +131,7 @@ impl ProbeSeries {
 
     fn start_stage(&mut self, table: &Table, rows: &impl RowSource, stage: Stage) -> SeriesStep {
         self.stage = stage;
-        let sample_size = get_sample_size(self.calibration.version.node_count);
+        let sample_size = self.calibration.get_probe_count();
         let create_query = |slot| ProbeQuery::from_slot(table, rows, slot);
         let mut k_count = self.k_count;
         let queries = match stage {
