@@ -32,6 +32,7 @@ pub(crate) struct Kernel(InstructionSet);
 impl Kernel {
     pub const PORTABLE: Self = Self(InstructionSet::Portable);
 
+    #[inline]
     pub fn get_fastest() -> Self {
         static FASTEST: LazyLock<Kernel> =
             LazyLock::new(|| Kernel::list_accelerated().pop().unwrap_or(Kernel::PORTABLE));
@@ -47,6 +48,13 @@ impl Kernel {
             x86::Avx512::detect_support().map(InstructionSet::Avx512),
         ];
         instruction_sets.into_iter().flatten().map(Self).collect()
+    }
+
+    /// Returns whether this is the kernel for AVX-512 (F, BW, VL and VNNI), which includes AVX2's.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn has_avx512(self) -> bool {
+        matches!(self.0, InstructionSet::Avx512(_))
     }
 
     #[inline(always)]

@@ -7,7 +7,8 @@ mod starts;
 use std::cell::Cell;
 
 use super::adjacency::iter_targets;
-use super::frontier::{Entry, Extent, Frontier, MEAN_SAMPLE_COUNT, Neighborhood, Status};
+use super::entry::{Entry, Status};
+use super::frontier::{Extent, Frontier, MEAN_SAMPLE_COUNT, Neighborhood};
 use super::visited_set::VisitedSet;
 use super::{Graph, MAX_DEGREE};
 use crate::calibration::Difficulty;
@@ -192,13 +193,9 @@ impl<'a> BeamSearch<'a> {
             }
             let step_node_count =
                 (self.get_width() / WIDTH_PER_STEP_NODE).clamp(1, MAX_STEP_NODE_COUNT);
-            selected_count = 0;
-            while selected_count < step_node_count
-                && let Some(slot) = self.frontier.take_unexpanded()
-            {
-                selected[selected_count] = slot;
-                selected_count += 1;
-            }
+            selected_count = self
+                .frontier
+                .take_unexpanded(&mut selected[..step_node_count]);
             if selected_count + loading.count + loaded.count == 0 {
                 return true;
             }

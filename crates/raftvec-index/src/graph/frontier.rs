@@ -3,8 +3,9 @@
 //! An entry with the distance of its predecessor is a *copy*. Copies of a vector explore only one
 //! point, so they do not count toward widths and ranks, and only possible results are expanded.
 
-use crate::kernels::{KEYS_PER_VECTOR, Kernel, Simd, SimdOperation, visit_values_within};
-use crate::record_batch::BATCH_LENGTH;
+use super::entry::{Entry, Status};
+use super::kernels::Partition;
+use crate::kernels::Kernel;
 
 /// The number of distances that are averaged. The mean of fewer is too noisy for a stopping rule.
 pub(super) const MEAN_SAMPLE_COUNT: usize = 10;
@@ -19,58 +20,6 @@ const MIN_MARGIN_ERROR_COUNT: f32 = 1.0;
 pub(crate) struct Candidate {
     pub slot: u32,
     pub distance: f32,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Status {
-    Unexpanded = 0,
-    Expanded = 1,
-    Accepted = 2,
-    Rejected = 3,
-}
-
-/// Distance (32 bits), slot (30 bits) and status (2 bits), ordered by distance as an integer.
-#[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable,
-)]
-#[repr(transparent)]
-pub(super) struct Entry(i64);
-
-impl Entry {
-    const MAX: Self = Self(i64::MAX);
-    const DISTANCE_MASK: i64 = -1 << 32;
-    const STATUS_MASK: i64 = 3;
-
-    #[inline(always)]
-    pub fn new(slot: u32, distance: f32) -> Self {
-        Self(i64::from(flip_negative_bits(distance.to_bits() as i32)) << 32 | i64::from(slot << 2))
-    }
-
-    pub fn get_slot(self) -> u32 {
-        self.0 as u32 >> 2
-    }
-
-    pub fn get_distance(self) -> f32 {
-        f32::from_bits(flip_negative_bits((self.0 >> 32) as i32) as u32)
-    }
-
-    fn has_same_distance(self, other: Self) -> bool {
-        (self.0 ^ other.0) & Self::DISTANCE_MASK == 0
-    }
-
-    pub fn has_status(self, status: Status) -> bool {
-        self.0 & Self::STATUS_MASK == status as i64
-    }
-
-    pub fn set_status(&mut self, status: Status) {
-        self.0 = self.0 & !Self::STATUS_MASK | status as i64;
-    }
-}
-
-/// Maps the bits of a float to an integer with the same order. It is its own inverse.
-#[inline(always)]
-fn flip_negative_bits(bits: i32) -> i32 {
-    bits ^ (bits >> 31 & i32::MAX)
 }
 
 /// Defines the beam: the nearest `min_width` entries, and all that are within `margin`.
@@ -158,89 +107,69 @@ impl Frontier {
             self.append_admitted();
         }
         self.update_limit();
-        let (admitted, limit) = (&mut self.admitted, self.limit);
-        admitted.extend(self.overflow.extract_if(.., |entry| *entry <= limit));
+        Kernel::get_fastest().extract_near_entries(self.get_partition(self.limit));
         self.append_admitted();
+    }
+
+    #[inline(always)]
+    fn get_partition(&mut self, limit: Entry) -> Partition<'_> {
+        Partition {
+            limit,
+            near: &mut self.admitted,
+            far: &mut self.overflow,
+        }
     }
 
     /// No admitted entry is nearer than one of the beam.
     fn append_admitted(&mut self) {
+        self.remove_excluded();
         self.admitted.sort_unstable();
         for entry in self.admitted.drain(..) {
             match self.beam.last_mut() {
-                Some(last) if last.get_slot() == entry.get_slot() => *last = entry.max(*last),
-                _ if self.excluded_slots.contains(&entry.get_slot()) => {}
+                Some(last) if last.get_slot() == entry.get_slot() => *last = entry.min(*last),
                 _ => self.beam.push(entry),
             }
         }
     }
 
+    #[inline(always)]
+    fn remove_excluded(&mut self) {
+        if !self.excluded_slots.is_empty() {
+            self.admitted
+                .retain(|entry| !self.excluded_slots.contains(&entry.get_slot()));
+        }
+    }
+
     /// Adds an entry for each of `slots`. A slot has the same distance in every call.
-    pub fn add_entries(&mut self, slots: &[u32], distances: &[f32; BATCH_LENGTH]) {
-        Kernel::get_fastest().run_simd(Addition {
-            frontier: self,
+    pub fn add_entries(&mut self, slots: &[u32], distances: &[f32]) {
+        let kernel = Kernel::get_fastest();
+        kernel.partition_slots(
             slots,
             distances,
-        });
-    }
-
-    /// Puts each new entry in `admitted` or `overflow`.
-    #[inline(always)]
-    fn partition_entries(&mut self, slots: &[u32], distances: &[f32; BATCH_LENGTH]) {
-        let start = self.overflow.len();
-        // In reverse, so that removing an entry moves none that is still to be removed.
-        let pairs = slots.iter().zip(distances).rev();
-        self.overflow
-            .extend(pairs.map(|(&slot, &distance)| Entry::new(slot, distance)));
-        visit_values_within(
-            distances,
-            slots.len(),
-            self.limit.get_distance(),
-            #[inline(always)]
-            |index| {
-                self.overflow.swap_remove(start + slots.len() - 1 - index);
-                // This replaces NaN, which would spoil the mean.
-                self.admitted.push(Entry::new(
-                    slots[index],
-                    distances[index].min(f32::INFINITY),
-                ));
-            },
+            self.get_partition(self.limit.get_last_copy()),
         );
-    }
-
-    #[inline(always)]
-    fn insert_admitted(&mut self, simd: impl Simd) {
-        let Some(&nearest) = self.admitted.iter().min() else {
+        self.remove_excluded();
+        if self.admitted.is_empty() {
             return;
-        };
-        self.cursor = self.beam[..self.cursor].partition_point(|&entry| entry < nearest);
+        }
         let identity_mask = if self.skips_duplicates {
             Entry::DISTANCE_MASK
         } else {
             !Entry::STATUS_MASK
         };
-        let mut width = self.beam.len();
-        let padded_width = (width + self.admitted.len()).next_multiple_of(KEYS_PER_VECTOR);
-        self.beam.resize(padded_width, Entry::MAX);
-        let keys = bytemuck::must_cast_slice_mut(&mut self.beam);
-        for entry in &self.admitted {
-            if !self.excluded_slots.contains(&entry.get_slot()) {
-                width += usize::from(simd.insert_sorted(keys, entry.0, identity_mask));
-            }
-        }
+        let lower_count = kernel.merge_entries(&mut self.beam, &self.admitted, identity_mask);
+        self.cursor = self.cursor.min(lower_count);
         self.admitted.clear();
-        self.beam.truncate(width);
         self.update_limit();
     }
 
     /// Also moves the entries beyond the new limit to `overflow`.
-    #[inline(always)]
     fn update_limit(&mut self) {
         let Some(&last) = skip_distinct(&self.beam, self.extent.min_width - 1).first() else {
             self.limit = Entry::MAX;
             return;
         };
-        let last = Entry(last.0 | !Entry::DISTANCE_MASK);
+        let last = last.get_last_copy();
         self.limit = last;
         if let Some(Margin {
             rank,
@@ -298,24 +227,34 @@ impl Frontier {
             .map(|group| group[0])
     }
 
-    /// Marks the nearest unexpanded entry of the beam as expanded, and returns its slot.
-    #[inline(always)]
-    pub fn take_unexpanded(&mut self) -> Option<u32> {
-        let beam = &self.beam;
-        let last_result = *beam.get(self.copy_limit).or(beam.last())?;
-        let next_index = (self.cursor..beam.len()).find(|&index| {
-            let entry = beam[index];
-            entry.has_status(Status::Unexpanded)
-                && (index <= self.copy_limit
-                    || !entry.has_same_distance(beam[index - 1])
-                    || entry.has_same_distance(last_result))
-        });
-        self.cursor = next_index.unwrap_or(beam.len());
-        let entry = self.beam.get_mut(self.cursor)?;
-        entry.set_status(Status::Expanded);
-        self.cursor += 1;
-        self.expansion_count += 1;
-        Some(entry.get_slot())
+    /// Marks the nearest unexpanded entries of the beam as expanded, and writes their slots to
+    /// `slots`, which is not empty. Returns their number.
+    pub fn take_unexpanded(&mut self, slots: &mut [u32]) -> usize {
+        let (beam, mut count) = (self.beam.as_mut_slice(), 0);
+        'windows: while self.cursor < beam.len() {
+            let start = self.cursor;
+            self.cursor = beam.len().min(start + u64::BITS as usize);
+            let mut mask = Kernel::get_fastest().find_unexpanded(&beam[start..self.cursor]);
+            while mask != 0 {
+                let index = start + mask.trailing_zeros() as usize;
+                mask &= mask - 1;
+                if index > self.copy_limit
+                    && beam[index].has_same_distance(beam[index - 1])
+                    && !beam[index].has_same_distance(beam[self.copy_limit])
+                {
+                    continue;
+                }
+                beam[index].set_status(Status::Expanded);
+                slots[count] = beam[index].get_slot();
+                count += 1;
+                if count == slots.len() {
+                    self.cursor = index + 1;
+                    break 'windows;
+                }
+            }
+        }
+        self.expansion_count += count;
+        count
     }
 }
 
@@ -337,18 +276,4 @@ fn skip_distinct(mut entries: &[Entry], mut count: usize) -> &[Entry] {
         (entries, count) = (&entries[count..], count_copies(skipped));
     }
     entries
-}
-
-struct Addition<'a> {
-    frontier: &'a mut Frontier,
-    slots: &'a [u32],
-    distances: &'a [f32; BATCH_LENGTH],
-}
-
-impl SimdOperation for Addition<'_> {
-    #[inline(always)]
-    fn run_with<S: Simd>(self, simd: S) {
-        self.frontier.partition_entries(self.slots, self.distances);
-        self.frontier.insert_admitted(simd);
-    }
 }

@@ -6,8 +6,10 @@
 
 mod adjacency;
 mod beam;
+mod entry;
 mod entry_points;
 mod frontier;
+mod kernels;
 mod link;
 mod prune;
 mod repair;

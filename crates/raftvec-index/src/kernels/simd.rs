@@ -32,27 +32,6 @@ pub(crate) trait Simd: Copy {
 
     /// Returns the sum of the lanes of each of `vectors`.
     fn sum_lanes(self, vectors: &[Self::Vector; LANE_COUNT]) -> [i32; LANE_COUNT];
-
-    /// See [`insert_sorted`].
-    #[inline(always)]
-    fn insert_sorted(self, keys: &mut [i64], key: i64, identity_mask: i64) -> bool {
-        insert_sorted(keys, key, identity_mask)
-    }
-}
-
-/// Inserts `key` into the sorted `keys` and drops the last, unless one of them has the same high
-/// bits in `identity_mask`. Returns whether it did.
-///
-/// The length of `keys` is a multiple of `KEYS_PER_VECTOR`, and the last is greater than `key`.
-#[inline(always)]
-pub(super) fn insert_sorted(keys: &mut [i64], key: i64, identity_mask: i64) -> bool {
-    let index = keys.partition_point(|&other| other < key & identity_mask);
-    let is_new = (keys[index] ^ key) & identity_mask != 0;
-    if is_new {
-        keys.copy_within(index..keys.len() - 1, index + 1);
-        keys[index] = key;
-    }
-    is_new
 }
 
 /// Code that [`Kernel::run_simd`](super::Kernel::run_simd) compiles for each instruction set.

@@ -4,10 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::must_cast;
 
-use super::simd::{KEYS_PER_VECTOR, LANE_COUNT, Simd, insert_sorted};
-
-/// Up to this length, rewriting all keys is faster than a binary search and a move of some.
-const MAX_REWRITTEN_KEY_COUNT: usize = 192;
+use super::simd::{LANE_COUNT, Simd};
 
 /// Exists only if the CPU has AVX2 and the bit manipulation instructions.
 #[derive(Clone, Copy, Debug)]
@@ -165,26 +162,6 @@ impl Simd for Avx512 {
                 sums[index] = _mm512_add_epi32(even, _mm512_shuffle_i32x4::<0b11_01_11_01>(a, b));
             }
             must_cast(sums[0])
-        }
-
-        fn insert_sorted(keys: &mut [i64], key: i64, identity_mask: i64) -> bool {
-            if keys.len() > MAX_REWRITTEN_KEY_COUNT {
-                return insert_sorted(keys, key, identity_mask);
-            }
-            let vectors = keys.as_chunks_mut::<KEYS_PER_VECTOR>().0;
-            let (key, mask) = (_mm512_set1_epi64(key), _mm512_set1_epi64(identity_mask));
-            let mut previous = _mm512_set1_epi64(i64::MIN);
-            for vector in vectors {
-                let old = must_cast(*vector);
-                // The vectors before the one with an equal key were rewritten without a change.
-                if _mm512_testn_epi64_mask(_mm512_xor_si512(old, key), mask) != 0 {
-                    return false;
-                }
-                let shifted = _mm512_alignr_epi64::<7>(old, previous);
-                *vector = must_cast(_mm512_min_epi64(old, _mm512_max_epi64(shifted, key)));
-                previous = old;
-            }
-            true
         }
     }
 }

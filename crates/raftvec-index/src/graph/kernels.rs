@@ -1,0 +1,55 @@
+//! The inner loops of a search's bookkeeping.
+//!
+//! Their scalar forms have an unpredictable branch or a dependent store for each element. AVX-512
+//! replaces those with masks. AVX2 has neither a compression nor a 64-bit minimum, so it runs the
+//! scalar forms. All forms return identical results.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+#[cfg(test)]
+mod tests;
+
+use super::entry::Entry;
+use crate::kernels::Kernel;
+
+/// Defines methods that call the function of the same name for the kernel's instruction set.
+macro_rules! define_dispatchers {
+    ($($(#[$doc:meta])* fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)?;)*) => {$(
+        $(#[$doc])*
+        #[inline(always)]
+        pub(super) fn $name(self, $($parameter: $type),*) $(-> $result)? {
+            #[cfg(target_arch = "x86_64")]
+            if self.has_avx512() {
+                // SAFETY: the CPU has the target features of the function.
+                return unsafe { avx512::$name($($parameter),*) };
+            }
+            self.run_vectorized(#[inline(always)] move || portable::$name($($parameter),*))
+        }
+    )*};
+}
+
+/// Receives entries in their order: `near` those that are at most `limit`, and `far` the others.
+pub(super) struct Partition<'a> {
+    pub limit: Entry,
+    pub near: &'a mut Vec<Entry>,
+    pub far: &'a mut Vec<Entry>,
+}
+
+impl Kernel {
+    define_dispatchers! {
+        /// Appends an entry for each of `slots` to `partition`. `distances` is at least as long.
+        /// A distance that is NaN becomes infinite.
+        fn partition_slots(slots: &[u32], distances: &[f32], partition: Partition);
+
+        /// Moves the entries of `partition.far` that belong to `partition.near` there.
+        fn extract_near_entries(partition: Partition);
+
+        /// Merges `added` into the sorted `beam`. Of the entries that have the same high bits in
+        /// `identity_mask`, it keeps the least. Returns the number of entries below all of `added`.
+        fn merge_entries(beam: &mut Vec<Entry>, added: &[Entry], identity_mask: i64) -> usize;
+
+        /// Returns a bit for each of at most 64 `entries` that is unexpanded.
+        fn find_unexpanded(entries: &[Entry]) -> u64;
+    }
+}
