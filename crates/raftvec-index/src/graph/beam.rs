@@ -4,7 +4,7 @@ mod linking;
 mod margin;
 mod starts;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 use super::adjacency::iter_targets;
 use super::entry::{Entry, Status};
@@ -39,7 +39,8 @@ pub(crate) fn get_min_beam_width(rank: usize) -> usize {
 }
 
 thread_local! {
-    static IDLE_BUFFERS: Cell<(VisitedSet, Frontier)> = Cell::default();
+    /// A search for a mirror image runs inside another, so a thread needs two pairs.
+    static IDLE_BUFFERS: RefCell<Vec<(VisitedSet, Frontier)>> = const { RefCell::new(Vec::new()) };
 }
 
 pub(crate) struct BeamSearch<'a> {
@@ -67,7 +68,7 @@ pub(crate) struct PossibleMatches {
 impl<'a> BeamSearch<'a> {
     /// The search neither returns `excluded_slots` nor follows their edges.
     pub fn new(graph: &'a Graph, query: &'a EncodedQuery, excluded_slots: &[u32]) -> Self {
-        let (visited, mut frontier) = IDLE_BUFFERS.take();
+        let (visited, mut frontier) = IDLE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default();
         frontier.clear();
         frontier.skips_duplicates = false;
         excluded_slots.clone_into(&mut frontier.excluded_slots);
@@ -293,6 +294,7 @@ impl<'a> BeamSearch<'a> {
 impl Drop for BeamSearch<'_> {
     fn drop(&mut self) {
         let (visited, frontier) = (&mut self.visited, &mut self.frontier);
-        IDLE_BUFFERS.set((std::mem::take(visited), std::mem::take(frontier)));
+        let buffers = (std::mem::take(visited), std::mem::take(frontier));
+        IDLE_BUFFERS.with_borrow_mut(|idle_buffers| idle_buffers.push(buffers));
     }
 }
