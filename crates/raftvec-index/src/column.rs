@@ -14,8 +14,8 @@ const FIRST_CHUNK_SLOT_COUNT: usize = 16;
 /// it shares a huge page, and averages 2% of the column.
 const CHUNKS_PER_SIZE: usize = 16;
 const SLOT_BIAS: usize = FIRST_CHUNK_SLOT_COUNT * CHUNKS_PER_SIZE;
-/// Just under 2^30, which leaves two bits of a u32 for flags.
-pub(crate) const MAX_SLOT_COUNT: u32 = (1 << 30) - SLOT_BIAS as u32;
+/// Just under 2^30, which leaves two bits of a u32 for flags, and the last slots for markers.
+pub(crate) const MAX_SLOT_COUNT: u32 = (1 << 30) - (1 << 15);
 
 /// An atomic integer.
 ///

@@ -6,7 +6,6 @@ mod starts;
 
 use std::cell::RefCell;
 
-use super::adjacency::iter_targets;
 use super::entry::{Entry, Status};
 use super::frontier::{Extent, Frontier, MEAN_SAMPLE_COUNT, Neighborhood};
 use super::visited_set::VisitedSet;
@@ -188,10 +187,11 @@ impl<'a> BeamSearch<'a> {
         let (mut selected, mut selected_count) = ([0; MAX_STEP_NODE_COUNT], 0);
         let mut estimates = Estimates::default();
         loop {
-            loading.count = 0;
-            for &slot in &selected[..selected_count] {
-                self.add_neighbors(slot, loading);
-            }
+            self.visited.insert_neighbors(
+                self.graph.adjacency,
+                &selected[..selected_count],
+                loading,
+            );
             let step_node_count =
                 (self.get_width() / WIDTH_PER_STEP_NODE).clamp(1, MAX_STEP_NODE_COUNT);
             selected_count = self
@@ -214,21 +214,10 @@ impl<'a> BeamSearch<'a> {
         }
     }
 
-    /// Adds the unvisited neighbors of `slot` to the slots of `batch`.
-    #[inline(never)]
-    fn add_neighbors(&mut self, slot: u32, batch: &mut RecordBatch) {
-        let (adjacency, visited) = (self.graph.adjacency, &mut self.visited);
-        match adjacency.find_saved_list(slot) {
-            Some(words) => visited.insert_all(iter_targets(slot, words), batch),
-            None => visited.insert_all(iter_targets(slot, adjacency.iter_words(slot)), batch),
-        }
-    }
-
     fn visit_slots(&mut self, slots: &[u32]) {
         let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
         for slots in slots.chunks(BATCH_LENGTH) {
-            batch.count = 0;
-            self.visited.insert_all(slots.iter().copied(), &mut batch);
+            self.visited.insert_slots(slots, &mut batch);
             batch.load_records(self.graph.slots, self.precision);
             self.compare_batch(&batch, &mut estimates);
         }

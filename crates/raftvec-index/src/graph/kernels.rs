@@ -10,6 +10,8 @@ mod portable;
 #[cfg(test)]
 mod tests;
 
+use std::sync::atomic::AtomicU32;
+
 use super::entry::Entry;
 use crate::kernels::Kernel;
 
@@ -51,5 +53,21 @@ impl Kernel {
 
         /// Returns a bit for each of at most 64 `entries` that is unexpanded.
         fn find_unexpanded(entries: &[Entry]) -> u64;
+
+        /// Stores the targets of a list in the `cells` of a visited set. Writes those that were
+        /// absent before the call to `new_slots`, which has room for all, and returns their number.
+        ///
+        /// `words` is aligned to a cache line.
+        fn mark_targets(cells: &mut [u16], words: &[AtomicU32], new_slots: &mut [u32]) -> usize;
     }
+}
+
+/// Returns the mask that reduces a hash to an index into `cells`.
+#[inline(always)]
+fn get_index_mask(cells: &[u16]) -> usize {
+    assert!(
+        (2..=1 << 32).contains(&(cells.len() as u64)) && cells.len().is_multiple_of(2),
+        "cell_count is odd or out of range"
+    );
+    cells.len() - 1
 }

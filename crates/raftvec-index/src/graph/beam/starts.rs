@@ -36,14 +36,12 @@ impl BeamSearch<'_> {
                     }
                 }
             });
-        estimates.distances[..START_NODE_COUNT].copy_from_slice(&minima);
         let count = graph
             .get_entry_points()
             .get_slots()
             .len()
             .min(START_NODE_COUNT);
-        self.frontier
-            .add_entries(&slots[..count], &estimates.distances);
+        self.frontier.add_entries(&slots[..count], &minima);
     }
 
     /// Visits the nodes around the mirror image of the nearest node, if the query may be between
@@ -87,8 +85,8 @@ impl BeamSearch<'_> {
                 self.graph.adjacency.prefetch_list(position.get_slot());
             }
             for (position, batch) in positions.iter().zip(&mut batches) {
-                batch.count = 0;
-                self.add_neighbors(position.get_slot(), batch);
+                self.visited
+                    .insert_neighbors(self.graph.adjacency, &[position.get_slot()], batch);
                 batch.load_records(self.graph.slots, self.precision);
             }
             for (position, batch) in std::mem::take(&mut positions).into_iter().zip(&batches) {

@@ -1,9 +1,12 @@
 //! The graph kernels for AVX-512.
 
 use std::arch::x86_64::*;
+use std::sync::atomic::AtomicU32;
 
-use super::{Partition, portable};
+use super::{Partition, get_index_mask, portable};
+use crate::graph::MAX_DEGREE;
 use crate::graph::entry::{Entry, Status};
+use crate::graph::visited_set::{TAG_FACTOR, TAG_SHIFT};
 use crate::kernels::{KEYS_PER_VECTOR, LANE_COUNT};
 
 /// Inserting one entry costs as much as rewriting this many.
@@ -190,4 +193,72 @@ pub(super) fn find_unexpanded(entries: &[Entry]) -> u64 {
         result |= u64::from(_mm512_mask_cmpeq_epi64_mask(lanes, statuses, expected)) << start;
     }
     result
+}
+
+/// Loads each of the first `MAX_DEGREE` `words` atomically, with acquire ordering.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn load_list(words: &[AtomicU32]) -> [__m512i; MAX_DEGREE / LANE_COUNT] {
+    let source = words[..MAX_DEGREE].as_ptr().cast::<__m128i>();
+    assert!(source.is_aligned(), "words is not aligned");
+    let load_part = |index: usize| {
+        let part: __m128i;
+        // SAFETY: the 16 bytes are inside `words`, and aligned. Processors with AVX load those
+        // atomically, and every x86 load acquires. An intrinsic would be a data race.
+        unsafe {
+            std::arch::asm!(
+                "vmovdqa {part}, [{address}]",
+                part = out(xmm_reg) part,
+                address = in(reg) source.add(index),
+                options(nostack, preserves_flags),
+            );
+        }
+        part
+    };
+    let load_vector = |first: usize| {
+        let low = _mm256_setr_m128i(load_part(first), load_part(first + 1));
+        let high = _mm256_setr_m128i(load_part(first + 2), load_part(first + 3));
+        _mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high)
+    };
+    [load_vector(0), load_vector(4)]
+}
+
+#[target_feature(enable = "avx512f,popcnt")]
+pub(super) fn mark_targets(cells: &mut [u16], words: &[AtomicU32], new_slots: &mut [u32]) -> usize {
+    let (index_mask, one) = (
+        _mm512_set1_epi32(get_index_mask(cells) as i32),
+        _mm512_set1_epi32(1),
+    );
+    let (mut updates, mut count) = ([[one; 2]; MAX_DEGREE / LANE_COUNT], 0);
+    for (update, edges) in updates.iter_mut().zip(load_list(words)) {
+        let keys = _mm512_srli_epi32::<1>(edges);
+        let tags = _mm512_srli_epi32::<TAG_SHIFT>(keys);
+        let products = _mm512_mullo_epi32(tags, _mm512_set1_epi32(TAG_FACTOR as i32));
+        let offsets = _mm512_srli_epi32::<{ u32::BITS - TAG_SHIFT }>(products);
+        let indexes = _mm512_and_si512(_mm512_add_epi32(keys, offsets), index_mask);
+        // SAFETY: the number of `cells` is even, so the pair that contains a cell is inside them.
+        let pairs = unsafe {
+            _mm512_i32gather_epi32::<4>(_mm512_srli_epi32::<1>(indexes), cells.as_ptr().cast())
+        };
+        let old_tags = _mm512_rorv_epi32(pairs, _mm512_slli_epi32::<4>(indexes));
+        let is_new = _mm512_mask_test_epi32_mask(
+            _mm512_test_epi32_mask(keys, keys),
+            _mm512_xor_si512(old_tags, tags),
+            _mm512_set1_epi32(u16::MAX.into()),
+        );
+        let slots = _mm512_mask_compress_epi32(keys, is_new, _mm512_sub_epi32(keys, one));
+        new_slots[count..count + LANE_COUNT].copy_from_slice(bytemuck::must_cast_slice(&[slots]));
+        count += is_new.count_ones() as usize;
+        *update = [indexes, tags];
+    }
+    // There is no 16-bit scatter. The barrier makes the lanes come from memory, which is faster
+    // than extracting them from registers.
+    for update in std::hint::black_box(&updates) {
+        let [indexes, tags]: &[[u32; LANE_COUNT]; 2] = bytemuck::must_cast_ref(update);
+        for (&index, &tag) in indexes.iter().zip(tags) {
+            // SAFETY: `index` is at most `index_mask`.
+            unsafe { *cells.get_unchecked_mut(index as usize) = tag as u16 };
+        }
+    }
+    count
 }

@@ -1,7 +1,11 @@
 //! The scalar forms of the graph kernels.
 
-use super::Partition;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use super::{Partition, get_index_mask};
+use crate::graph::MAX_DEGREE;
 use crate::graph::entry::{Entry, Status};
+use crate::graph::visited_set::{TAG_FACTOR, TAG_SHIFT};
 use crate::kernels::KEYS_PER_VECTOR;
 
 #[inline(always)]
@@ -79,4 +83,24 @@ pub(super) fn find_unexpanded(entries: &[Entry]) -> u64 {
     entries.iter().enumerate().fold(0, |mask, (index, entry)| {
         mask | u64::from(entry.has_status(Status::Unexpanded)) << index
     })
+}
+
+/// All loads precede the stores, because a load waits for earlier stores to unknown addresses.
+#[inline(always)]
+pub(super) fn mark_targets(cells: &mut [u16], words: &[AtomicU32], new_slots: &mut [u32]) -> usize {
+    let (index_mask, mut count) = (get_index_mask(cells), 0);
+    let mut updates = [(0, 0, 0, false); MAX_DEGREE];
+    for (update, word) in updates.iter_mut().zip(&words[..MAX_DEGREE]) {
+        let key = word.load(Ordering::Acquire) >> 1;
+        let tag = key >> TAG_SHIFT;
+        let hash = key.wrapping_add(tag.wrapping_mul(TAG_FACTOR) >> (u32::BITS - TAG_SHIFT));
+        let is_new = (cells[hash as usize & index_mask] != tag as u16) & (key != 0);
+        *update = (key, hash, tag as u16, is_new);
+    }
+    for (key, hash, tag, is_new) in updates {
+        cells[hash as usize & index_mask] = tag;
+        new_slots[count] = key.wrapping_sub(1);
+        count += usize::from(is_new);
+    }
+    count
 }

@@ -4,6 +4,8 @@ use rand::prelude::*;
 
 use super::*;
 use crate::graph::entry::Status;
+use crate::graph::visited_set::{AlignedList, TAG_SHIFT};
+use crate::graph::{Edge, MAX_DEGREE};
 
 const ROUND_COUNT: usize = 1000;
 
@@ -97,5 +99,24 @@ fn unexpanded_entries_are_found() {
                 "{kernel:?}, index={index}"
             );
         }
+    });
+}
+
+#[test]
+fn kernels_mark_the_same_targets() {
+    check_kernels(|kernel, rng| {
+        // Few cells and tags make conflicts and hits frequent.
+        let cells: [u16; 64] = std::array::from_fn(|_| rng.random_range(0..3));
+        let list = AlignedList(std::array::from_fn(|_| {
+            let edge = Edge::new(rng.random_range(0..3 << TAG_SHIFT), rng.random());
+            AtomicU32::new(if rng.random_bool(0.8) { edge.0 } else { 0 })
+        }));
+        let [actual, expected] = [kernel, Kernel::PORTABLE].map(|kernel| {
+            let (mut cells, mut slots) = (cells, vec![0; MAX_DEGREE]);
+            let count = kernel.mark_targets(&mut cells, &list.0, &mut slots);
+            slots.truncate(count);
+            (cells, slots)
+        });
+        assert_eq!(actual, expected, "{kernel:?}");
     });
 }
