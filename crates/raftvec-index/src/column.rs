@@ -81,8 +81,13 @@ fn get_chunk_slots(chunk_index: usize) -> Range<u32> {
 /// A chunk's index is the exponent and the first mantissa bits of its biased slots as floats.
 #[inline(always)]
 fn get_chunk_index(slot: u32) -> usize {
-    let shift = f64::MANTISSA_DIGITS - 1 - CHUNKS_PER_SIZE.ilog2();
-    let get_key = |slot: u32| ((i64::from(slot) + SLOT_BIAS as i64) as f64).to_bits() >> shift;
+    let shift = f32::MANTISSA_DIGITS - 1 - CHUNKS_PER_SIZE.ilog2();
+    let get_key = |slot: u32| {
+        let biased = slot.wrapping_add(SLOT_BIAS as u32);
+        // A zero below those bits stops the carry of the rounding.
+        let cleared = biased & !(biased >> (CHUNKS_PER_SIZE.ilog2() + 1));
+        (cleared as i32 as f32).to_bits() >> shift
+    };
     (get_key(slot) - get_key(0)) as usize
 }
 
@@ -102,12 +107,44 @@ impl<'a, T> ColumnView<'a, T> {
         unsafe { std::slice::from_raw_parts(self.get_address(slot), self.stride) }
     }
 
+    /// Like `get` for each of `slots`. It computes their chunk indexes with SIMD.
+    #[inline(always)]
+    pub fn get_block<const N: usize>(&self, slots: [u32; N]) -> [&'a [T]; N] {
+        let is_reserved = slots
+            .iter()
+            .fold(true, |all, &slot| all & (slot < self.reserved_count));
+        assert!(is_reserved, "slot is not reserved");
+        let mut chunk_indexes = slots;
+        for index in &mut chunk_indexes {
+            *index = get_chunk_index(*index) as u32;
+        }
+        // Without this, the compiler computes each index by itself.
+        let (chunk_indexes, mut block) = (std::hint::black_box(chunk_indexes), [&[][..]; N]);
+        for lane in 0..N {
+            // SAFETY: the slot is reserved and in this chunk. The rest is as in `get`.
+            block[lane] = unsafe {
+                let address = self.get_address_in_chunk(slots[lane], chunk_indexes[lane] as usize);
+                std::slice::from_raw_parts(address, self.stride)
+            };
+        }
+        block
+    }
+
     #[inline(always)]
     fn get_address(&self, slot: u32) -> *const T {
         assert!(slot < self.reserved_count, "slot is not reserved");
+        // SAFETY: the slot is reserved.
+        unsafe { self.get_address_in_chunk(slot, get_chunk_index(slot)) }
+    }
+
+    /// # Safety
+    ///
+    /// `chunk_index` must be that of a reserved slot.
+    #[inline(always)]
+    unsafe fn get_address_in_chunk(&self, slot: u32, chunk_index: usize) -> *const T {
         // SAFETY: the directory was stored before `reserved_count`, so it has an entry for this
         // chunk, and it lives for `'a`.
-        let origin = unsafe { &*self.directory.add(get_chunk_index(slot)) };
+        let origin = unsafe { &*self.directory.add(chunk_index) };
         origin
             .load(Ordering::Relaxed)
             .wrapping_add(slot as usize * self.stride)
@@ -200,6 +237,17 @@ impl<T: Element> Column<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn chunk_index_is_exact_at_every_boundary() {
+        for index in 0..=get_chunk_index(MAX_SLOT_COUNT) {
+            let slots = get_chunk_slots(index);
+            assert_eq!(
+                [slots.start, slots.end - 1].map(get_chunk_index),
+                [index; 2]
+            );
+        }
+    }
 
     #[test]
     fn slots_are_distinct_and_zero_in_new_and_reused_chunks() {

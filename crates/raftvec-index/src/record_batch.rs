@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use crate::kernels::{LANE_COUNT, Line, prefetch_line, prefetch_lines};
+use crate::products::map_block;
 use crate::query::Precision;
 use crate::record::{GROUP_LENGTH, Record};
 use crate::slots::Slots;
@@ -68,13 +69,23 @@ impl<'a> RecordBatch<'a> {
     #[inline(always)]
     pub fn load_records(&mut self, source: &'a Slots, precision: Precision) {
         source.locate_records(self);
-        // A prefetch does not retire until its address is translated. Only those that are close
-        // together in the instruction stream share that wait, so they have a loop of their own.
-        let addresses = &self.addresses[..self.count];
+        self.prefetch_records(precision);
+    }
+
+    /// Prefetches the part of the located records that `precision` reads.
+    ///
+    /// A prefetch does not retire until its address is translated. Only those that are close
+    /// together in the instruction stream share that wait, so they have a loop of their own.
+    #[inline(always)]
+    pub fn prefetch_records(&self, precision: Precision) {
         match self.group_count << u32::from(precision == Precision::Full) {
-            1 => addresses.iter().copied().for_each(prefetch_line),
+            1 => {
+                for block in self.iter_blocks() {
+                    block.addresses.iter().copied().for_each(prefetch_line);
+                }
+            }
             line_count => {
-                for &address in addresses {
+                for &address in &self.addresses[..self.count] {
                     prefetch_lines(address, line_count);
                 }
             }
@@ -90,15 +101,38 @@ impl<'a> RecordBatch<'a> {
     ) {
         self.block_count = 0;
         for (address, &slot) in self.addresses.iter_mut().zip(&self.slots[..self.count]) {
-            let record = get_record(slot);
-            assert!(
-                record.get_code_length() == code_length,
-                "code_length differs"
-            );
-            *address = record.0.as_ptr().cast();
+            *address = get_address(get_record(slot), code_length);
         }
         let padding = [self.addresses[0]; BLOCK_LENGTH];
         self.addresses[self.count..][..BLOCK_LENGTH].copy_from_slice(&padding);
+        self.set_shape(code_length);
+    }
+
+    /// Like `set_records`, a block at a time.
+    #[inline(always)]
+    pub fn set_record_blocks(
+        &mut self,
+        code_length: usize,
+        get_records: impl Fn(Block<u32>) -> Block<Record<'a>>,
+    ) {
+        self.block_count = 0;
+        let (first_slot, blocks) = (self.slots[0], self.slots.as_chunks_mut::<BLOCK_LENGTH>().0);
+        if let Some(partial_block) = blocks.get_mut(self.count / BLOCK_LENGTH) {
+            let used_count = (self.count % BLOCK_LENGTH) as u32;
+            for (lane, slot) in (0..).zip(partial_block) {
+                *slot = std::hint::select_unpredictable(lane < used_count, *slot, first_slot);
+            }
+        }
+        let blocks = &blocks[..self.count.div_ceil(BLOCK_LENGTH)];
+        for (addresses, &slots) in self.addresses.as_chunks_mut().0.iter_mut().zip(blocks) {
+            let records = get_records(slots);
+            *addresses = map_block!(|lane| get_address(records[lane], code_length));
+        }
+        self.set_shape(code_length);
+    }
+
+    #[inline(always)]
+    fn set_shape(&mut self, code_length: usize) {
         self.block_count = self.count.div_ceil(BLOCK_LENGTH);
         self.group_count = code_length / GROUP_LENGTH;
     }
@@ -114,6 +148,15 @@ impl<'a> RecordBatch<'a> {
                 group_count,
             })
     }
+}
+
+#[inline(always)]
+fn get_address(record: Record, code_length: usize) -> *const Line {
+    assert!(
+        record.get_code_length() == code_length,
+        "code_length differs"
+    );
+    record.0.as_ptr().cast()
 }
 
 /// `BLOCK_LENGTH` records of the same length.

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
 use crate::column::Column;
 use crate::file::{SavedBlocks, SavedRecords};
 use crate::kernels::{prefetch_slice, visit_values_within};
+use crate::products::map_block;
 use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record::{Record, find_max_magnitude};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
@@ -249,9 +250,14 @@ impl Slots {
             return batch.set_records(self.get_code_length(), |slot| self.get_record(slot));
         }
         let records = self.records.get_view();
-        batch.set_records(self.get_code_length(), |slot| {
-            view_record(records.get(slot))
-        });
+        batch.set_record_blocks(
+            self.get_code_length(),
+            #[inline(always)]
+            |slots| {
+                let words = records.get_block(slots);
+                map_block!(|lane| view_record(words[lane]))
+            },
+        );
     }
 
     /// Passes each item and the squared distance between its slot and `origin` to `consume`.

@@ -200,10 +200,12 @@ impl<'a> BeamSearch<'a> {
             if selected_count + loading.count + loaded.count == 0 {
                 return true;
             }
-            loading.load_records(self.graph.slots, self.precision);
+            self.graph.slots.locate_records(loading);
+            // The lists come first, so that the records' address translations overlap theirs.
             for &slot in &selected[..selected_count] {
                 self.graph.adjacency.prefetch_list(slot);
             }
+            loading.prefetch_records(self.precision);
             self.compare_batch(loaded, &mut estimates);
             std::mem::swap(&mut loading, &mut loaded);
             if self.get_width() > max_width
