@@ -50,9 +50,15 @@ struct State {
 
 impl CallPool {
     /// Creates a pool that occupies at most `core_count` threads of the runtime.
-    pub fn new(core_count: usize) -> Arc<Self> {
+    ///
+    /// `measure_overhead` returns an upper bound on the share of the cores that messages have used
+    /// lately, if it is known. It is called at most ten times per second, and only on a busy server.
+    pub fn new(
+        core_count: usize,
+        measure_overhead: impl FnMut() -> Option<f64> + Send + 'static,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            batch_advisor: BatchAdvisor::new(core_count),
+            batch_advisor: BatchAdvisor::new(core_count, Box::new(measure_overhead)),
             max_worker_count: core_count,
             state: Mutex::new(State {
                 queue: VecDeque::new(),

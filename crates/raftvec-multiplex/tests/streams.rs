@@ -26,6 +26,7 @@ struct Server {
     stop: CancellationToken,
     disconnection: CancellationToken,
     is_refusing_streams: bool,
+    overhead_share: Option<f64>,
     stream_count: usize,
     batches: Vec<CallBatch>,
     finished_requests: Vec<Bytes>,
@@ -56,12 +57,12 @@ fn connect() -> (Multiplexer, Arc<Mutex<Server>>) {
     let client = Multiplexer::new(move |batches| {
         let mut state = server.lock();
         state.stream_count += 1;
-        let (recorder, handler) = (server.clone(), server.clone());
+        let [recorder, handler, meter] = [(); 3].map(|()| server.clone());
         let batches = batches.inspect(move |batch| recorder.lock().batches.push(batch.clone()));
         let replies = serve_calls(
             batches.map(Ok),
             state.stop.clone(),
-            CallPool::new(1),
+            CallPool::new(1, move || meter.lock().overhead_share),
             move |request, _| answer_call(handler.clone(), request),
         );
         let replies = replies.take_until(state.disconnection.clone().cancelled_owned());
@@ -124,9 +125,15 @@ async fn reply_waits_for_a_slow_call_no_longer_than_its_request_waited() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn server_advises_a_delay_only_while_it_receives_many_messages() {
-    let (client, _) = connect();
-    for (interval_ms, expected_ms) in [(10, 0), (1, 10), (10, 0)] {
+async fn server_advises_a_delay_only_while_it_receives_many_expensive_messages() {
+    let (client, server) = connect();
+    for (interval_ms, overhead_share, expected_ms) in [
+        (1, Some(0.3), 10),
+        (10, Some(0.3), 0),
+        (1, None, 10),
+        (1, Some(0.1), 0),
+    ] {
+        server.lock().overhead_share = overhead_share;
         for _ in 0..2_000 {
             client.call("next".into()).await.unwrap();
             sleep(interval_ms * MILLISECOND).await;
@@ -256,7 +263,7 @@ async fn repeated_call_id_ends_the_stream() {
     let mut replies = serve_calls(
         stream::iter([Ok(batch)]),
         CancellationToken::new(),
-        CallPool::new(1),
+        CallPool::new(1, || None),
         |_, _| pending(),
     );
     let status = replies.try_next().await.unwrap_err();

@@ -23,6 +23,7 @@ mod read_pool;
 mod shard_machine;
 mod shard_service;
 mod stream_service;
+mod system_overhead;
 mod vector_load;
 mod wait_queue;
 

@@ -19,6 +19,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::data_service::DataService;
 use crate::get_core_count;
 use crate::read_pool::Arrival;
+use crate::system_overhead::OverheadMeter;
 
 /// Streams that one port holds at a time.
 const MAX_STREAM_COUNT: usize = 8_192;
@@ -40,10 +41,11 @@ pub fn create_stream_service(
     data_service: DataService,
     stop: CancellationToken,
 ) -> DataStreamServer<StreamService> {
+    let mut overhead_meter = OverheadMeter::default();
     DataStreamServer::new(StreamService {
         data_service,
         stop,
-        call_pool: CallPool::new(get_core_count()),
+        call_pool: CallPool::new(get_core_count(), move || overhead_meter.measure_share()),
         stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
         byte_permits: Arc::new(Semaphore::new(CALL_BUDGET_BYTES)),
     })

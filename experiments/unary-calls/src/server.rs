@@ -108,7 +108,7 @@ impl DataStream for Executor {
         Ok(Response::new(serve_calls(
             request.into_inner(),
             CancellationToken::new(),
-            raftvec_multiplex::CallPool::new(1),
+            raftvec_multiplex::CallPool::new(1, || None),
             move |request, _| handle_call(request),
         )))
     }
