@@ -76,7 +76,8 @@ impl Default for FileSizes {
         Self {
             // A block's edge lists stay in the L2 cache while a load applies their deltas.
             block_slot_count: 8192,
-            target_file_bytes: 16 << 20,
+            // Removing a file can delay the log's fsync, in proportion to its length (journal 125).
+            target_file_bytes: 4 << 20,
         }
     }
 }

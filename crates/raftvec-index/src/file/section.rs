@@ -74,8 +74,8 @@ pub(super) struct SectionWriter<'a, S> {
 
 impl<'a, S: FileStore> SectionWriter<'a, S> {
     pub fn new(store: &'a S, target_file_bytes: u64) -> Self {
-        // Growing it would touch twice as much new memory.
-        let mut buffer = Vec::with_capacity(target_file_bytes as usize);
+        // Growing it would touch twice as much new memory. The last section exceeds the target.
+        let mut buffer = Vec::with_capacity(target_file_bytes as usize * 3 / 2);
         buffer.extend_from_slice(SIGNATURE);
         Self {
             store,
