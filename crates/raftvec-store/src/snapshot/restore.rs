@@ -45,12 +45,10 @@ pub(crate) fn restore_state(
         config,
         manifest.last_applied_index,
     ))?;
-    let mut view = loader.load_view(&saved.state)?;
+    let (mut view, id_map) = loader.load_rows(&saved.state)?;
 
-    let mut id_map = IdMap::new();
     let mut payload_indexes = LoadedIndexes::default();
     let indexes: Vec<_> = rayon::in_place_scope(|scope| {
-        scope.spawn(|_| id_map = IdMap::from_items(&view.items));
         if let Some(file) = &root.payload_index_file {
             scope.spawn(|_| payload_indexes = LoadedIndexes::load(repository, file, &view));
         }
@@ -82,15 +80,22 @@ struct SnapshotLoader<'a> {
 }
 
 impl SnapshotLoader<'_> {
-    fn load_view(&self, stored: &StoredState) -> Result<View> {
+    fn load_rows(&self, stored: &StoredState) -> Result<(View, IdMap)> {
         let items = self.load_table(&stored.items, Segment::check_id_lengths)?;
-        let generations = stored.generations.iter();
+        // With a cold page cache, this uses the cores while the vectors are read from the disk.
+        let (id_map, generations) = rayon::join(
+            || IdMap::from_items(&items),
+            || {
+                let generations = stored.generations.iter();
+                generations
+                    .map(|(metadata, vectors)| self.load_generation(metadata, vectors, &items))
+                    .collect::<Result<_>>()
+            },
+        );
         let view = View {
             config: self.config.clone(),
             applied_index: stored.applied_index,
-            generations: generations
-                .map(|(metadata, vectors)| self.load_generation(metadata, vectors, &items))
-                .collect::<Result<_>>()?,
+            generations: generations?,
             items,
             dropped_generations: stored.dropped_generations.clone(),
             indexed_keys: stored.indexed_keys.clone(),
@@ -98,7 +103,7 @@ impl SnapshotLoader<'_> {
             tenants: stored.tenants.clone(),
         };
         self.convert_result(check_tenants(&view))?;
-        Ok(view)
+        Ok((view, id_map))
     }
 
     fn load_generation(
