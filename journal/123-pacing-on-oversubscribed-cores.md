@@ -50,3 +50,8 @@ The existing test with 16 receivers gives the same figures as before. Where 30% 
 
 With the same seeds, the window was at its minimum for under 1% of the time, and above 16 KiB for 61%.
 The other two suspects needed no change.
+All eight runs passed, with a compiler beside them for most of the time.
+
+One full-size `rack` run of `7b84cec` with seed 21 was valid; docs/pacing.md has its table. At 250 Mbit/s it
+equals 102. At 1 Gbit/s the p99 with empty disks was 39 ms, against 30 to 32 there. The returning nodes
+share three cores in that scenario, so the raised target may be the cause. The builds did not alternate.
