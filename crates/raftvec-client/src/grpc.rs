@@ -287,16 +287,20 @@ fn build_malformed_response_error(node: &Node) -> Error {
 /// Converts a status that the gRPC layer produced. It is a refusal only if it proves that no
 /// handler received the request.
 fn convert_transport_status(status: Status) -> Error {
-    let connect_error_cause = std::iter::successors(status.source(), |&error| error.source())
-        .skip_while(|error| !error.is::<ConnectError>())
-        .last();
-    if let Some(cause) = connect_error_cause {
-        return Error::unavailable(format!("cannot connect: {cause}"));
+    let list_causes = || std::iter::successors(status.source(), |&error| error.source());
+    let root_cause = list_causes().last().map(|cause| format!(": {cause}"));
+    let root_cause = root_cause.unwrap_or_default();
+    if list_causes().any(|error| error.is::<ConnectError>()) {
+        return Error::unavailable(format!("cannot connect{root_cause}"));
     }
     match status.code() {
         Code::Unauthenticated => Error::new(ErrorCode::Unauthenticated, status.message()),
         // A message exceeds the size limit, which the response to a write never does.
         Code::OutOfRange => Error::invalid_argument(status.message()),
-        _ => status.into(),
+        _ => {
+            let mut error = Error::from(status);
+            error.message += &root_cause;
+            error
+        }
     }
 }
