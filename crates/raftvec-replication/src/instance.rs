@@ -148,13 +148,16 @@ impl Instance {
                 (is_current && metrics.vote.committed).then_some(metrics.vote)
             };
             if *self.group.leader_vote.borrow() != leader_vote {
-                self.group.leader_vote.send_replace(leader_vote);
-                let term = leader_vote.map(|vote| vote.leader_id.term);
-                tracing::info!(leader = self.group.get_leader(), term, "leader changed");
-                if self.group.get_leader() == Some(self.group.host.node_id) {
+                // Trimming relies on the pins as soon as the leader is published.
+                if leader_vote
+                    .is_some_and(|vote| vote.leader_id.voted_for == self.group.host.node_id)
+                {
                     self.followers
                         .pin_retained_log(self.group.list_peers(), self.log.get_first_index());
                 }
+                self.group.leader_vote.send_replace(leader_vote);
+                let term = leader_vote.map(|vote| vote.leader_id.term);
+                tracing::info!(leader = self.group.get_leader(), term, "leader changed");
             }
             if receiver.changed().await.is_err() {
                 let state = self.raft.metrics().borrow_watched().running_state.clone();

@@ -16,6 +16,11 @@ use crate::handler::Rejection;
 use crate::instance::Instance;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A follower that lacks at most this much keeps its pin when the fallback is released. The disks
+/// of a group tend to fill together, and a peer's snapshot does not fit on a full one.
+const MAX_TAIL_BYTES: u64 = 4 << 20;
+/// The silence after which that follower loses its pin too. A restart takes less.
+const TAIL_PIN_TIMEOUT: Duration = Duration::from_mins(1);
 
 impl Instance {
     pub(super) async fn release_large_fallback(&self, conditions: &SaveConditions) {
@@ -40,7 +45,7 @@ impl Instance {
 
     /// Frees the log and the snapshots before the published snapshot at `snapshot_index`.
     pub(super) async fn release_fallback(&self, snapshot_index: u64) -> Result<(), Rejection> {
-        self.purge_log(snapshot_index).await?;
+        self.purge_log_before_tail(snapshot_index).await?;
         self.applier.remove_snapshots(0..snapshot_index).await?;
         Ok(self
             .applier
@@ -55,6 +60,10 @@ impl Instance {
             .map(|snapshot| snapshot.manifest().last_applied_index)
             .find(|&index| index < newest_index);
         let Some(previous_index) = previous_index else {
+            if self.group.services.disk_space.is_full() {
+                // The next check retries after an error.
+                _ = self.purge_log_before_tail(newest_index).await;
+            }
             return;
         };
         let first_kept_index = self
@@ -98,6 +107,37 @@ impl Instance {
             .map(|pin| pin.next_index)
             .min()
             .unwrap_or(u64::MAX)
+    }
+
+    /// Purges the entries up to `snapshot_index`, except for the few that a follower may lack.
+    async fn purge_log_before_tail(&self, snapshot_index: u64) -> Result<(), Rejection> {
+        let last_index = self
+            .find_first_tail_index()
+            .map_or(snapshot_index, |index| {
+                snapshot_index.min(index.saturating_sub(1))
+            });
+        if last_index >= self.log.get_first_index().max(1) {
+            self.purge_log(last_index).await?;
+        }
+        Ok(())
+    }
+
+    fn find_first_tail_index(&self) -> Option<u64> {
+        let is_tail = |&index: &u64| self.log.get_byte_count(index) <= MAX_TAIL_BYTES;
+        if self.group.services.disk_space.is_exhausted() {
+            None
+        } else if self.group.get_leader() == Some(self.group.host.node_id) {
+            let pins = self.followers.list_pins().into_iter();
+            pins.filter(|pin| pin.renewed_at.elapsed() < TAIL_PIN_TIMEOUT)
+                .map(|pin| pin.next_index)
+                .filter(is_tail)
+                .min()
+        } else if self.group.get_leader().is_none() || !self.group.gate.is_serving() {
+            // This replica may be about to win an election.
+            Some(self.log.get_first_index()).filter(is_tail)
+        } else {
+            None
+        }
     }
 
     /// Makes Raft remove the entries up to `last_index`, which a published snapshot must cover.

@@ -67,6 +67,63 @@ async fn reserve_admits_deletes_and_the_whole_log_is_then_trimmed() {
     cluster.assert_converged().await;
 }
 
+/// Leaves each disk only its reserve. Returns a killed follower, and the entry that it lacks.
+async fn delete_without_follower(cluster: &mut Cluster) -> (NodeId, u64) {
+    cluster.write_until_trimmed().await;
+    for node_id in cluster.get_roles().await.into_iter().rev() {
+        set_free_space(cluster, node_id, 16 << 20).await;
+    }
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.kill_node(follower).await;
+    (follower, cluster.write_command("delete".into()).await)
+}
+
+async fn assert_follower_replays(cluster: &mut Cluster, follower: NodeId) {
+    cluster.start_node(follower);
+    cluster.assert_converged().await;
+    assert_eq!(cluster.get_status(follower).transferred_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_on_a_full_disk_keeps_the_entries_that_a_restarting_follower_lacks() {
+    let mut cluster = Cluster::start().await;
+    let (follower, index) = delete_without_follower(&mut cluster).await;
+    let leader = cluster.wait_for_leader().await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(cluster.get_status(leader).snapshot_index >= index);
+    assert_eq!(cluster.list_files(leader, ".manifest").len(), 1);
+    assert_follower_replays(&mut cluster, follower).await;
+    let is_trimmed = || cluster.get_status(leader).first_log_index > index;
+    cluster.wait_until("the log is trimmed", is_trimmed).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_on_full_disks_keep_their_last_entries_during_an_election() {
+    let mut cluster = Cluster::start().await;
+    let (follower, _) = delete_without_follower(&mut cluster).await;
+    for node_id in (1..=3).filter(|&node_id| node_id != follower) {
+        cluster.isolate_node(node_id);
+    }
+    sleep(Duration::from_secs(10)).await;
+    cluster.network.unblock_links();
+    cluster.wait_for_leader().await;
+    assert_follower_replays(&mut cluster, follower).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_on_a_full_disk_releases_a_large_or_old_tail() {
+    for (command_bytes, absence_s) in [(1 << 20, 10), (1, 70)] {
+        let mut cluster = Cluster::start().await;
+        let (_, index) = delete_without_follower(&mut cluster).await;
+        for _ in 0..5 {
+            cluster.write_command(vec![0; command_bytes].into()).await;
+        }
+        sleep(Duration::from_secs(absence_s)).await;
+        let status = cluster.get_status(cluster.wait_for_leader().await);
+        assert!(status.first_log_index > index, "absence_s={absence_s}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn leader_reports_a_full_disk_when_no_majority_has_space() {
     let mut cluster = Cluster::start().await;
