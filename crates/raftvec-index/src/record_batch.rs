@@ -25,6 +25,8 @@ pub(crate) struct RecordBatch<'a> {
     addresses: [*const Line; BATCH_LENGTH + BLOCK_LENGTH],
     block_count: usize,
     group_count: usize,
+    /// Whether a record starts inside a cache line, as those in a saved file may.
+    is_misaligned: bool,
     records: PhantomData<Record<'a>>,
 }
 
@@ -37,6 +39,7 @@ impl Default for RecordBatch<'_> {
             addresses: [std::ptr::null(); _],
             block_count: 0,
             group_count: 0,
+            is_misaligned: false,
             records: PhantomData,
         }
     }
@@ -78,7 +81,8 @@ impl<'a> RecordBatch<'a> {
     /// together in the instruction stream share that wait, so they have a loop of their own.
     #[inline(always)]
     pub fn prefetch_records(&self, precision: Precision) {
-        match self.group_count << u32::from(precision == Precision::Full) {
+        let line_count = self.group_count << u32::from(precision == Precision::Full);
+        match line_count + usize::from(self.is_misaligned) {
             1 => {
                 for block in self.iter_blocks() {
                     block.addresses.iter().copied().for_each(prefetch_line);
@@ -100,22 +104,25 @@ impl<'a> RecordBatch<'a> {
         mut get_record: impl FnMut(u32) -> Record<'a>,
     ) {
         self.block_count = 0;
+        let mut address_bits = 0;
         for (address, &slot) in self.addresses.iter_mut().zip(&self.slots[..self.count]) {
             *address = get_address(get_record(slot), code_length);
+            address_bits |= address.addr();
         }
+        self.is_misaligned = !address_bits.is_multiple_of(size_of::<Line>());
         let padding = [self.addresses[0]; BLOCK_LENGTH];
         self.addresses[self.count..][..BLOCK_LENGTH].copy_from_slice(&padding);
         self.set_shape(code_length);
     }
 
-    /// Like `set_records`, a block at a time.
+    /// Like `set_records`, a block at a time, for records that are aligned to a cache line.
     #[inline(always)]
     pub fn set_record_blocks(
         &mut self,
         code_length: usize,
         get_records: impl Fn(Block<u32>) -> Block<Record<'a>>,
     ) {
-        self.block_count = 0;
+        (self.block_count, self.is_misaligned) = (0, false);
         let (first_slot, blocks) = (self.slots[0], self.slots.as_chunks_mut::<BLOCK_LENGTH>().0);
         if let Some(partial_block) = blocks.get_mut(self.count / BLOCK_LENGTH) {
             let used_count = (self.count % BLOCK_LENGTH) as u32;

@@ -247,8 +247,8 @@ impl Slots {
     /// Sets the records of `batch` to those of its slots.
     #[inline(always)]
     pub fn locate_records<'a>(&'a self, batch: &mut RecordBatch<'a>) {
-        if self.saved_records.is_some() {
-            return batch.set_records(self.get_code_length(), |slot| self.get_record(slot));
+        if let Some(saved_records) = &self.saved_records {
+            return self.locate_saved_records(saved_records, batch);
         }
         let records = self.records.get_view();
         batch.set_record_blocks(
@@ -259,6 +259,18 @@ impl Slots {
                 map_block!(|lane| view_record(words[lane]))
             },
         );
+    }
+
+    #[inline(never)]
+    fn locate_saved_records<'a>(
+        &'a self,
+        saved_records: &SavedBlocks<SavedRecords>,
+        batch: &mut RecordBatch<'a>,
+    ) {
+        for &slot in batch.get_slots() {
+            saved_records.prefetch_location(slot);
+        }
+        batch.set_records(self.get_code_length(), |slot| self.get_record(slot));
     }
 
     /// Passes each item and the squared distance between its slot and `origin` to `consume`.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::parse::{LoadResult, take_bytes, take_value};
 use super::section::append_value;
+use crate::kernels::prefetch_lines;
 
 /// Approximate encoded size of one word.
 pub(super) const BYTES_PER_WORD: usize = 4;
@@ -19,6 +20,10 @@ const GAP_BITS: u32 = u16::BITS - LENGTH_BITS;
 const SKIP_LENGTH: u32 = (1 << LENGTH_BITS) - 1;
 
 const CONTROLS_PER_SEEK_POINT: usize = 64;
+/// The greatest number of gaps whose sum fits a u16.
+const CONTROLS_PER_GROUP: usize = 1 << LENGTH_BITS;
+/// Covers the controls from one seek point to the next, or most of their words.
+const PREFETCHED_LINE_COUNT: usize = 3;
 
 /// The decoder's state before a control: the last index, and the offset in the word bytes.
 type SeekPoint = [u32; 2];
@@ -64,6 +69,41 @@ impl EdgeDelta {
     }
 }
 
+/// The last decoded index, and the bytes that follow its word.
+struct Cursor<'a> {
+    index: u32,
+    controls: &'a [[u8; size_of::<u16>()]],
+    word_bytes: &'a [u8],
+}
+
+impl Cursor<'_> {
+    /// Skips whole groups of controls whose indexes are below `first_index`, with vectorized sums.
+    #[inline(always)]
+    fn skip_groups(mut self, first_index: u32) -> Self {
+        while let Some((group, controls)) = self.controls.split_first_chunk::<CONTROLS_PER_GROUP>()
+        {
+            let (mut gap_sum, mut length_sum, mut has_skip) = (0, 0, false);
+            for control in group.map(u16::from_le_bytes) {
+                let length = control & SKIP_LENGTH as u16;
+                gap_sum += control >> LENGTH_BITS;
+                length_sum += length;
+                has_skip |= length > size_of::<u32>() as u16;
+            }
+            let index = self.index.wrapping_add(gap_sum.into());
+            if has_skip || index >= first_index {
+                break;
+            }
+            let word_bytes = self.word_bytes.get(length_sum.into()..).unwrap_or_default();
+            self = Self {
+                index,
+                controls,
+                word_bytes,
+            };
+        }
+        self
+    }
+}
+
 /// An encoded [`EdgeDelta`]. If it is malformed, it yields arbitrary words.
 pub(super) struct EdgeDeltaReader {
     seek_points: Bytes,
@@ -85,17 +125,39 @@ impl EdgeDeltaReader {
         })
     }
 
-    /// Passes each index within `indexes` that has a word, and that word, to `consume`.
-    #[inline]
-    pub fn read_words(&self, indexes: Range<u32>, mut consume: impl FnMut(u32, u32)) {
+    /// Returns the decoder's state at the last seek point before `first_index`.
+    #[inline(always)]
+    fn seek_index(&self, first_index: u32) -> Cursor<'_> {
         let points: &[[u8; size_of::<SeekPoint>()]] = self.seek_points.as_chunks().0;
         let decode_point = |&point: &_| -> SeekPoint { bytemuck::must_cast(point) };
         let point_index = points
-            .partition_point(|point| decode_point(point)[0] < indexes.start)
+            .partition_point(|point| decode_point(point)[0] < first_index)
             .saturating_sub(1);
-        let [mut index, offset] = points.get(point_index).map_or([0; 2], decode_point);
-        let mut word_bytes = self.word_bytes.get(offset as usize..).unwrap_or_default();
-        for &control in &self.controls.as_chunks().0[point_index * CONTROLS_PER_SEEK_POINT..] {
+        let [index, offset] = points.get(point_index).map_or([0; 2], decode_point);
+        Cursor {
+            index,
+            controls: &self.controls.as_chunks().0[point_index * CONTROLS_PER_SEEK_POINT..],
+            word_bytes: self.word_bytes.get(offset as usize..).unwrap_or_default(),
+        }
+    }
+
+    /// Prefetches the controls and words that `read_words` passes on its way to `first_index`.
+    #[inline(always)]
+    pub fn prefetch_words(&self, first_index: u32) {
+        let cursor = self.seek_index(first_index);
+        prefetch_lines(cursor.controls.as_ptr().cast(), PREFETCHED_LINE_COUNT);
+        prefetch_lines(cursor.word_bytes.as_ptr().cast(), PREFETCHED_LINE_COUNT);
+    }
+
+    /// Passes each index within `indexes` that has a word, and that word, to `consume`.
+    #[inline]
+    pub fn read_words(&self, indexes: Range<u32>, mut consume: impl FnMut(u32, u32)) {
+        let Cursor {
+            mut index,
+            controls,
+            mut word_bytes,
+        } = self.seek_index(indexes.start).skip_groups(indexes.start);
+        for &control in controls {
             let control = u32::from(u16::from_le_bytes(control));
             let (gap, length) = (control >> LENGTH_BITS, control & SKIP_LENGTH);
             if length as usize > size_of::<u32>() {

@@ -17,6 +17,7 @@ use raftvec_priority::{PageFaultPermit, yield_if_due};
 
 use super::edge_delta::EdgeDeltaReader;
 use crate::graph::{Adjacency, MAX_DEGREE};
+use crate::kernels::{prefetch_line, prefetch_slice};
 use crate::slots::Slots;
 use crate::table::Table;
 
@@ -38,10 +39,13 @@ impl<T> SavedBlocks<T> {
         })
     }
 
+    #[inline(always)]
     fn find_entry(&self, slot: u32) -> Option<&(Option<T>, AtomicBool)> {
-        self.blocks.get((slot / self.block_slot_count) as usize)
+        self.blocks
+            .get(slot as usize >> self.block_slot_count.trailing_zeros())
     }
 
+    #[inline(always)]
     fn find_block(&self, slot: u32) -> Option<&T> {
         let (block, is_copied) = self.find_entry(slot)?;
         block
@@ -58,7 +62,17 @@ impl<T> SavedBlocks<T> {
 }
 
 impl SavedBlocks<SavedRecords> {
-    #[cold]
+    /// Prefetches what `find_record` reads.
+    #[inline(always)]
+    pub fn prefetch_location(&self, slot: u32) {
+        if let Some((Some(block), _)) = self.find_entry(slot)
+            && let Some(location) = block.locations.get((slot - block.slots.start) as usize)
+        {
+            prefetch_line(std::ptr::from_ref(location).cast());
+        }
+    }
+
+    #[inline(always)]
     pub fn find_record(&self, slot: u32) -> Option<&[u32]> {
         self.find_block(slot)?
             .find_record(slot)
@@ -67,7 +81,15 @@ impl SavedBlocks<SavedRecords> {
 }
 
 impl SavedBlocks<SavedLists> {
-    #[cold]
+    /// Prefetches what `find_list` reads. Returns false if that would return `None`.
+    #[inline(never)]
+    pub fn prefetch_list(&self, slot: u32) -> bool {
+        self.find_block(slot)
+            .inspect(|block| block.prefetch_list(slot))
+            .is_some()
+    }
+
+    #[inline(never)]
     pub fn find_list(&self, slot: u32) -> Option<[u32; MAX_DEGREE]> {
         Some(self.find_block(slot)?.read_list(slot))
     }
@@ -84,6 +106,7 @@ pub(crate) struct SavedRecords {
 }
 
 impl SavedRecords {
+    #[inline(always)]
     fn find_record(&self, slot: u32) -> Option<&[u8]> {
         let &(array_index, record_index) =
             self.locations.get((slot - self.slots.start) as usize)?;
@@ -122,19 +145,39 @@ impl SavedLists {
     }
 
     #[inline(always)]
-    fn read_base_list(&self, slot: u32) -> [u32; MAX_DEGREE] {
-        let lists: &[[[u8; 4]; MAX_DEGREE]] = self.base.as_chunks().0.as_chunks().0;
-        let list = lists
+    fn get_base_list(&self, slot: u32) -> &[[u8; 4]; MAX_DEGREE] {
+        let lists = self.base.as_chunks().0.as_chunks().0;
+        lists
             .get((slot - self.slots.start) as usize)
-            .unwrap_or(&[[0; 4]; MAX_DEGREE]);
+            .unwrap_or(&[[0; 4]; MAX_DEGREE])
+    }
+
+    #[inline(always)]
+    fn read_base_list(&self, slot: u32) -> [u32; MAX_DEGREE] {
+        let list = self.get_base_list(slot);
         std::array::from_fn(|index| self.sanitize_word(u32::from_le_bytes(list[index])))
+    }
+
+    /// Returns the indexes of the slot's words in a delta.
+    fn get_word_indexes(&self, slot: u32) -> Range<u32> {
+        let start = (slot - self.slots.start) * MAX_DEGREE as u32;
+        start..start + MAX_DEGREE as u32
+    }
+
+    fn prefetch_list(&self, slot: u32) {
+        for delta in &self.deltas {
+            delta.prefetch_words(self.get_word_indexes(slot).start);
+        }
+        let list = self.get_base_list(slot);
+        prefetch_slice(list);
+        // A saved list is not aligned, so it may end in a third line.
+        prefetch_line(list[MAX_DEGREE - 1].as_ptr().cast());
     }
 
     fn read_list(&self, slot: u32) -> [u32; MAX_DEGREE] {
         let mut words = self.read_base_list(slot);
-        let start = (slot - self.slots.start) * MAX_DEGREE as u32;
         for delta in &self.deltas {
-            delta.read_words(start..start + MAX_DEGREE as u32, |index, word| {
+            delta.read_words(self.get_word_indexes(slot), |index, word| {
                 words[index as usize % MAX_DEGREE] = self.sanitize_word(word);
             });
         }

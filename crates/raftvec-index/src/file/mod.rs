@@ -65,7 +65,7 @@ pub trait FileStore: Sync {
 /// The granularity of a save. Tests use smaller values.
 #[derive(Clone, Copy)]
 pub(crate) struct FileSizes {
-    /// At most 2^16. Part of the file format.
+    /// A power of two, at most 2^16. Part of the file format.
     pub block_slot_count: u32,
     /// A file takes no further section once it has this length.
     pub target_file_bytes: u64,

@@ -101,7 +101,10 @@ impl Adjacency {
 
     #[inline(always)]
     pub fn prefetch_list(&self, slot: u32) {
-        prefetch_slice(self.lists.get(slot));
+        let saved_lists = self.saved_lists.as_ref();
+        if !saved_lists.is_some_and(|lists| lists.prefetch_list(slot)) {
+            prefetch_slice(&self.lists.get(slot)[..MAX_DEGREE]);
+        }
     }
 
     /// Prefetches what `lock_list` and a write need.
