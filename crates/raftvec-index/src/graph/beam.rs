@@ -118,7 +118,8 @@ impl<'a> BeamSearch<'a> {
         });
     }
 
-    /// Continues until the nearest `width` visited nodes are expanded. `width` is positive.
+    /// Continues until the nearest `width` visited nodes are expanded, or the beam has too many
+    /// copies. `width` is positive.
     pub fn expand_beam(&mut self, width: usize) {
         let extent = Extent {
             min_width: width,
@@ -182,6 +183,8 @@ impl<'a> BeamSearch<'a> {
     /// Three groups of nodes are in progress at once, so that their cache misses overlap: the lists
     /// of one and the neighbors' records of another are prefetched while the neighbors of a third
     /// are compared.
+    ///
+    /// Returns false if the beam exceeds `max_width` or has too many copies.
     fn expand_nodes(&mut self, max_width: usize) -> bool {
         let (mut loading, mut loaded) = (&mut RecordBatch::default(), &mut RecordBatch::default());
         let (mut selected, mut selected_count) = ([0; MAX_STEP_NODE_COUNT], 0);
@@ -198,7 +201,7 @@ impl<'a> BeamSearch<'a> {
                 .frontier
                 .take_unexpanded(&mut selected[..step_node_count]);
             if selected_count + loading.count + loaded.count == 0 {
-                return true;
+                return !self.frontier.has_excess_copies();
             }
             self.graph.slots.locate_records(loading);
             // The lists come first, so that the records' address translations overlap theirs.

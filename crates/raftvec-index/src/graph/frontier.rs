@@ -14,6 +14,9 @@ pub(super) const MEAN_SAMPLE_COUNT: usize = 10;
 const MAX_OUTLIER_COUNT: usize = 3;
 /// A margin is at least this many error bounds, because the order within those is unreliable.
 const MIN_MARGIN_ERROR_COUNT: f32 = 1.0;
+/// A query may have the same distance from all nodes, as a zero vector has by inner product. Its
+/// search would then put the whole graph in the beam, in quadratic time.
+const MAX_COPY_COUNT: usize = 1 << 14;
 
 /// A slot and its estimated distance from a query or node.
 #[derive(Clone, Copy, Debug)]
@@ -220,6 +223,12 @@ impl Frontier {
         self.beam.len() - count_copies(&self.beam)
     }
 
+    /// Returns whether the beam has so many copies that no further entry is expanded.
+    #[inline(always)]
+    pub fn has_excess_copies(&self) -> bool {
+        self.beam.len() > MAX_COPY_COUNT && count_copies(&self.beam) > MAX_COPY_COUNT
+    }
+
     /// Returns the beam entries that are not copies.
     pub fn iter_distinct(&self) -> impl Iterator<Item = Entry> {
         self.beam
@@ -230,6 +239,9 @@ impl Frontier {
     /// Marks the nearest unexpanded entries of the beam as expanded, and writes their slots to
     /// `slots`, which is not empty. Returns their number.
     pub fn take_unexpanded(&mut self, slots: &mut [u32]) -> usize {
+        if self.has_excess_copies() {
+            return 0;
+        }
         let (beam, mut count) = (self.beam.as_mut_slice(), 0);
         'windows: while self.cursor < beam.len() {
             let start = self.cursor;

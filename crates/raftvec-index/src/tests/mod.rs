@@ -2,6 +2,7 @@
 //!
 //! They are inside the crate because most use a cost model under which small tables get a graph.
 
+mod beam;
 mod calibration;
 mod churn;
 mod concurrency;
