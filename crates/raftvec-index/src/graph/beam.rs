@@ -29,6 +29,8 @@ const MIN_WIDTH_PERCENT: usize = 160;
 /// A beam shrinks as nearer nodes are found, so it counts as too wide only once its limit divided by
 /// this many nodes are expanded.
 const MAX_WIDTH_PER_EXPANDED_NODE: usize = 4;
+/// A thread keeps the buffers of a search only if they have room for at most this many entries.
+const MAX_IDLE_ENTRY_COUNT: usize = 1 << 15;
 
 /// Returns the narrowest beam for the nearest `rank` nodes.
 pub(crate) fn get_min_beam_width(rank: usize) -> usize {
@@ -288,6 +290,9 @@ impl<'a> BeamSearch<'a> {
 impl Drop for BeamSearch<'_> {
     fn drop(&mut self) {
         let (visited, frontier) = (&mut self.visited, &mut self.frontier);
+        if frontier.beam.capacity() + frontier.overflow.capacity() > MAX_IDLE_ENTRY_COUNT {
+            return;
+        }
         let buffers = (std::mem::take(visited), std::mem::take(frontier));
         IDLE_BUFFERS.with_borrow_mut(|idle_buffers| idle_buffers.push(buffers));
     }
