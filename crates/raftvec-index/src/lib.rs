@@ -29,6 +29,7 @@ mod record;
 mod record_batch;
 mod reuse_log;
 mod rotation;
+mod row_column;
 mod search;
 mod searchable_set;
 mod shared_scan;

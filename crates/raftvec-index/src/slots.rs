@@ -8,7 +8,7 @@
 //! the table's lock, so its holder may read any.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU32, Ordering};
 
 use crate::column::Column;
 use crate::file::{SavedBlocks, SavedRecords};
@@ -17,6 +17,7 @@ use crate::products::map_block;
 use crate::query::{EncodedQuery, Estimates, Precision};
 use crate::record::{Record, find_max_magnitude};
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
+use crate::row_column::RowColumn;
 use crate::searchable_set::SearchableSet;
 use crate::sketch::Sketches;
 
@@ -55,7 +56,7 @@ impl SlotState {
 pub(crate) struct Slots {
     pub states: Arc<Column<AtomicU8>>,
     pub searchable: Arc<SearchableSet>,
-    pub rows: Arc<Column<AtomicU64>>,
+    pub rows: Arc<RowColumn>,
     pub records: Arc<Column<AtomicU32>>,
     pub sketches: Arc<Sketches>,
     saved_records: Option<Arc<SavedBlocks<SavedRecords>>>,
@@ -66,7 +67,7 @@ impl Slots {
         Self {
             states: Column::new(1).into(),
             searchable: SearchableSet::new().into(),
-            rows: Column::new(1).into(),
+            rows: RowColumn::new().into(),
             records: Column::new(record_word_count).into(),
             sketches: Sketches::new(record_word_count * size_of::<u32>()).into(),
             saved_records: None,
@@ -107,7 +108,7 @@ impl Slots {
             target.store(word, Ordering::Relaxed);
         }
         self.sketches.store_sketch(slot, record);
-        self.rows.get(slot)[0].store(row, Ordering::Relaxed);
+        self.rows.set_row(slot, row);
         self.set_state(slot, SlotState::Unlinked);
     }
 
@@ -144,7 +145,7 @@ impl Slots {
 
     #[inline(always)]
     pub fn get_row(&self, slot: u32) -> u64 {
-        self.rows.get(slot)[0].load(Ordering::Relaxed)
+        self.rows.get_row(slot)
     }
 
     #[inline(always)]
@@ -171,7 +172,7 @@ impl Slots {
     #[inline(always)]
     pub fn prefetch_row(&self, slot: u32) {
         prefetch_slice(self.states.get(slot));
-        prefetch_slice(self.rows.get(slot));
+        self.rows.prefetch_row(slot);
     }
 
     /// Passes batches of `slots` and their estimates in full precision to `consume`.

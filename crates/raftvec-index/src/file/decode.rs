@@ -80,7 +80,7 @@ impl BlockDecoder<'_> {
         check_below("slot state", state, SlotState::Deleted as u8 + 1)?;
         let slot = self.slots.start + offset;
         self.table.slots.states.get(slot)[0].store(state, Ordering::Relaxed);
-        self.table.slots.rows.get(slot)[0].store(row, Ordering::Relaxed);
+        self.table.slots.rows.set_row(slot, row);
         Ok(())
     }
 
