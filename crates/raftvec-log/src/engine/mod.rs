@@ -55,7 +55,7 @@ impl LogConfig {
         Self {
             directory: directory.into(),
             runtime_directory: runtime_directory.into(),
-            tail_bytes_per_group: 16 << 20,
+            tail_bytes_per_group: 8 << 20,
             file_bytes: 16 << 20,
             purge_interval: Duration::from_secs(1),
         }
