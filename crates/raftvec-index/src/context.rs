@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::IndexConfig;
 use crate::file::{FileSizes, SaveHistory};
-use crate::maintenance::WritePacer;
+use crate::maintenance::write_pacer::WritePacer;
 use crate::planner::CostModel;
 
 pub(crate) struct Context {

@@ -22,8 +22,9 @@ use crate::table::Table;
 const QUERY_COUNT_DIVISORS: [usize; CALIBRATED_KS.len()] = [1, 1, 4, 16];
 /// With fewer queries, the confidence bound would demand almost full recall.
 const MIN_QUERY_COUNT: usize = 48;
-/// A measurement is no longer paced at this age, because its results become outdated.
-const MAX_PACED_AGE: f32 = 0.1;
+/// A measurement is paced until one row per this many nodes has been appended, because its results
+/// then become outdated. `change_count` would not do: it jumps by as much after a restart.
+const NODES_PER_PACED_APPEND: u64 = 20;
 /// Calibrating this many nodes costs about as much as linking one.
 const CALIBRATED_NODES_PER_LINK: u64 = 16;
 
@@ -61,6 +62,8 @@ pub(super) struct Measurement {
     /// The probes of the current set.
     batch: ProbeBatch,
     pacer: QueryPacer,
+    /// The table's `append_count` at which the pauses end.
+    unpaced_append_count: u64,
 }
 
 impl Measurement {
@@ -98,6 +101,7 @@ impl Measurement {
             max_width,
             batch: ProbeBatch::default(),
             pacer: QueryPacer::default(),
+            unpaced_append_count: state.append_count + version.node_count / NODES_PER_PACED_APPEND,
         })
     }
 
@@ -109,11 +113,14 @@ impl Measurement {
     /// A large table's measurement would take a core for many seconds, which a node at peak load or
     /// after a restart cannot spare. It is therefore paced at first, unless queries are slow without it.
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
-        if table.state.lock().is_calibration_urgent() {
+        let state = table.state.lock();
+        let is_urgent = state.is_calibration_urgent();
+        let (append_count, change_count) = (state.append_count, state.change_count);
+        drop(state);
+        if is_urgent {
             return self.take_next_step(table, rows);
         }
-        let change_count = table.state.get_counters().change_count;
-        Step::Done(if self.version.get_age(change_count) >= MAX_PACED_AGE {
+        Step::Done(if append_count >= self.unpaced_append_count {
             self.measure_next_part(table, rows)
         } else if self.is_paused(table, change_count) {
             Progress::Blocked

@@ -18,7 +18,7 @@ mod reachability;
 mod screening;
 mod sweep;
 mod sweep_task;
-mod write_pacer;
+pub(crate) mod write_pacer;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,7 +32,6 @@ use probe_batch::ProbeTask;
 use reachability::ReachabilityCheck;
 use sweep::Sweep;
 pub(crate) use sweep::count_overdue_slots;
-pub(crate) use write_pacer::WritePacer;
 
 use crate::RowSource;
 use crate::table::Table;

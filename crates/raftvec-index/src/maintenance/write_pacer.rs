@@ -12,7 +12,7 @@ const HANDOVER_DELAY: Duration = Duration::from_millis(100);
 
 /// A time, and the index's `link_count` at that time.
 #[derive(Clone, Copy)]
-pub(super) struct LinkSample {
+pub(crate) struct LinkSample {
     pub time: Instant,
     pub link_count: u64,
 }
@@ -29,7 +29,7 @@ struct Pause {
 
 impl WritePacer {
     /// Starts a pause if rows were linked during a step, or during the pause just before it.
-    pub(super) fn record_step(&mut self, table_id: u64, start: LinkSample, end: LinkSample) {
+    pub fn record_step(&mut self, table_id: u64, start: LinkSample, end: LinkSample) {
         let previous = self
             .0
             .filter(|pause| start.time < pause.end_time + HANDOVER_DELAY);
@@ -43,7 +43,7 @@ impl WritePacer {
         }
     }
 
-    pub(super) fn is_paused(&self, table_id: u64, now: Instant) -> bool {
+    pub fn is_paused(&self, table_id: u64, now: Instant) -> bool {
         self.0.is_some_and(|pause| {
             now < pause.end_time + HANDOVER_DELAY * u32::from(table_id != pause.table_id)
         })

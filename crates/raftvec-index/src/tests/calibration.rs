@@ -1,11 +1,14 @@
 //! When and on which threads a calibration runs, and what the index reports until it ends.
 
+use std::time::{Duration, Instant};
+
 use rand::prelude::*;
 
 use super::data::Generator;
 use super::fixture::Fixture;
 use crate::Metric;
 use crate::maintenance::link_batch;
+use crate::maintenance::write_pacer::LinkSample;
 
 #[test]
 fn rows_are_unindexed_until_the_calibration_which_is_unsaved_work() {
@@ -82,4 +85,33 @@ fn bulk_load_is_unindexed_until_the_calibration_that_it_makes_due() {
     let state = fixture.get_current_table().state.pin_search_state();
     let calibration = state.calibrations.get_probe_calibration().unwrap();
     assert_eq!(calibration.version.node_count, 6200);
+}
+
+/// Makes the write pacer pause every paced calibration for the rest of a test.
+fn start_long_pause(fixture: &Fixture) {
+    let (table, time) = (
+        fixture.get_current_table(),
+        Instant::now() + Duration::from_hours(1),
+    );
+    let [start, end] = [0, 1].map(|link_count| LinkSample { time, link_count });
+    table
+        .context
+        .write_pacer
+        .lock()
+        .record_step(table.id, start, end);
+}
+
+#[test]
+fn calibration_that_is_overdue_at_a_restart_is_paced_until_rows_are_appended() {
+    let mut generator = Generator::new(16, 1);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_clustered(4000));
+    fixture.get_current_table().state.lock().change_count += 2500;
+    fixture.remove_rows(0..600);
+    let mut fixture = fixture.reload();
+    start_long_pause(&fixture);
+    fixture.finish_maintenance();
+    assert!(fixture.index.get_unindexed_count() > 0);
+    fixture.append_vectors(generator.sample_clustered(200));
+    fixture.finish_maintenance();
+    assert_eq!(fixture.index.get_unindexed_count(), 0);
 }
