@@ -16,7 +16,7 @@ const SELECTION_COST: f64 = 0.01;
 const SCATTERED_RECORD_COST: f64 = 2.0;
 /// The cost of a scan of sketches relative to one of records. It includes the records that the
 /// sketches do not exclude, for rows that are clustered as embeddings are.
-const SKETCH_COST_RATIO: f64 = 0.25;
+const SKETCH_COST_RATIO: f64 = 0.35;
 /// A scan of sketches also reads some hundred records, however short it is.
 const SKETCH_SCAN_FIXED_COST: f64 = 4000.0;
 

@@ -220,17 +220,18 @@ impl<R: RowSource> TableSearch<'_, R> {
         rank.saturating_mul(self.effective_k).div_ceil(self.k)
     }
 
-    /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper.
-    fn find_effort(&self, rank: usize) -> Option<SearchEffort> {
+    /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper
+    /// than what remains of it for a beam that already has `width` nodes.
+    fn find_effort(&self, rank: usize, width: usize) -> Option<SearchEffort> {
         let effort = self.get_calibrated_effort(rank, Difficulty::default())?;
         self.cost_model
-            .is_graph_cheaper(effort.mean_width, self.get_scan_cost(), rank)
+            .is_graph_cheaper(effort.mean_width - width as f32, self.get_scan_cost(), rank)
             .then_some(effort)
     }
 
     /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper.
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
-        self.find_effort(rank)?;
+        self.find_effort(rank, search.get_width())?;
         let effort = self.get_calibrated_effort(rank, search.assess_query())?;
         let cost_model = self.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
@@ -260,10 +261,10 @@ impl<R: RowSource> TableSearch<'_, R> {
             .filter
             .candidate_scan
             .map_or(0, |scan| scan.rows_per_candidate);
-        if rows_per_match > 1 && self.find_effort(self.k * rows_per_match).is_none() {
+        if rows_per_match > 1 && self.find_effort(self.k * rows_per_match, 0).is_none() {
             // The matches may be near the query, so a first beam is tried if it costs little.
             let trial_cost =
-                self.find_effort(self.k)?.mean_width * self.cost_model.expansion_cost as f32;
+                self.find_effort(self.k, 0)?.mean_width * self.cost_model.expansion_cost as f32;
             if MIN_SCAN_TO_TRIAL_RATIO * trial_cost > self.get_scan_cost() as f32 {
                 return None;
             }
@@ -298,7 +299,7 @@ impl<R: RowSource> TableSearch<'_, R> {
                 MatchRank::Measured(actual_rank) => actual_rank,
                 MatchRank::TooFewMatches { match_count } => {
                     let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
-                    self.find_effort(expected_rank)?;
+                    self.find_effort(expected_rank, width)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
                 }
             };
