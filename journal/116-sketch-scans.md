@@ -38,6 +38,7 @@ I chose three deviations. A scan is the fallback for hard queries, and no calibr
   is nearly final after the first, which also replaces the shortlist of journal 065.
 - **Correlated errors.** The rows of a tight cluster have the same signs, so one query in several hundred
   would see all their bounds too high. The cutoff is therefore at least the median estimate for the results.
+  Without that, the test of such a cluster fails.
 
 ## Result
 
@@ -66,8 +67,8 @@ Forced scans of 1 M rows with 62 for each topic, with payloads, in one build. Me
 | 10% | 40 | 1,411, 1,778, 1,982 | 946, 829, 806 |
 | All (one run) | 9 | 8,925 | 1,743 |
 
-`restart` and `empty-disk` with `--isotropic --rows 500000` were valid in one run each, with a query p99
-of 11 to 17 ms. That build had other changes too. The cost is 16 bytes per row, 3% of a 128-d vector.
+`restart` and `empty-disk` with `--isotropic --rows 500000` were valid in two runs each, with a query p99
+of 11 to 33 ms. That build had other changes too. The cost is 16 bytes per row, 3% of a 128-d vector.
 
 ## Wrong guesses
 
