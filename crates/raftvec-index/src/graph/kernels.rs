@@ -2,7 +2,7 @@
 //!
 //! Their scalar forms have an unpredictable branch or a dependent store for each element. AVX-512
 //! replaces those with masks. AVX2 has neither a compression nor a 64-bit minimum, so it runs the
-//! scalar forms. All forms return identical results.
+//! scalar forms. Their results differ only in the order of unsorted entries.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
@@ -14,6 +14,9 @@ use std::sync::atomic::AtomicU32;
 
 use super::entry::Entry;
 use crate::kernels::Kernel;
+
+/// A bitonic sorting network for one vector. A stage pairs the lanes whose indexes differ in its bits.
+const SORTING_STAGES: [usize; 6] = [1, 3, 1, 7, 2, 1];
 
 /// Defines methods that call the function of the same name for the kernel's instruction set.
 macro_rules! define_dispatchers {
@@ -31,7 +34,7 @@ macro_rules! define_dispatchers {
     )*};
 }
 
-/// Receives entries in their order: `near` those that are at most `limit`, and `far` the others.
+/// Receives entries in any order: `near` those that are at most `limit`, and `far` the others.
 pub(super) struct Partition<'a> {
     pub limit: Entry,
     pub near: &'a mut Vec<Entry>,

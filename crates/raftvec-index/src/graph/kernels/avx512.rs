@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 use std::sync::atomic::AtomicU32;
 
-use super::{Partition, get_index_mask, portable};
+use super::{Partition, SORTING_STAGES, get_index_mask, portable};
 use crate::graph::MAX_DEGREE;
 use crate::graph::entry::{Entry, Status};
 use crate::graph::visited_set::{TAG_FACTOR, TAG_SHIFT};
@@ -126,14 +126,12 @@ pub(super) fn merge_entries(beam: &mut Vec<Entry>, added: &[Entry], identity_mas
     lower_count
 }
 
-/// A bitonic sorting network.
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn sort_lanes(mut vector: __m512i) -> __m512i {
     let lanes = _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7);
-    // Each stage pairs the lanes whose indexes differ in `bits`.
-    for bits in [1, 3, 1, 7, 2, 1] {
-        let partner_lanes = _mm512_xor_si512(lanes, _mm512_set1_epi64(bits));
+    for bits in SORTING_STAGES {
+        let partner_lanes = _mm512_xor_si512(lanes, _mm512_set1_epi64(bits as i64));
         let partners = _mm512_permutexvar_epi64(partner_lanes, vector);
         let is_upper = _mm512_cmpgt_epi64_mask(lanes, partner_lanes);
         let minima = _mm512_min_epi64(vector, partners);

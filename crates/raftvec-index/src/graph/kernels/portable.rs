@@ -1,8 +1,9 @@
 //! The scalar forms of the graph kernels.
 
+use std::hint::select_unpredictable;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use super::{Partition, get_index_mask};
+use super::{Partition, SORTING_STAGES, get_index_mask};
 use crate::graph::MAX_DEGREE;
 use crate::graph::entry::{Entry, Status};
 use crate::graph::visited_set::{TAG_FACTOR, TAG_SHIFT};
@@ -23,28 +24,54 @@ pub(super) fn extract_near_entries(partition: Partition) {
 
 #[inline(always)]
 fn extract_from_suffix(Partition { limit, near, far }: Partition, start: usize) {
-    let (near_start, mut near_count) = (near.len(), 0);
-    near.extend_from_slice(&far[start..]);
-    let (near_suffix, far_suffix) = (&mut near[near_start..], &mut far[start..]);
-    for index in 0..far_suffix.len() {
-        let entry = far_suffix[index];
-        (far_suffix[index - near_count], near_suffix[near_count]) = (entry, entry);
-        near_count += usize::from(entry <= limit);
+    let mut end = far.len();
+    // From the end, so that a removal moves no entry that is still to be removed.
+    while end > start {
+        let window_start = start.max(end.saturating_sub(u64::BITS as usize));
+        let mut mask = find_matches(&far[window_start..end], |entry| entry <= limit);
+        while let Some(offset) = mask.checked_ilog2() {
+            near.push(far.swap_remove(window_start + offset as usize));
+            mask ^= 1 << offset;
+        }
+        end = window_start;
     }
-    near.truncate(near_start + near_count);
-    far.truncate(far.len() - near_count);
+}
+
+/// Returns a bit for each of at most 64 `entries` that satisfies `is_match`.
+#[inline(always)]
+fn find_matches(entries: &[Entry], is_match: impl Fn(Entry) -> bool) -> u64 {
+    entries.iter().enumerate().fold(0, |mask, (index, &entry)| {
+        mask | u64::from(is_match(entry)) << index
+    })
 }
 
 #[inline(always)]
 pub(super) fn merge_entries(beam: &mut Vec<Entry>, added: &[Entry], identity_mask: i64) -> usize {
     let mut lower_count = beam.len();
     for chunk in added.chunks(KEYS_PER_VECTOR) {
-        let sorted = &mut [Entry::MAX; KEYS_PER_VECTOR][..chunk.len()];
-        sorted.copy_from_slice(chunk);
-        sorted.sort_unstable();
+        let mut lanes = [Entry::MAX; KEYS_PER_VECTOR];
+        for (index, lane) in lanes.iter_mut().enumerate() {
+            let entry = chunk[index.min(chunk.len() - 1)];
+            *lane = select_unpredictable(index < chunk.len(), entry, Entry::MAX);
+        }
+        let sorted = &sort_lanes(lanes)[..chunk.len()];
         lower_count = lower_count.min(insert_sorted(beam, sorted, identity_mask));
     }
     lower_count
+}
+
+#[inline(always)]
+fn sort_lanes(mut lanes: [Entry; KEYS_PER_VECTOR]) -> [Entry; KEYS_PER_VECTOR] {
+    for bits in SORTING_STAGES {
+        for low in 0..KEYS_PER_VECTOR {
+            let high = low ^ bits;
+            if low < high {
+                let (a, b) = (lanes[low].0, lanes[high].0);
+                (lanes[low].0, lanes[high].0) = (a.min(b), a.max(b));
+            }
+        }
+    }
+    lanes
 }
 
 /// Like `merge_entries`, for 1 to `KEYS_PER_VECTOR` sorted entries. The binary searches precede all
@@ -80,27 +107,24 @@ pub(super) fn insert_sorted(beam: &mut Vec<Entry>, added: &[Entry], identity_mas
 
 #[inline(always)]
 pub(super) fn find_unexpanded(entries: &[Entry]) -> u64 {
-    entries.iter().enumerate().fold(0, |mask, (index, entry)| {
-        mask | u64::from(entry.has_status(Status::Unexpanded)) << index
-    })
+    find_matches(entries, |entry| entry.has_status(Status::Unexpanded))
 }
 
-/// All loads precede the stores, because a load waits for earlier stores to unknown addresses.
+/// All loads of cells precede the stores, so that none waits for a store to an unknown address.
 #[inline(always)]
 pub(super) fn mark_targets(cells: &mut [u16], words: &[AtomicU32], new_slots: &mut [u32]) -> usize {
     let (index_mask, mut count) = (get_index_mask(cells), 0);
-    let mut updates = [(0, 0, 0, false); MAX_DEGREE];
+    let (new_slots, mut updates) = (&mut new_slots[..MAX_DEGREE], [[0; 2]; MAX_DEGREE]);
     for (update, word) in updates.iter_mut().zip(&words[..MAX_DEGREE]) {
         let key = word.load(Ordering::Acquire) >> 1;
         let tag = key >> TAG_SHIFT;
         let hash = key.wrapping_add(tag.wrapping_mul(TAG_FACTOR) >> (u32::BITS - TAG_SHIFT));
-        let is_new = (cells[hash as usize & index_mask] != tag as u16) & (key != 0);
-        *update = (key, hash, tag as u16, is_new);
+        *update = [hash, tag];
+        new_slots[count % MAX_DEGREE] = key.wrapping_sub(1);
+        count += usize::from((cells[hash as usize & index_mask] != tag as u16) & (key != 0));
     }
-    for (key, hash, tag, is_new) in updates {
-        cells[hash as usize & index_mask] = tag;
-        new_slots[count] = key.wrapping_sub(1);
-        count += usize::from(is_new);
+    for &[hash, tag] in &updates {
+        cells[hash as usize & index_mask] = tag as u16;
     }
     count
 }

@@ -29,7 +29,7 @@ fn sample_entries(rng: &mut SmallRng, max_count: usize) -> Vec<Entry> {
 }
 
 #[test]
-fn partitions_keep_the_order_and_the_earlier_entries() {
+fn partitions_divide_new_and_earlier_entries_at_the_limit() {
     check_kernels(|kernel, rng| {
         let values = [
             f32::NAN,
@@ -54,7 +54,11 @@ fn partitions_keep_the_order_and_the_earlier_entries() {
         }
         kernel.extract_near_entries(Partition { limit, near, far });
         kernel.partition_slots(slots, &distances, Partition { limit, near, far });
-        assert_eq!([near, far], expected.each_mut(), "{kernel:?}");
+        for (actual, mut expected) in [near, far].into_iter().zip(expected) {
+            actual.sort_unstable();
+            expected.sort_unstable();
+            assert_eq!(*actual, expected, "{kernel:?}");
+        }
     });
 }
 
