@@ -7,6 +7,10 @@ pub(super) const MIN_RECALL_BOUND: f32 = 0.95;
 /// The mean itself must reach this, which leaves a reserve for queries unlike all the sets.
 const MIN_MEAN_RECALL: f32 = 0.96;
 const STANDARD_ERROR_COUNT: f32 = 2.0;
+/// Rows that a signal selects only approximate a hard topic, so their recall must be higher by this.
+pub(super) const HARD_TOPIC_RESERVE: f32 = 0.02;
+/// A subset of the rows is hard if it misses this many times as much as all of them.
+const HARD_LOSS_RATIO: f32 = 2.0;
 /// Data of low intrinsic dimension has the greatest margins. Beyond these, searches scan.
 pub(super) const MIN_MARGIN: f32 = 1e-3;
 pub(super) const MAX_MARGIN: f32 = 1e3;
@@ -57,6 +61,13 @@ impl Evaluation {
     pub fn is_sufficient_for_small_group(&self, reserve: f32) -> bool {
         let required_recall = MIN_RECALL_BOUND + STANDARD_ERROR_COUNT * self.standard_error;
         self.mean_recall >= MIN_MEAN_RECALL.max(required_recall) + reserve
+    }
+
+    /// Like `is_sufficient_for_small_group`, for a subset of `all_rows`. If it loses much more than
+    /// those, it overlaps a hard topic, which then loses more still. That calls for a reserve.
+    pub fn is_sufficient_for_subset(&self, all_rows: &Self) -> bool {
+        let is_hard = 1.0 - self.mean_recall > HARD_LOSS_RATIO * (1.0 - all_rows.mean_recall);
+        self.is_sufficient_for_small_group(if is_hard { HARD_TOPIC_RESERVE } else { 0.0 })
     }
 
     /// Returns whether the recall is under the requirement plus `reserve` by more than one standard

@@ -1,11 +1,15 @@
 //! Raises fitted margins until a further set of queries has sufficient recall.
 
-use super::evaluation::{Evaluation, MIN_RECALL_BOUND, find_least_sufficient};
+use super::evaluation::{Evaluation, MAX_MARGIN, MIN_RECALL_BOUND, find_least_sufficient};
 use super::fit::is_region_sufficient;
 use super::{FittedProfile, MarginProfile, RecallCurve};
 
 /// A few rows that no search finds could otherwise make every query scan.
 const MAX_FOLLOW_UP_FACTOR: f32 = 2.0;
+/// Rows that need more are mostly outside the regions.
+const MAX_REGION_FACTOR: f32 = 3.0;
+/// Compensates for the standard error of a set that a new topic fills.
+const UNUSUAL_ROW_RESERVE: f32 = 0.005;
 
 pub(crate) struct FittedFactor {
     pub margin_factor: f32,
@@ -51,21 +55,40 @@ pub(crate) fn fit_recent_rows(
     })
 }
 
-/// Returns the least factor from 1 on by which the region margins suffice for `rows`.
-pub(crate) fn fit_region_factor(
+/// Returns the factors for the region margins and for all margins with which they suffice for the
+/// unusual `rows`. It prefers the former, for which few queries pay.
+pub(crate) fn fit_unusual_rows(
     rows: &[RecallCurve],
     margins: MarginProfile,
     max_width: usize,
-) -> FittedFactor {
+) -> (f32, FittedFactor) {
     let max_width = max_width as f32;
     let is_sufficient =
         |factor| is_region_sufficient(rows, margins.scale_region_margins(factor), max_width);
-    let margin_factor = find_least_sufficient(1.0, is_sufficient).unwrap_or(1.0);
-    let margins = margins.scale_region_margins(margin_factor);
-    FittedFactor {
-        margin_factor,
-        recall: Evaluation::new(rows, margins, max_width).mean_recall,
+    // Many small sets are measured and the greatest factor is kept, so noise must not raise it.
+    let is_insufficient =
+        Evaluation::new(rows, margins, max_width).is_clearly_insufficient(UNUSUAL_ROW_RESERVE);
+    let (mut region_factor, mut margin_factor) = (1.0, 1.0);
+    if is_insufficient {
+        let factor = find_least_sufficient(1.0, is_sufficient).unwrap_or(MAX_MARGIN);
+        region_factor = factor.min(MAX_REGION_FACTOR);
     }
+    let margins = margins.scale_region_margins(region_factor);
+    if region_factor == MAX_REGION_FACTOR {
+        let is_sufficient = |factor| {
+            Evaluation::new(rows, margins.scale_margins(factor), max_width)
+                .is_sufficient_for_small_group(0.0)
+        };
+        margin_factor = find_least_sufficient(1.0, is_sufficient).unwrap_or(MAX_MARGIN);
+    }
+    let recall = Evaluation::new(rows, margins.scale_margins(margin_factor), max_width).mean_recall;
+    (
+        region_factor,
+        FittedFactor {
+            margin_factor,
+            recall,
+        },
+    )
 }
 
 /// Raises `margins` for `follow_ups`, which are rows near the probes that missed results. It scales

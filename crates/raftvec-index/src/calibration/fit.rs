@@ -2,7 +2,9 @@
 
 use ordered_float::OrderedFloat;
 
-use super::evaluation::{Evaluation, MAX_MARGIN, MIN_MARGIN, find_least_sufficient};
+use super::evaluation::{
+    Evaluation, HARD_TOPIC_RESERVE, MAX_MARGIN, MIN_MARGIN, find_least_sufficient,
+};
 use super::{FittedProfile, MarginProfile, REGION_SIGNAL_COUNT, Ramp, RecallCurve};
 
 /// The factor between the near margins that are tried.
@@ -10,10 +12,7 @@ const NEAR_MARGIN_STEP: f32 = 1.08;
 /// The candidates for the ends of the far ramp, as quantiles of the stored rows' ratios. The
 /// first wins a tie.
 const RATIO_QUANTILES: [(f32, f32); 4] = [(0.95, 1.0), (0.8, 0.95), (0.6, 0.9), (0.4, 0.8)];
-/// The rows with the greatest values of a region signal only approximate a hard topic, so their
-/// recall must exceed the requirement by this. Few queries pay for it.
-const REGION_RECALL_RESERVE: f32 = 0.02;
-/// The most extreme one in this many of those rows must also have sufficient recall by themselves.
+/// The most extreme one in this many of a region's rows must also have sufficient recall by themselves.
 const ROWS_PER_EXTREME_ROW: usize = 4;
 /// The share of queries for which each synthetic set stands in the cost.
 const SYNTHETIC_COST_WEIGHT: f32 = 0.002;
@@ -23,19 +22,34 @@ const RECALL_LOSS_WEIGHT: f32 = 5.0;
 /// The multiples of the least sufficient far margin that are tried.
 const FAR_MARGIN_FACTORS: [f32; 3] = [1.0, 1.2, 1.5];
 
-/// The curves of the random probes for one k.
+/// What the rows with extreme signals require.
+#[derive(Default)]
+pub(crate) struct ExtremeRows {
+    /// One per region signal.
+    pub regions: [Ramp; REGION_SIGNAL_COUNT],
+    /// One per other signal.
+    pub sets: Vec<Vec<RecallCurve>>,
+}
+
+/// The curves of the probes for one k.
 struct ProbeCurves<'a> {
     rows: &'a [RecallCurve],
     synthetic_sets: &'a [Vec<RecallCurve>],
-    regions: [Ramp; REGION_SIGNAL_COUNT],
+    extreme_rows: &'a ExtremeRows,
     max_width: f32,
 }
 
 impl ProbeCurves<'_> {
     fn is_sufficient(&self, margins: MarginProfile) -> bool {
-        let sets = self.synthetic_sets.iter().map(Vec::as_slice);
-        sets.chain([self.rows])
-            .all(|set| Evaluation::new(set, margins, self.max_width).is_sufficient())
+        let evaluate = |set| Evaluation::new(set, margins, self.max_width);
+        let mut extreme_sets = self.extreme_rows.sets.iter().filter(|set| !set.is_empty());
+        let rows = evaluate(self.rows);
+        rows.is_sufficient()
+            && extreme_sets.all(|set| evaluate(set).is_sufficient_for_subset(&rows))
+            && self
+                .synthetic_sets
+                .iter()
+                .all(|set| evaluate(set).is_sufficient())
     }
 
     fn compute_cost(&self, margins: MarginProfile) -> f32 {
@@ -79,7 +93,7 @@ impl ProbeCurves<'_> {
             let create_constant = |margin| MarginProfile {
                 near_margin: margin,
                 far: Ramp { start, end, margin },
-                regions: self.regions,
+                regions: self.extreme_rows.regions,
             };
             let is_sufficient = |margin| self.is_sufficient(create_constant(margin));
             let mut profile = create_constant(find_least_sufficient(min_margin, is_sufficient)?);
@@ -103,14 +117,14 @@ impl ProbeCurves<'_> {
 pub(crate) fn fit_profile(
     rows: &[RecallCurve],
     synthetic_sets: &[Vec<RecallCurve>],
-    regions: [Ramp; REGION_SIGNAL_COUNT],
+    extreme_rows: &ExtremeRows,
     max_width: usize,
 ) -> Option<FittedProfile> {
     let max_width = max_width as f32;
     let curves = ProbeCurves {
         rows,
         synthetic_sets,
-        regions,
+        extreme_rows,
         max_width,
     };
     let profiles = curves.list_profiles()?.into_iter();
@@ -130,7 +144,7 @@ pub(crate) fn fit_region_margin(
         let (margins, max_width) = (MarginProfile::from_constant(margin), max_width as f32);
         is_region_sufficient(rows, margins, max_width)
             && !Evaluation::new(extreme_rows, margins, max_width)
-                .is_clearly_insufficient(REGION_RECALL_RESERVE)
+                .is_clearly_insufficient(HARD_TOPIC_RESERVE)
     };
     find_least_sufficient(MIN_MARGIN, is_sufficient).unwrap_or(MAX_MARGIN)
 }
@@ -142,7 +156,7 @@ pub(super) fn is_region_sufficient(
 ) -> bool {
     rows.is_empty()
         || Evaluation::new(rows, margins, max_width)
-            .is_sufficient_for_small_group(REGION_RECALL_RESERVE)
+            .is_sufficient_for_small_group(HARD_TOPIC_RESERVE)
 }
 
 pub(crate) fn get_quantile(sorted_values: &[f32], share: f32) -> Option<f32> {
@@ -163,7 +177,7 @@ mod tests {
     }
 
     fn fit_margins(rows: &[RecallCurve], sets: &[Vec<RecallCurve>]) -> MarginProfile {
-        let profile = fit_profile(rows, sets, Default::default(), 1000);
+        let profile = fit_profile(rows, sets, &ExtremeRows::default(), 1000);
         profile.unwrap().margins
     }
 
@@ -203,7 +217,7 @@ mod tests {
     fn hard_set_that_looks_like_the_rows_raises_their_margin_or_makes_them_scan() {
         let (rows, sets) = (create_curves(1.0, 0.2), [create_curves(1.0, 0.9)]);
         assert!(fit_margins(&rows, &sets).near_margin > 0.899);
-        assert!(fit_profile(&rows, &sets, Default::default(), 80).is_none());
+        assert!(fit_profile(&rows, &sets, &ExtremeRows::default(), 80).is_none());
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub(crate) struct MergedCurves {
     pub excluding_sets: Vec<Vec<RecallCurve>>,
     /// Random probes whose summed rows are results, each with the most similar excluding set.
     pub including_sets: Vec<[Vec<RecallCurve>; 2]>,
-    /// Region rows and follow-ups.
+    /// Extreme rows and follow-ups. These sets are many and small, so their lowest mean is pessimistic.
     pub hard_sets: Vec<Vec<RecallCurve>>,
 }
 
@@ -29,7 +29,7 @@ impl MergedCurves {
     pub fn fit_factor(mut self, margins: MarginProfile, max_width: usize) -> f32 {
         for [including, excluding] in self.including_sets {
             let copies = std::iter::repeat_n(excluding, EXCLUDING_PROBES_PER_INCLUDING_PROBE);
-            self.hard_sets
+            self.excluding_sets
                 .push(copies.chain([including]).flatten().collect());
         }
         self.hard_sets.retain(|set| !set.is_empty());
@@ -50,7 +50,7 @@ impl MergedCurves {
                 && self
                     .hard_sets
                     .iter()
-                    .all(|set| evaluate(set).is_sufficient_for_small_group(0.0))
+                    .all(|set| !evaluate(set).is_clearly_insufficient(0.0))
         };
         find_least_sufficient(MIN_MERGED_FACTOR, is_sufficient)
             .map_or(1.0, |factor| factor.min(1.0))

@@ -17,10 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT};
 use evaluation::Evaluation;
-pub(crate) use factor_fit::{
-    fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_region_factor,
-};
-pub(crate) use fit::{fit_profile, fit_region_margin, get_quantile};
+pub(crate) use factor_fit::{fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_unusual_rows};
+pub(crate) use fit::{ExtremeRows, fit_profile, fit_region_margin, get_quantile};
 use margin_profile::interpolate_geometrically;
 pub(crate) use margin_profile::{MarginProfile, Ramp};
 pub(crate) use merged_fit::MergedCurves;
@@ -34,6 +32,9 @@ pub(crate) const CALIBRATED_KS: [usize; 4] = [1, 10, 100, 1000];
 pub(crate) const SAMPLED_K_INDEX: usize = 1;
 /// The least number of a shard's nearest rows whose recall is calibrated for a merged result.
 pub(crate) const MERGED_K: usize = 2;
+/// The number of signals by which rows are screened: the region signals, then the distance ratio,
+/// the lack of edges and their length. A query that misses a topic cannot observe that topic's edges.
+pub(crate) const ROW_SIGNAL_COUNT: usize = REGION_SIGNAL_COUNT + 3;
 const MIN_SAMPLE_SIZE: usize = 200;
 const MAX_SAMPLE_SIZE: usize = 1000;
 /// Keeps the sampled queries at about one byte per row at 128 dimensions.
@@ -140,6 +141,8 @@ pub(crate) struct ProbeCalibration {
     pub profiles: [Option<FittedProfile>; CALIBRATED_KS.len()],
     /// Multiplies the margins for k = 10 if only the nearest `MERGED_K` rows matter. At most 1.
     pub merged_factor: f32,
+    /// For each signal, the value above which a row is extreme.
+    pub signal_thresholds: [f32; ROW_SIGNAL_COUNT],
     /// See [`SearchEffort::max_width`].
     pub max_width: usize,
     pub version: GraphVersion,
@@ -164,6 +167,8 @@ impl ProbeCalibration {
 pub(crate) struct QueryCalibration {
     /// Multiplies the margins of the probes. At least 1.
     pub margin_factor: f32,
+    /// Likewise for their region margins only.
+    pub region_factor: f32,
     pub recall: f32,
     pub version: GraphVersion,
 }
@@ -175,7 +180,7 @@ pub(crate) enum QuerySource {
     SampledQueries,
     /// The newest rows, which may be harder to search among than those that were calibrated.
     RecentRows,
-    /// Those of the newest rows that have extreme region signals, if unusually many do.
+    /// Those of the newest rows that have extreme signals, if unusually many do.
     UnusualRows,
 }
 
@@ -187,7 +192,7 @@ pub(crate) struct Calibrations {
     queries: Option<QueryCalibration>,
     /// Its factor is the greatest since `probes`.
     recent_rows: Option<QueryCalibration>,
-    /// Likewise, but its factor applies only to the region margins.
+    /// Likewise.
     unusual_rows: Option<QueryCalibration>,
 }
 
@@ -203,7 +208,7 @@ impl Calibrations {
         let index = CALIBRATED_KS.iter().rposition(|&lower_k| lower_k <= k)?;
         let k_ratio = k as f32 / CALIBRATED_KS[index] as f32;
         let lower = probes.profiles[index]?;
-        let region_factor = self.unusual_rows.map_or(1.0, |rows| rows.margin_factor);
+        let region_factor = self.unusual_rows.map_or(1.0, |rows| rows.region_factor);
         let get_margin = |profile: &FittedProfile| {
             let margins = profile.margins.scale_region_margins(region_factor);
             margins.get_margin_with_reserve(difficulty)
@@ -233,6 +238,7 @@ impl Calibrations {
         let age = probes.version.get_age(change_count);
         let results = self.queries.iter().chain(&self.recent_rows);
         let query_factor = results
+            .chain(&self.unusual_rows)
             .map(|result| result.margin_factor)
             .fold(1.0, f32::max);
         let overdue_age = self.get_checked_version()?.get_age(change_count) - MAX_RECENT_AGE;
@@ -304,7 +310,7 @@ impl Calibrations {
         Some(self.recent_rows.map_or(version, |result| result.version))
     }
 
-    /// Returns the latest version whose rows have been screened for extreme region signals.
+    /// Returns the latest version whose rows have been screened for extreme signals.
     pub fn get_screened_version(&self) -> Option<GraphVersion> {
         let version = self.probes.as_ref()?.version;
         Some(self.unusual_rows.map_or(version, |result| result.version))
@@ -364,8 +370,10 @@ impl Calibrations {
                 return;
             }
         };
-        let old_factor = result.map_or(1.0, |old| old.margin_factor);
-        calibration.margin_factor = calibration.margin_factor.max(old_factor);
+        if let Some(old) = result {
+            calibration.margin_factor = calibration.margin_factor.max(old.margin_factor);
+            calibration.region_factor = calibration.region_factor.max(old.region_factor);
+        }
         *result = Some(calibration);
     }
 }

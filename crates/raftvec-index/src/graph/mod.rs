@@ -11,6 +11,7 @@ mod entry_points;
 mod frontier;
 mod kernels;
 mod link;
+mod link_statistics;
 mod prune;
 mod repair;
 mod slot_set;

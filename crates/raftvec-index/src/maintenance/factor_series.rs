@@ -8,15 +8,15 @@ use super::probe_kind::sample_slots;
 use super::screening::Screening;
 use crate::RowSource;
 use crate::calibration::{
-    Calibrations, GraphVersion, MarginProfile, QueryCalibration, QuerySource, SAMPLED_K_INDEX,
-    fit_margin_factor, fit_recent_rows, fit_region_factor,
+    Calibrations, GraphVersion, MarginProfile, QueryCalibration, QuerySource, ROW_SIGNAL_COUNT,
+    SAMPLED_K_INDEX, fit_margin_factor, fit_recent_rows, fit_unusual_rows,
 };
 use crate::table::Table;
 
 /// The number of the newest rows that are measured or screened.
 const RECENT_ROW_COUNT: usize = 200;
-/// If this many of them are beyond the end of a region's ramp, they include a new topic. It is four
-/// times the expected number.
+/// If this many of them are extreme in one signal, they include a new topic. It is four times the
+/// expected number.
 const MIN_UNUSUAL_ROW_COUNT: usize = 24;
 
 pub(super) struct FactorSeries {
@@ -28,6 +28,7 @@ pub(super) struct FactorSeries {
     /// For `SAMPLED_K_INDEX`.
     margins: MarginProfile,
     max_width: usize,
+    signal_thresholds: [f32; ROW_SIGNAL_COUNT],
     screening: Option<Screening>,
     is_set_started: bool,
 }
@@ -50,6 +51,7 @@ impl FactorSeries {
             recent_share: previous_version.get_age(version.change_count),
             margins: probes.profiles[SAMPLED_K_INDEX]?.margins,
             max_width: probes.max_width,
+            signal_thresholds: probes.signal_thresholds,
             screening: None,
             is_set_started: false,
         })
@@ -84,7 +86,7 @@ impl FactorSeries {
                 let create_screening = || Screening::new(sample_recent_slots());
                 let screening = self.screening.get_or_insert_with(create_screening);
                 let is_finished = screening.assess_next_slots(table, rows);
-                is_finished.then(|| list_unusual_slots(screening, &self.margins))?
+                is_finished.then(|| list_unusual_slots(screening, &self.signal_thresholds))?
             }
             QuerySource::Probes | QuerySource::SampledQueries => {
                 let vectors = table.workload.copy_sample().into_iter();
@@ -100,26 +102,27 @@ impl FactorSeries {
 
     fn fit_factor(&self, results: &[ProbeResult]) -> QueryCalibration {
         let curves = &mut list_curves(results, SAMPLED_K_INDEX);
-        let fitted = match self.source {
-            QuerySource::RecentRows => fit_recent_rows(curves, self.margins, self.max_width),
-            QuerySource::UnusualRows => fit_region_factor(curves, self.margins, self.max_width),
-            _ => fit_margin_factor(curves, self.margins, self.max_width),
+        let (margins, max_width) = (self.margins, self.max_width);
+        let (region_factor, fitted) = match self.source {
+            QuerySource::RecentRows => (1.0, fit_recent_rows(curves, margins, max_width)),
+            QuerySource::UnusualRows => fit_unusual_rows(curves, margins, max_width),
+            _ => (1.0, fit_margin_factor(curves, margins, max_width)),
         };
         QueryCalibration {
             margin_factor: fitted.margin_factor,
+            region_factor,
             recall: fitted.recall,
             version: self.version,
         }
     }
 }
 
-fn list_unusual_slots(screening: &Screening, margins: &MarginProfile) -> Vec<u32> {
-    let groups = margins
-        .regions
+fn list_unusual_slots(screening: &Screening, thresholds: &[f32]) -> Vec<u32> {
+    let groups = thresholds
         .iter()
         .enumerate()
-        .map(|(signal_index, ramp)| {
-            Vec::from_iter(screening.iter_slots_above(signal_index, ramp.end))
+        .map(|(signal_index, &threshold)| {
+            Vec::from_iter(screening.iter_slots_above(signal_index, threshold))
         });
     let large_groups = groups.filter(|slots| slots.len() >= MIN_UNUSUAL_ROW_COUNT);
     let mut slots = Vec::from_iter(large_groups.flatten());

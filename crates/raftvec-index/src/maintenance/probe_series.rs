@@ -2,6 +2,7 @@
 //!
 //! 1. Random probes of each [`PROBE_KINDS`] decide the margins of most queries.
 //! 2. The rows with the greatest values of each region signal decide the margins of queries like them.
+//!    Those of the other signals constrain the margins of all queries.
 //! 3. *Follow-ups* are rows near the probes that missed results. If misses are spread evenly, their
 //!    recall is that of any rows. If a topic has most of the misses, it also gets most follow-ups,
 //!    whether or not a signal identifies it.
@@ -12,21 +13,24 @@ use rand::prelude::*;
 use super::measurement::{SeriesStep, get_query_counts};
 use super::probe::{ProbeQuery, ProbeResult, list_curves};
 use super::probe_kind::{ABSENT_MEAN_KIND_INDEX, PROBE_KINDS, sample_slots};
-use super::screening::Screening;
+use super::screening::{RATIO_SIGNAL_INDEX, Screening};
 use crate::RowSource;
 use crate::calibration::{
-    CALIBRATED_KS, GraphVersion, MergedCurves, ProbeCalibration, REGION_SIGNAL_COUNT, Ramp,
-    SAMPLED_K_INDEX, fit_follow_ups, fit_profile, fit_region_margin,
+    CALIBRATED_KS, ExtremeRows, GraphVersion, MergedCurves, ProbeCalibration, REGION_SIGNAL_COUNT,
+    ROW_SIGNAL_COUNT, Ramp, SAMPLED_K_INDEX, fit_follow_ups, fit_profile, fit_region_margin,
 };
 use crate::graph::get_min_beam_width;
 use crate::table::Table;
 
 /// The number of screened rows, as a multiple of the sample size.
 const SCREENING_FACTOR: usize = 8;
-/// The share of the rows that get a region's full margin. The screened ones among them are measured.
-const REGION_SHARE: f32 = 0.03;
+/// The share of the rows that count as extreme in one signal, and get a region's full margin.
+const EXTREME_SHARE: f32 = 0.03;
 /// The share of the rows that get a part of it.
 const RAMP_SHARE: f32 = 0.15;
+/// The share of the rows from which those with a high distance ratio are sampled. If it were smaller,
+/// the far ramp could start just below them.
+const DISTANT_SHARE: f32 = 0.24;
 /// Each round follows up the misses of the previous one, and concentrates further on the worst topics.
 const FOLLOW_UP_ROUND_COUNT: usize = 3;
 /// Only probes with less recall get follow-ups.
@@ -34,7 +38,7 @@ const MAX_FOLLOWED_RECALL: f32 = 0.97;
 /// Divides the sample size.
 const FOLLOW_UP_DIVISOR: usize = 2;
 /// The results for a greater k extend beyond a rare topic, and are expensive to measure.
-const MAX_FOLLOW_UP_K_COUNT: usize = 3;
+const MAX_TOPIC_K_COUNT: usize = 3;
 
 /// What the series waits for.
 #[derive(Clone, Copy)]
@@ -42,7 +46,7 @@ enum Stage {
     Start,
     RandomProbes { kind_index: usize },
     Screening,
-    RegionRows { signal_index: usize },
+    ExtremeRows { signal_index: usize },
     FollowUps { round: usize },
 }
 
@@ -67,6 +71,7 @@ impl ProbeSeries {
             calibration: ProbeCalibration {
                 profiles: Default::default(),
                 merged_factor: 1.0,
+                signal_thresholds: Default::default(),
                 max_width,
                 version,
                 is_provisional,
@@ -113,12 +118,17 @@ impl ProbeSeries {
                 Stage::RandomProbes { kind_index }
             }
             Stage::RandomProbes { .. } => Stage::Screening,
-            Stage::Screening => Stage::RegionRows { signal_index: 0 },
-            Stage::RegionRows { signal_index } if signal_index + 1 < REGION_SIGNAL_COUNT => {
-                let signal_index = signal_index + 1;
-                Stage::RegionRows { signal_index }
+            Stage::Screening => {
+                self.calibration.signal_thresholds = std::array::from_fn(|index| {
+                    self.screening.find_threshold(index, EXTREME_SHARE)
+                });
+                Stage::ExtremeRows { signal_index: 0 }
             }
-            Stage::RegionRows { .. } => {
+            Stage::ExtremeRows { signal_index } if signal_index + 1 < ROW_SIGNAL_COUNT => {
+                let signal_index = signal_index + 1;
+                Stage::ExtremeRows { signal_index }
+            }
+            Stage::ExtremeRows { .. } => {
                 (0..self.k_count).for_each(|k_index| self.fit_margins(k_index));
                 Stage::FollowUps { round: 1 }
             }
@@ -147,13 +157,15 @@ impl ProbeSeries {
                     .filter_map(|_| kind.sample_query(table, rows, &mut self.rng))
                     .collect()
             }
-            Stage::RegionRows { signal_index } => {
-                let threshold = self.screening.find_threshold(signal_index, REGION_SHARE);
-                let slots = self.screening.iter_slots_above(signal_index, threshold);
-                slots.filter_map(create_query).collect()
+            Stage::ExtremeRows { signal_index } => {
+                if signal_index >= REGION_SIGNAL_COUNT {
+                    k_count = k_count.min(MAX_TOPIC_K_COUNT);
+                }
+                let slots = self.list_extreme_slots(signal_index);
+                slots.into_iter().filter_map(create_query).collect()
             }
             Stage::FollowUps { round } => {
-                k_count = k_count.min(MAX_FOLLOW_UP_K_COUNT);
+                k_count = k_count.min(MAX_TOPIC_K_COUNT);
                 let set_index = if round == 1 { 0 } else { self.sets.len() - 1 };
                 let slots = self.sample_follow_ups(set_index, sample_size / FOLLOW_UP_DIVISOR);
                 slots.into_iter().filter_map(create_query).collect()
@@ -162,18 +174,38 @@ impl ProbeSeries {
         SeriesStep::Measure { queries, k_count }
     }
 
+    fn list_extreme_slots(&self, signal_index: usize) -> Vec<u32> {
+        let share = if signal_index == RATIO_SIGNAL_INDEX {
+            DISTANT_SHARE
+        } else {
+            EXTREME_SHARE
+        };
+        let threshold = self.screening.find_threshold(signal_index, share);
+        let slots = self.screening.iter_slots_above(signal_index, threshold);
+        slots
+            .step_by((share / EXTREME_SHARE).round() as usize)
+            .collect()
+    }
+
     /// Stops measuring the greatest k for which the stored rows alone make a scan cheaper.
     fn limit_k_count(&mut self) {
         let last_index = (0..self.k_count).rposition(|k_index| {
             let rows = list_curves(&self.sets[0], k_index);
-            fit_profile(&rows, &[], Default::default(), self.calibration.max_width).is_some()
+            fit_profile(
+                &rows,
+                &[],
+                &ExtremeRows::default(),
+                self.calibration.max_width,
+            )
+            .is_some()
         });
         self.k_count = last_index.map_or(0, |index| index + 1);
     }
 
     fn fit_margins(&mut self, k_index: usize) {
         let max_width = self.calibration.max_width;
-        let (random_sets, region_sets) = self.sets.split_at(PROBE_KINDS.len());
+        let (random_sets, extreme_sets) = self.sets.split_at(PROBE_KINDS.len());
+        let (region_sets, other_sets) = extreme_sets.split_at(REGION_SIGNAL_COUNT);
         let list_sets = |sets: &[Vec<ProbeResult>], k_index| {
             Vec::from_iter(sets.iter().map(|set| list_curves(set, k_index)))
         };
@@ -182,11 +214,15 @@ impl ProbeSeries {
         let mut region_sets = list_sets(region_sets, k_index.max(SAMPLED_K_INDEX));
         let regions = std::array::from_fn(|signal_index| Ramp {
             start: self.screening.find_threshold(signal_index, RAMP_SHARE),
-            end: self.screening.find_threshold(signal_index, REGION_SHARE),
+            end: self.calibration.signal_thresholds[signal_index],
             margin: fit_region_margin(&mut region_sets[signal_index], signal_index, max_width),
         });
+        let extreme_rows = ExtremeRows {
+            regions,
+            sets: list_sets(other_sets, k_index),
+        };
         self.calibration.profiles[k_index] =
-            fit_profile(&random_sets[0], &random_sets[1..], regions, max_width);
+            fit_profile(&random_sets[0], &random_sets[1..], &extreme_rows, max_width);
     }
 
     /// Raises the margins for the last set.
@@ -220,7 +256,7 @@ impl ProbeSeries {
     /// first, and follow the misses at that k. Misses at k = 1 are too few to follow.
     fn sample_follow_ups(&mut self, set_index: usize, count: usize) -> Vec<u32> {
         let mut slots = Vec::new();
-        for k_index in (SAMPLED_K_INDEX..MAX_FOLLOW_UP_K_COUNT).rev() {
+        for k_index in (SAMPLED_K_INDEX..MAX_TOPIC_K_COUNT).rev() {
             let candidates = self.list_follow_up_candidates(set_index, k_index);
             let missing_count = get_query_counts(count)[k_index] - slots.len();
             let sample = candidates

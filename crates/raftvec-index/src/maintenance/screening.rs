@@ -1,4 +1,4 @@
-//! Finds the rows with the most extreme region signals in a large sample.
+//! Finds the rows with the most extreme signals in a large sample.
 //!
 //! A random sample that is small enough to measure has too few rows of a rare topic. The signals take
 //! only a narrow search and no scan, so a far larger sample is affordable.
@@ -8,14 +8,17 @@ use ordered_float::OrderedFloat;
 use super::probe::ProbeQuery;
 use super::{SEARCH_COST, process_within_budget};
 use crate::RowSource;
-use crate::calibration::{REGION_SIGNAL_COUNT, get_quantile};
+use crate::calibration::{REGION_SIGNAL_COUNT, ROW_SIGNAL_COUNT, get_quantile};
 use crate::graph::BeamSearch;
 use crate::table::Table;
+
+/// The distance ratio follows the region signals.
+pub(super) const RATIO_SIGNAL_INDEX: usize = REGION_SIGNAL_COUNT;
 
 #[derive(Default)]
 pub(super) struct Screening {
     pending_slots: std::vec::IntoIter<u32>,
-    signals: Vec<(u32, [f32; REGION_SIGNAL_COUNT])>,
+    signals: Vec<(u32, [f32; ROW_SIGNAL_COUNT])>,
 }
 
 impl Screening {
@@ -33,7 +36,16 @@ impl Screening {
             if let Some(query) = ProbeQuery::from_slot(table, rows, slot) {
                 let encoded_query = table.quantizer.encode_query(&query.vector);
                 let difficulty = BeamSearch::new(&graph, &encoded_query, &[slot]).assess_query();
-                self.signals.push((slot, difficulty.get_region_signals()));
+                let [sparseness, flatness] = difficulty.get_region_signals();
+                let links = graph.compute_link_statistics(slot);
+                let signals = [
+                    sparseness,
+                    flatness,
+                    difficulty.distance_ratio,
+                    -(links.local_degree as f32),
+                    links.mean_edge_length,
+                ];
+                self.signals.push((slot, signals));
             }
             SEARCH_COST
         })
