@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use raftvec_api::{CollectionSpec, ErrorCode, GenerationSpec, Item, Query, Vector};
 use raftvec_client::Session;
 use raftvec_harness::{ClusterOptions, LocalCluster, list_allowed_cores};
@@ -89,7 +89,9 @@ async fn tenant_that_overloads_a_node_is_the_only_one_refused() -> Result<()> {
             println!("exact={exact} max_latency={max_latency:?}");
             anyhow::Ok(())
         };
-        timeout(TIMEOUT, light_caller).await??;
+        timeout(TIMEOUT, light_caller)
+            .await?
+            .with_context(|| cluster.format_log_tails())?;
     }
     Ok(())
 }
