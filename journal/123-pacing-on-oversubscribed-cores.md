@@ -50,7 +50,9 @@ The existing test with 16 receivers gives the same figures as before. Where 30% 
 
 With the same seeds, the window was at its minimum for under 1% of the time, and above 16 KiB for 61%.
 The other two suspects needed no change.
-All eight runs passed, with a compiler beside them for most of the time.
+All eight runs passed, with a compiler beside them for most of the time. So did eight with new seeds
+(701 to 704, and 711 to 714 with `--edits`) on a later build. Their slowest recoveries took 22 to 35 s,
+against the limit of 90.
 
 One full-size `rack` run of `7b84cec` with seed 21 was valid; docs/pacing.md has its table. At 250 Mbit/s it
 equals 102. At 1 Gbit/s the p99 with empty disks was 39 ms, against 30 to 32 there. The returning nodes
