@@ -120,7 +120,6 @@ impl Slots {
     pub fn copy_states(&self, slot_count: u32) -> Vec<SlotState> {
         let mut copy = Vec::with_capacity(slot_count as usize);
         for (_, states) in self.states.iter_chunks(0..slot_count) {
-            raftvec_priority::yield_if_due();
             copy.extend(states.map(|state| SlotState::load(&state[0])));
         }
         copy

@@ -20,8 +20,6 @@ pub use crate::page_faults::PageFaultPermit;
 use crate::schedule::Schedule;
 pub use crate::schedule::get_thread_cpu_time;
 
-const ITERATIONS_PER_YIELD: usize = 128;
-
 /// The share of a core that a background thread keeps while queries have a backlog. An overloaded
 /// shard needs its returning replica most, so `SCHED_IDLE`, which would stop a recovery, is not used.
 #[derive(Clone, Copy, Debug)]
@@ -85,14 +83,6 @@ fn set_scheduling_attributes(nice_increment: i32) -> io::Result<()> {
 #[inline]
 pub fn yield_if_due() {
     SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(Schedule::yield_if_due));
-}
-
-/// Calls [`yield_if_due`] in some iterations of a loop whose body takes under a microsecond.
-#[inline]
-pub fn yield_in_loop(iteration_index: usize) {
-    if iteration_index.is_multiple_of(ITERATIONS_PER_YIELD) {
-        yield_if_due();
-    }
 }
 
 #[cfg(test)]

@@ -16,7 +16,6 @@ use std::sync::{Arc, Weak};
 
 use bytemuck::cast_slice;
 use raftvec_mutation::Mutation;
-use raftvec_priority::{yield_if_due, yield_in_loop};
 
 use super::edge_delta::{BYTES_PER_WORD, EdgeDelta};
 use super::section::append_value;
@@ -27,8 +26,6 @@ use crate::table::Table;
 
 /// Approximate size of a slot's state and row in a section.
 const BYTES_PER_STATE: usize = 9;
-/// In edge lists. Taking a lock waits for earlier reads, so cache misses would not overlap otherwise.
-const PREFETCH_DISTANCE: usize = 8;
 
 /// The change records that a save has taken from a table.
 pub(super) struct TakenChanges {
@@ -98,7 +95,7 @@ impl<'a> TableEncoder<'a> {
             .context
             .file_sizes
             .list_blocks(self.table.id, self.states.len() as u32)
-            .inspect(|_| yield_if_due())
+            .inspect(|_| raftvec_priority::yield_if_due())
     }
 
     fn get_slots(&self, block: BlockId) -> Range<u32> {
@@ -191,30 +188,20 @@ impl<'a> TableEncoder<'a> {
             )
         });
         append_value(payload, &Vec::from_iter(entries));
-        self.take_edge_delta(slots).append_to(payload);
-    }
-
-    fn take_edge_delta(&mut self, slots: Range<u32>) -> EdgeDelta {
-        let adjacency = &self.table.adjacency;
-        let is_changed = |&slot: &u32| self.has_graph && adjacency.count_changed_words(slot) > 0;
-        let changed_slots = Vec::from_iter(slots.clone().filter(is_changed));
         let mut delta = EdgeDelta::default();
-        for (position, &slot) in changed_slots.iter().enumerate() {
-            if let Some(&later_slot) = changed_slots.get(position + PREFETCH_DISTANCE) {
-                adjacency.prefetch_for_write(later_slot);
-            }
-            let (words, mask) = self.take_list(slot);
-            let first_index = (slot - slots.start) as usize * MAX_DEGREE;
-            for index in iter_set_bits(mask) {
-                delta.add_word((first_index + index) as u32, words[index]);
+        for (offset, slot) in (0..).zip(slots) {
+            if self.has_graph && self.table.adjacency.count_changed_words(slot) > 0 {
+                let (words, mask) = self.take_list(slot);
+                for index in iter_set_bits(mask) {
+                    delta.add_word((offset * MAX_DEGREE + index) as u32, words[index]);
+                }
             }
         }
-        delta
+        delta.append_to(payload);
     }
 
     /// Returns the words of an edge list, and the mask of those that changed since the last call.
     fn take_list(&mut self, slot: u32) -> ([u32; MAX_DEGREE], u32) {
-        yield_in_loop(slot as usize);
         let (words, mask) = self.table.adjacency.lock_list(slot).take_changes();
         if mask != 0 {
             self.changes.lists.push((slot, mask));
@@ -223,7 +210,6 @@ impl<'a> TableEncoder<'a> {
     }
 
     fn append_record(&self, slot: u32, payload: &mut Vec<u8>) {
-        yield_in_loop(slot as usize);
         // The capture's pin keeps an append from reusing a searchable slot, and the lock any other.
         let _guard = (!self.states[slot as usize].is_searchable()).then(|| self.table.state.lock());
         payload.extend_from_slice(cast_slice(self.table.slots.get_record(slot).0));

@@ -78,7 +78,6 @@ impl<R: Record> Segment<R> {
     /// transfers would copy it to other replicas.
     fn verify_row_checksums(&self) -> ParseResult<()> {
         for (offset, &checksum) in self.checksums.iter().enumerate() {
-            raftvec_priority::yield_in_loop(offset);
             ensure!(
                 checksum == self.compute_checksum(offset, hash_row_data(self.get_data(offset))),
                 "row_number={} in memory does not match its checksum",
