@@ -31,7 +31,8 @@ calibration. It probably also explains the sporadic queries of 40 to 70 ms, whic
 ## A rate instead of a pause
 
 The read pool now counts the queries that waited more than 15 ms for a thread. Every 50 ms, a donor
-multiplies its rate by 0.7 if that count rose. Otherwise it raises the rate by 1%, then by 2%, and so on.
+multiplies its rate by 0.7 if that count rose. Otherwise, in this first version, it raises the rate by 1%,
+then by 2%, and so on.
 
 Donors alternated between the two builds, with the costly calibration above on one of them. Each cell is
 one transfer, observed for 28 s.
@@ -47,3 +48,25 @@ saturated by queries alone.
 
 I did not reuse the existing backlog signal, as the sustained throttle of journal 107 did. A batch of ten
 queries raises it on a node that is half idle, so that throttle stayed at its least rate.
+
+## With cheaper queries
+
+These runs have the searches of journals 114 to 120 and the scheduling of 121. Settings changed between
+transfers of 21 s on one running cluster, in rotation.
+
+| Growth step | Longest batch delay, ms | Queries over 40 ms | Median p99 of a second, ms | Received, MB/s |
+|---|---|---|---|---|
+| 1% | 10 | 1.5%, 2.9%, 1.3% | 33, 47, 38 | 90, 139, 131 |
+| 1% | 4 | 0.9%, 1.1%, 1.7% | 35, 38, 36 | 144, 114, 139 |
+| **0.2%** | **10** | 0.3%, 0.5%, 0.4% | 28, 24, 26 | 67, 94, 100 |
+| 0.2% | 4 | 0.6%, 0.6%, 0.2% | 22, 29, 27 | 91, 109, 92 |
+
+No query was refused. With two replicas and no transfer, the median p99 was 15 to 24 ms. I chose the
+smaller step, which costs about 28% of the speed. A query of the largest tenant waits for about five
+shards that have lost a replica, so each must stay near 0.2% of slow queries. A shorter batch delay made
+no clear difference. The smaller step also makes a wrong decrease last longer, so I then limited each
+decrease to 65%. Only a unit test isolates that.
+
+The machines do differ too. During these runs a query took 550, 477 and 168 µs on the three nodes. A
+little earlier, scans for a 0.5% filter, which depend on no calibration, took 596, 397 and 125 µs. The
+two slow nodes were the donors.

@@ -14,8 +14,11 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// After this time without a response, the next transfer starts without a limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const DECREASE_FACTOR: f64 = 0.7;
+/// A decrease starts from the mean rate, but from at least half of the limit or this rate, whichever
+/// is lower. One late query at the slow start of a transfer would otherwise delay it by seconds.
+const FIRST_DECREASE_BYTES_PER_S: f64 = 1e9;
 /// The n-th consecutive interval without a late query raises the limit by n times this fraction.
-const GROWTH_STEP: f64 = 0.01;
+const GROWTH_STEP: f64 = 0.002;
 /// The weight of the last interval in the mean rate.
 const SMOOTHING_FACTOR: f64 = 0.5;
 /// Responses may be this far ahead of the limit, which covers the timer's resolution.
@@ -82,7 +85,10 @@ impl State {
             self.timely_interval_count += 1;
             self.max_bytes_per_s *= 1.0 + GROWTH_STEP * f64::from(self.timely_interval_count);
         } else {
-            let current_bytes_per_s = self.max_bytes_per_s.min(self.mean_bytes_per_s);
+            let lower_bound = FIRST_DECREASE_BYTES_PER_S.min(self.max_bytes_per_s / 2.0);
+            let current_bytes_per_s = self
+                .mean_bytes_per_s
+                .clamp(lower_bound, self.max_bytes_per_s);
             self.timely_interval_count = 0;
             self.max_bytes_per_s = MIN_BYTES_PER_S.max(current_bytes_per_s * DECREASE_FACTOR);
         }
@@ -158,6 +164,15 @@ mod tests {
 
         donor.run_transfer(Duration::ZERO).await;
         assert_eq!(donor.run_transfer(Duration::ZERO).await.0, 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_late_query_at_the_start_hardly_slows_a_transfer() {
+        let mut donor = SimulatedDonor::new();
+        donor.throttle.wait_for_admission(1, || 0).await;
+        sleep(UPDATE_INTERVAL).await;
+        let (rate, _) = donor.run_transfer(Duration::ZERO).await;
+        assert!(rate > 900, "rate={rate}");
     }
 
     #[tokio::test(start_paused = true)]
