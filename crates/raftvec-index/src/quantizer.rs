@@ -14,6 +14,11 @@ use crate::record::{
 use crate::rotation::rotate_vector;
 use crate::{IndexConfig, Metric};
 
+/// With fewer dimensions, the rotated components repeat a few values, whose rounding errors add up.
+/// Many rows and queries also share each error (journal 131).
+const MIN_REGULAR_DIMENSION: f32 = 64.0;
+const MAX_ERROR_FACTOR: f32 = 3.0;
+
 pub(crate) struct Quantizer {
     config: IndexConfig,
     /// Empty stands for the origin.
@@ -93,12 +98,15 @@ impl Quantizer {
             },
         );
         let scale = (squared_norm / f64::from(squared_code_norm.max(1))).sqrt() as f32;
-        EncodedQuery::new(
+        let mut query = EncodedQuery::new(
             code,
             saturate_scale(scale, squared_norm),
             squared_norm as f32,
             objective,
-        )
+        );
+        let error_factor = (MIN_REGULAR_DIMENSION / self.config.dimension as f32).sqrt();
+        query.error_factor = error_factor.clamp(1.0, MAX_ERROR_FACTOR);
+        query
     }
 
     /// Returns `vector - center_weight * center`, padded to the code length, and its squared norm.

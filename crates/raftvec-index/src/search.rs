@@ -156,7 +156,8 @@ impl<R: RowSource> TableSearch<'_, R> {
         if length.saturating_sub(MIN_SKETCH_SCAN_LENGTH) / MIN_SKETCH_SCAN_LENGTH_PER_RESULT
             >= self.k
             && self.has_sketches
-            && let Some(query) = SketchQuery::new(self.query, self.table.context.config.metric)
+            && let Some(query) =
+                SketchQuery::new(self.query, self.table.context.config.metric, self.k)
         {
             let mut sketch_scan = SketchScan::new(scan, &query, collector, prefetch_tests);
             visit_lists(&mut |slots| sketch_scan.offer_slots(slots));

@@ -66,6 +66,8 @@ impl HeaderLimits {
 /// A query in the form that is compared with records.
 pub(crate) struct EncodedQuery {
     pub kernel: Kernel,
+    /// Widens the error intervals of sketches and of [`Precision::Full`]. At least 1.
+    pub error_factor: f32,
     code: QueryCode,
     scale: f32,
     squared_norm: f32,
@@ -105,6 +107,7 @@ impl EncodedQuery {
                 },
             ],
             kernel: Kernel::get_fastest(),
+            error_factor: 1.0,
             code: QueryCode::new(code),
             scale,
             squared_norm,
@@ -193,18 +196,22 @@ impl EncodedQuery {
     #[inline(always)]
     pub fn bound_error(&self, precision: Precision, distance: f32, scale: f32) -> f32 {
         let Rounding { step, bias_factor } = self.roundings[precision as usize];
+        let deviation_count = match precision {
+            Precision::Coarse => ERROR_DEVIATION_COUNT,
+            Precision::Full => ERROR_DEVIATION_COUNT * self.error_factor,
+        };
         match self.objective {
             // For a difference d with rounding error e: |d + e|^2 - |d|^2 = 2 d.e + |e|^2.
             Objective::SquaredDistance { min_error } => {
                 let step = self.scale + step * scale;
                 let deviation = (distance.abs() * ROUNDING_VARIANCE).sqrt();
-                step * (2.0 * ERROR_DEVIATION_COUNT * deviation + bias_factor * step) + min_error
+                step * (2.0 * deviation_count * deviation + bias_factor * step) + min_error
             }
             // The rotated components are near Gaussian, so their root mean square is under half of
             // the largest, 127. Using that for the norms avoids squares, which could underflow.
             Objective::InnerProduct { .. } => {
                 let deviation = 63.5 * (self.unit_squared_error * (1.0 + step * step)).sqrt();
-                ERROR_DEVIATION_COUNT * deviation * self.scale * scale + f32::MIN_POSITIVE
+                deviation_count * deviation * self.scale * scale + f32::MIN_POSITIVE
             }
         }
     }

@@ -18,7 +18,10 @@ const WEIGHT_STEP: f64 = 0.68;
 /// The standard deviation of the estimate for orthogonal vectors, times the root of the sign count.
 const UNIT_DEVIATION: f32 = 0.87;
 /// A row at exactly the k-th distance is missed about once in 600 times, and a nearer one less often.
-const BOUND_DEVIATION_COUNT: f32 = 3.0;
+const MIN_DEVIATION_COUNT: f32 = 3.0;
+/// This divided by the root of k is added. Similar queries miss the same row, and with a small k
+/// that is much of their recall.
+const EXTRA_DEVIATION_COUNT: f32 = 1.5;
 /// The bound replaces a square root with its tangent at this value, which is never below it.
 const TANGENT_ROOT: f32 = 0.93;
 
@@ -40,7 +43,7 @@ pub(crate) struct SketchQuery {
 
 impl SketchQuery {
     /// Returns `None` if the norm is out of range. The minimum precision of `query` is coarse.
-    pub fn new(query: &EncodedQuery, metric: Metric) -> Option<Self> {
+    pub fn new(query: &EncodedQuery, metric: Metric, k: usize) -> Option<Self> {
         let mut components = query.decode_code();
         let squared_norm = compute_inner_product(&components, &components) as f32;
         if !squared_norm.is_normal() {
@@ -65,7 +68,9 @@ impl SketchQuery {
                 weight_bits: [pack_bits::<0>(&weights), pack_bits::<1>(&weights)],
             }
         }));
-        let interval_width = BOUND_DEVIATION_COUNT * UNIT_DEVIATION / (sign_count as f32).sqrt();
+        let deviation_count =
+            (MIN_DEVIATION_COUNT + EXTRA_DEVIATION_COUNT / (k as f32).sqrt()) * query.error_factor;
+        let interval_width = deviation_count * UNIT_DEVIATION / (sign_count as f32).sqrt();
         let [bound, estimate] = [interval_width, 0.0].map(|width| {
             DistanceBound::new(
                 metric,

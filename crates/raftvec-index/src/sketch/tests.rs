@@ -35,7 +35,7 @@ impl Testbed {
         });
         Self {
             distances: distances.collect(),
-            query: SketchQuery::new(&quantizer.encode_query(&query), metric).unwrap(),
+            query: SketchQuery::new(&quantizer.encode_query(&query), metric, usize::MAX).unwrap(),
             sketches,
         }
     }

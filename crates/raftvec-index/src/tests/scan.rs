@@ -156,6 +156,23 @@ fn no_query_loses_a_tight_cluster_whose_sketches_share_their_error() {
 }
 
 #[test]
+fn scan_finds_the_nearest_row_among_near_ties() {
+    for (dimension, noise_scale) in [(2, 0.01), (128, 0.6)] {
+        let mut generator = Generator::new(dimension, 9);
+        for _ in 0..100 {
+            let centers = generator.sample_gaussian(8);
+            let mut fixture = Fixture::new(dimension, Metric::Euclidean);
+            for center in &centers {
+                let add_center = |axis: usize, value| center[axis] + noise_scale * value;
+                fixture.append_vectors(map_components(generator.sample_gaussian(112), add_center));
+            }
+            let recall = fixture.measure_recall(&generator.sample_gaussian(300), 1, None);
+            assert_eq!(recall, 1.0, "dimension={dimension}");
+        }
+    }
+}
+
+#[test]
 fn scan_finds_every_row_in_each_phase_of_a_load() {
     let mut fixture = Fixture::new(64, Metric::Euclidean);
     fixture.append_vectors(Generator::new(64, 8).sample_gaussian(2000));
