@@ -99,6 +99,11 @@ This is the design without the further sets. With them, k = 10 took 1,970 to 2,0
 | 3 M | 4,618 | 4,556 | 8,598 | 9,618 | 26.6 | 31.3 |
 | MiniLM | 2,732–3,275 | 2,571–2,713 | 5,766–5,976 | 5,423–5,698 | 6.0–6.4 | 7.0–8.9 |
 
+## On a node
+
+With the further sets, the audit's 23 kinds passed with a new seed, and the sums also with their failing
+one. The lowest means were 0.956 and 0.958, for the rare sums at k = 100. Every other kind had 0.967 or more.
+
 ## Limits
 
 - Recall remains a result on samples. A hard class of queries that no signal selects, and whose rows are
