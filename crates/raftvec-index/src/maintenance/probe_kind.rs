@@ -23,7 +23,7 @@ pub(super) struct ProbeKind {
 pub(super) const ABSENT_MEAN_KIND_INDEX: usize = 3;
 
 /// The stored rows come first.
-pub(super) const PROBE_KINDS: [ProbeKind; 7] = [
+pub(super) const PROBE_KINDS: [ProbeKind; 8] = [
     ProbeKind {
         weights: &[1.0],
         excludes_rows: true,
@@ -46,6 +46,13 @@ pub(super) const PROBE_KINDS: [ProbeKind; 7] = [
     ProbeKind {
         weights: &[1.0 / 3.0; 3],
         excludes_rows: true,
+        adds_noise: false,
+        sample_divisor: 2,
+    },
+    // With text embeddings, these rows are still among the nearest, but little else leads to them.
+    ProbeKind {
+        weights: &[0.2; 5],
+        excludes_rows: false,
         adds_noise: false,
         sample_divisor: 2,
     },
