@@ -66,8 +66,19 @@ impl Evaluation {
     /// Like `is_sufficient_for_small_group`, for a subset of `all_rows`. If it loses much more than
     /// those, it overlaps a hard topic, which then loses more still. That calls for a reserve.
     pub fn is_sufficient_for_subset(&self, all_rows: &Self) -> bool {
-        let is_hard = 1.0 - self.mean_recall > HARD_LOSS_RATIO * (1.0 - all_rows.mean_recall);
+        let is_hard = self.is_harder_than(all_rows);
         self.is_sufficient_for_small_group(if is_hard { HARD_TOPIC_RESERVE } else { 0.0 })
+    }
+
+    /// Like `is_sufficient_for_subset`, but the reserve is not added to the standard errors, because
+    /// follow-ups already concentrate on the hard topic. It matters at a large k, where those are small.
+    pub fn is_sufficient_for_follow_ups(&self, all_rows: &Self) -> bool {
+        let has_reserve = self.mean_recall >= MIN_RECALL_BOUND + HARD_TOPIC_RESERVE;
+        self.is_sufficient_for_small_group(0.0) && (has_reserve || !self.is_harder_than(all_rows))
+    }
+
+    fn is_harder_than(&self, all_rows: &Self) -> bool {
+        1.0 - self.mean_recall > HARD_LOSS_RATIO * (1.0 - all_rows.mean_recall)
     }
 
     /// Returns whether the recall is under the requirement plus `reserve` by more than one standard

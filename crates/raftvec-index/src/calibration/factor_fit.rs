@@ -106,9 +106,9 @@ pub(crate) fn fit_follow_ups(
     ];
     let candidates = scalings.into_iter().filter_map(|scale| {
         let is_sufficient = |factor| {
+            let evaluate = |set| Evaluation::new(set, scale(margins, factor), max_width);
             follow_ups.is_empty()
-                || Evaluation::new(follow_ups, scale(margins, factor), max_width)
-                    .is_sufficient_for_small_group(0.0)
+                || evaluate(follow_ups).is_sufficient_for_follow_ups(&evaluate(rows))
         };
         Some(scale(margins, find_least_sufficient(1.0, is_sufficient)?))
     });
