@@ -1,9 +1,11 @@
-//! A layer under raft-engine that corrects its handling of failed fsync and of a full disk.
+//! A layer under raft-engine that corrects its handling of failed fsync, a full disk and a
+//! truncated file.
 
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
@@ -12,6 +14,7 @@ use super::failure::FailureHandler;
 pub(super) struct GuardedFileSystem<F> {
     inner: F,
     failure: Arc<FailureHandler>,
+    is_recovering: AtomicBool,
 }
 
 pub(super) struct GuardedHandle<H> {
@@ -20,11 +23,25 @@ pub(super) struct GuardedHandle<H> {
     failure: Arc<FailureHandler>,
 }
 
+pub(super) struct GuardedReader<R> {
+    inner: R,
+    allows_end_of_file: bool,
+}
+
 pub(super) struct GuardedWriter<W>(W);
 
 impl<F: FileSystem> GuardedFileSystem<F> {
     pub fn new(inner: F, failure: Arc<FailureHandler>) -> Self {
-        Self { inner, failure }
+        Self {
+            inner,
+            failure,
+            is_recovering: AtomicBool::new(true),
+        }
+    }
+
+    /// Declares that the engine is open. It then reads only ranges that it has written or recovered.
+    pub fn finish_recovery(&self) {
+        self.is_recovering.store(false, Ordering::SeqCst);
     }
 
     fn wrap_handle(&self, handle: F::Handle, path: &Path) -> GuardedHandle<F::Handle> {
@@ -46,7 +63,7 @@ impl<F: FileSystem> GuardedFileSystem<F> {
 
 impl<F: FileSystem> FileSystem for GuardedFileSystem<F> {
     type Handle = GuardedHandle<F::Handle>;
-    type Reader = F::Reader;
+    type Reader = GuardedReader<F::Reader>;
     type Writer = GuardedWriter<F::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Self::Handle> {
@@ -75,7 +92,10 @@ impl<F: FileSystem> FileSystem for GuardedFileSystem<F> {
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Reader> {
-        self.inner.new_reader(handle.inner.clone())
+        Ok(GuardedReader {
+            inner: self.inner.new_reader(handle.inner.clone())?,
+            allows_end_of_file: self.is_recovering.load(Ordering::SeqCst),
+        })
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {
@@ -109,6 +129,24 @@ impl<H: Handle> Handle for GuardedHandle<H> {
                 .stop_process(&format!("fsync of {:?} failed: {error}", self.path));
         }
         Ok(())
+    }
+}
+
+impl<R: Read> Read for GuardedReader<R> {
+    /// raft-engine would panic on the short read of an entry.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.inner.read(buffer)? {
+            0 if !buffer.is_empty() && !self.allows_end_of_file => {
+                Err(io::ErrorKind::UnexpectedEof.into())
+            }
+            byte_count => Ok(byte_count),
+        }
+    }
+}
+
+impl<R: Seek> Seek for GuardedReader<R> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.inner.seek(position)
     }
 }
 

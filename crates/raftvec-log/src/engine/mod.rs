@@ -85,7 +85,8 @@ impl LogStore {
         let markers = Arc::new(MarkerDirectory::open(&config.runtime_directory)?);
         let failure = Arc::new(FailureHandler::new(markers.clone(), Box::new(exit_process)));
         let file_system = Arc::new(GuardedFileSystem::new(file_system, failure.clone()));
-        let (engine, records) = recovery::open_or_replace_engine(config, file_system)?;
+        let (engine, records) = recovery::open_or_replace_engine(config, file_system.clone())?;
+        file_system.finish_recovery();
         tracing::info!(bytes = engine.get_used_size(), duration = ?started_at.elapsed(), "opened the log");
         let engine = Arc::new(engine);
 

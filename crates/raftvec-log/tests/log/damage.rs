@@ -130,6 +130,22 @@ async fn damage_to_any_part_of_any_file_is_detected() {
 }
 
 #[tokio::test]
+async fn truncation_of_an_open_file_is_reported_as_corruption() {
+    for percent in [0, 50] {
+        let machine = create_confirmed_machine().await;
+        let log = machine.open_group();
+        let path = &machine.list_log_files()[0];
+        let contents = fs::read(path).unwrap();
+        fs::write(path, &contents[..contents.len() * percent / 100]).unwrap();
+        let result = log.read_entries(0..20, u64::MAX).await;
+        assert!(
+            matches!(result, Err(LogError::Corrupt { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn second_store_on_a_directory_is_refused() {
     let machine = create_confirmed_machine().await;
     let log = machine.open_group();
