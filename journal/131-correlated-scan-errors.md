@@ -29,3 +29,15 @@ on the number of selected rows.
 
 The wider bounds make scans read more codes. I did not time that by itself; the figures of journal 132
 include it. A miss is now rarer, not impossible.
+
+## Another gap: means of four or five rows
+
+The same audit found 0.945 to 0.948 on three of eight tenants of MiniLM embeddings, for queries that are
+the mean of four or five stored rows. Calibration had probes for two, three and eight, and I had assumed
+that counts between them are no harder. A probe kind of five rows raised the lowest mean of four such
+tenants to 0.965. Means of four are still the hardest. The tenant of 14,000 rows now has recall 1.0, so
+it probably scans.
+
+Follow-up probes (114) that are much harder than the rows also got a reserve. Rare tags at k = 100 had
+0.956 and 0.958 on two seeds without it, and 0.985 to 0.990 on three other seeds with it. Reference
+queries cost up to 2% more, and k = 100 on one of three shard calibrations 60% more.

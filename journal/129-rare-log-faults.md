@@ -1,4 +1,6 @@
-# 129: A marker survived a failed fsync
+# 129: Two rare faults of the log
+
+## A marker survived a failed fsync
 
 `failed_fsync_is_neither_retried_nor_acknowledged` failed once in CI, after many passing runs: a disk
 marker was left although the process had exited for a failed fsync. With that marker, a group would
@@ -16,3 +18,13 @@ it by reading; the CI output does not show the error itself.
 
 A new unit test races the two removals. It failed with `NotFound` in its first run without the change,
 and passes with it. The original test is unchanged.
+
+## A truncated file stopped the node
+
+One `faults` run with a new seed (1007, with `--edits`) truncated a log file under a running node, which
+then read an entry from it. raft-engine shortens its buffer after a short read, and later slices it by the
+expected length, so the reader thread panicked. No data was lost, but the whole node stopped.
+
+Our file system layer now returns an error at the end of a file, once the engine has recovered. Recovery
+itself reads to the end on purpose. The read then takes the existing path for a corrupt entry. Catching
+the panic would have been shorter, but it could hide other defects of the engine.
