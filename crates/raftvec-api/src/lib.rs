@@ -46,7 +46,7 @@ pub use refusal_counts::{HTTP_REFUSALS, REPLICA_REFUSALS, RefusalCounts};
 pub use token::advance_positions;
 pub use validation::require_field;
 pub use version::{
-    CLUSTER_VERSION_1, CLUSTER_VERSION_2, ClusterVersion, MAX_CLUSTER_VERSION,
+    CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, ClusterVersion, MAX_CLUSTER_VERSION,
     check_cluster_version,
 };
 

@@ -12,8 +12,10 @@ use crate::{Error, Result, Topology};
 pub const CLUSTER_VERSION_1: u32 = 1;
 /// The formats of release 0.2.0.
 pub const CLUSTER_VERSION_2: u32 = 2;
+/// The formats of release 0.3.0.
+pub const CLUSTER_VERSION_3: u32 = 3;
 /// The greatest version that this build supports, and the version of a new cluster.
-pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_2;
+pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_3;
 
 /// The greatest cluster version that a node knows to be committed. Clones share the value.
 #[derive(Clone, Debug)]
