@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::move_step::Kind;
 use raftvec_api::{
-    Cutover, Error, MoveStep, PartitionState, Result, ShardPositions, ShardSchema, TenantLayout,
-    TenantMove, TenantMoveState, advance_positions,
+    Cutover, Description, Error, MoveStep, PartitionState, Result, ShardPositions, ShardSchema,
+    TenantLayout, TenantMove, TenantMoveState, advance_positions,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 use serde::Serialize;
@@ -31,7 +31,8 @@ enum Stage {
 pub enum Action {
     /// Applies the step on each of the shards, in any order.
     Send(Vec<u32>, MoveStep),
-    /// Makes the hidden partitions equal to the rows of [`Coordinator::list_sources`].
+    /// Makes the hidden partitions equal to the rows of [`Coordinator::list_sources`]. Each must
+    /// pass [`Coordinator::check_source_generations`] before its first row is read.
     CopyRows {
         /// Whether the sources are frozen. Otherwise a small difference may remain.
         is_final: bool,
@@ -171,6 +172,19 @@ impl Coordinator {
         Ok(())
     }
 
+    /// Checks that a source has the generations with which the attempt began. Row keys refer to
+    /// generations by index, and rows by name, so a rename or a drop on the source invalidates the
+    /// copies. Names are never reused, so equality now and at the freeze excludes both.
+    pub fn check_source_generations(&self, shard_index: u32, source: &Description) -> Result<()> {
+        let specs = source.generations.iter().flat_map(|status| &status.spec);
+        let names = BTreeSet::from_iter(specs.map(|spec| &spec.name));
+        let expected_names = self.schema.generations.iter().map(|spec| &spec.name);
+        if expected_names.eq(names) {
+            return Ok(());
+        }
+        Err(self.create_schema_error(shard_index))
+    }
+
     fn list_participants(&self) -> Vec<u32> {
         let mut shard_indexes = BTreeSet::from([self.home_shard]);
         shard_indexes.extend(&self.tenant_move.source_shard_indexes);
@@ -187,18 +201,20 @@ impl Coordinator {
             .filter_map(|index| self.states.get(index))
     }
 
-    /// Row keys name generations by their index, so the schema must not have changed since the
-    /// first copy either.
     fn check_schemas(&self) -> Result<()> {
         let mut states = self.states.iter();
         match states.find(|(_, state)| state.schema.as_ref() != Some(&self.schema)) {
-            Some((shard_index, _)) => Err(Error::failed_precondition(format!(
-                "the generations, payload indexes or tenant policy of shard {shard_index} differ from \
-                 those that shard {} had; if a change to them is unfinished, repeat it",
-                self.home_shard
-            ))),
+            Some((&shard_index, _)) => Err(self.create_schema_error(shard_index)),
             None => Ok(()),
         }
+    }
+
+    fn create_schema_error(&self, shard_index: u32) -> Error {
+        Error::failed_precondition(format!(
+            "the generations, payload indexes or tenant policy of shard {shard_index} differ from \
+             those that shard {} had; if a change to them is unfinished, repeat it",
+            self.home_shard
+        ))
     }
 
     fn check_item_counts(&self) -> Result<()> {

@@ -2,6 +2,9 @@
 
 mod automation;
 mod row_copier;
+mod shards;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -11,14 +14,15 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, ErrorCode, MoveStep, MoveTenant, PartitionState, Result, TenantMove, TenantMoveState,
-    move_step, require_field,
+    Error, ErrorCode, MoveStep, MoveTenant, Result, TenantMove, TenantMoveState, move_step,
+    require_field,
 };
-use raftvec_client::{Client, ShardCaller};
+use raftvec_client::Client;
 use raftvec_resharding::{Action, Coordinator};
 use raftvec_resources::get_memory_budget;
 
 use self::row_copier::RowCopier;
+use self::shards::{MoveShards, RoutedShards};
 use crate::leader_tasks::list_led_shards;
 use crate::{ClusterNode, ShardReplica};
 
@@ -177,24 +181,8 @@ async fn run_attempt(
 ) -> Result<()> {
     let (collection, tenant) = (&home.collection, &coordinator.get_move().tenant);
     let name = &require_field("spec", collection.spec.as_ref())?.name;
-    let shards = ShardCaller::new(router, name, &collection.uuid, tenant).await?;
-    let mut copier = RowCopier::default();
-    loop {
-        let states = match coordinator.get_action() {
-            Action::Send(shard_indexes, step) => {
-                let calls = shard_indexes
-                    .iter()
-                    .map(|&index| send_step(&shards, index, step.clone(), STEP_TIMEOUT));
-                // Each shard gets its step even if another fails, so that a release reaches it.
-                join_all(calls).await.into_iter().collect::<Result<_>>()?
-            }
-            Action::CopyRows { is_final } => {
-                copier.copy_rows(&shards, &coordinator, is_final).await?
-            }
-            Action::Done => break,
-        };
-        coordinator.advance(states)?;
-    }
+    let shards = RoutedShards::new(router, name, &collection.uuid, tenant).await?;
+    run_actions(&shards, &mut coordinator).await?;
     if let Some(ended) = home.machine.shard.find_move(&coordinator.get_move().tenant) {
         tracing::info!(
             collection = ?name,
@@ -209,17 +197,22 @@ async fn run_attempt(
     Ok(())
 }
 
-async fn send_step(
-    shards: &ShardCaller,
-    shard_index: u32,
-    step: MoveStep,
-    timeout: Duration,
-) -> Result<(u32, PartitionState)> {
-    let response = shards
-        .write(shard_index, &Operation::MoveStep(step), timeout)
-        .await?;
-    Ok((
-        shard_index,
-        *require_field("partition", response.partition)?,
-    ))
+async fn run_actions(shards: &dyn MoveShards, coordinator: &mut Coordinator) -> Result<()> {
+    let mut copier = RowCopier::default();
+    loop {
+        let states = match coordinator.get_action() {
+            Action::Send(shard_indexes, step) => {
+                let calls = shard_indexes
+                    .iter()
+                    .map(|&index| shards.send_step(index, step.clone(), STEP_TIMEOUT));
+                // Each shard gets its step even if another fails, so that a release reaches it.
+                join_all(calls).await.into_iter().collect::<Result<_>>()?
+            }
+            Action::CopyRows { is_final } => {
+                copier.copy_rows(shards, coordinator, is_final).await?
+            }
+            Action::Done => return Ok(()),
+        };
+        coordinator.advance(states)?;
+    }
 }

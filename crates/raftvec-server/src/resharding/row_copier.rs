@@ -7,14 +7,13 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
-    Error, ErrorCode, ExportedRows, ItemId, MoveStep, PartitionState, Result, RowExport, RowImport,
-    move_step, read_request, read_response,
+    Error, ErrorCode, ExportedRows, ItemId, MoveStep, PartitionState, Result, RowImport, move_step,
 };
-use raftvec_client::ShardCaller;
 use raftvec_resharding::Coordinator;
 use tokio::time::Instant;
 
-use super::{STEP_TIMEOUT, send_step};
+use super::STEP_TIMEOUT;
+use super::shards::MoveShards;
 
 /// Rows in one request, unless their size ends it earlier.
 const BATCH_ROW_COUNT: usize = 2_048;
@@ -46,7 +45,7 @@ pub struct RowCopier {
 }
 
 struct Round<'a> {
-    shards: &'a ShardCaller,
+    shards: &'a dyn MoveShards,
     coordinator: &'a Coordinator,
     is_final: bool,
     /// The response of each target with the greatest position.
@@ -57,7 +56,7 @@ impl RowCopier {
     /// Returns the last response of each target that it changed.
     pub async fn copy_rows(
         &mut self,
-        shards: &ShardCaller,
+        shards: &dyn MoveShards,
         coordinator: &Coordinator,
         is_final: bool,
     ) -> Result<States> {
@@ -70,6 +69,10 @@ impl RowCopier {
             is_final,
             states: Default::default(),
         };
+        if !is_final {
+            let sources = self.sources.keys();
+            try_join_all(sources.map(|&source| round.check_generations(source))).await?;
+        }
         let source_count = if is_final {
             self.sources.len()
         } else {
@@ -93,6 +96,12 @@ impl RowCopier {
 }
 
 impl Round<'_> {
+    async fn check_generations(&self, source: u32) -> Result<()> {
+        let description =
+            self.retry_overload(|timeout| self.shards.describe_shard(source, timeout));
+        (self.coordinator).check_source_generations(source, &description.await?)
+    }
+
     /// Returns the number of rows that were deleted or copied.
     async fn copy_difference(&self, source: u32, copied: &mut CopiedRows) -> Result<usize> {
         let listing = self.export_rows(source, &[]).await?;
@@ -136,14 +145,8 @@ impl Round<'_> {
     }
 
     async fn export_rows(&self, source: u32, row_keys: &[u64]) -> Result<ExportedRows> {
-        let operation = read_request::Operation::ExportRows(RowExport {
-            row_keys: row_keys.to_vec(),
-        });
-        let response = self.retry_overload(|timeout| self.shards.read(source, &operation, timeout));
-        match response.await?.result {
-            Some(read_response::Result::Rows(rows)) => Ok(rows),
-            _ => Err(Error::unavailable("the response has no rows")),
-        }
+        self.retry_overload(|timeout| self.shards.export_rows(source, row_keys, timeout))
+            .await
     }
 
     async fn import_rows(
@@ -174,7 +177,7 @@ impl Round<'_> {
                     ..import
                 })),
             };
-            self.retry_overload(|timeout| send_step(self.shards, target, step.clone(), timeout))
+            self.retry_overload(|timeout| self.shards.send_step(target, step.clone(), timeout))
                 .await
         });
         for (target, state) in try_join_all(calls).await? {

@@ -1,0 +1,91 @@
+//! The calls that one attempt of a move makes.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{
+    Describe, Description, Error, ExportedRows, MoveStep, PartitionState, Result, RowExport,
+    read_request, read_response, require_field,
+};
+use raftvec_client::{Client, ShardCaller};
+
+/// The shards of the collection in which one tenant moves. Reads are linearizable.
+#[async_trait]
+pub trait MoveShards: Sync {
+    /// Returns `shard_index` and that shard's state after `step`.
+    async fn send_step(
+        &self,
+        shard_index: u32,
+        step: MoveStep,
+        timeout: Duration,
+    ) -> Result<(u32, PartitionState)>;
+
+    /// Evaluates a [`RowExport`] of the tenant.
+    async fn export_rows(
+        &self,
+        shard_index: u32,
+        row_keys: &[u64],
+        timeout: Duration,
+    ) -> Result<ExportedRows>;
+
+    /// Describes all tenants of a shard, which requires no layout.
+    async fn describe_shard(&self, shard_index: u32, timeout: Duration) -> Result<Description>;
+}
+
+pub struct RoutedShards {
+    tenant: ShardCaller,
+    all_tenants: ShardCaller,
+}
+
+impl RoutedShards {
+    /// Takes the arguments of [`ShardCaller::new`].
+    pub async fn new(router: &Client, name: &str, uuid: &str, tenant: &str) -> Result<Self> {
+        Ok(Self {
+            tenant: ShardCaller::new(router, name, uuid, tenant).await?,
+            all_tenants: ShardCaller::new(router, name, uuid, "").await?,
+        })
+    }
+}
+
+#[async_trait]
+impl MoveShards for RoutedShards {
+    async fn send_step(
+        &self,
+        shard_index: u32,
+        step: MoveStep,
+        timeout: Duration,
+    ) -> Result<(u32, PartitionState)> {
+        let operation = Operation::MoveStep(step);
+        let response = self.tenant.write(shard_index, &operation, timeout).await?;
+        Ok((
+            shard_index,
+            *require_field("partition", response.partition)?,
+        ))
+    }
+
+    async fn export_rows(
+        &self,
+        shard_index: u32,
+        row_keys: &[u64],
+        timeout: Duration,
+    ) -> Result<ExportedRows> {
+        let operation = read_request::Operation::ExportRows(RowExport {
+            row_keys: row_keys.to_vec(),
+        });
+        let response = self.tenant.read(shard_index, &operation, timeout);
+        match response.await?.result {
+            Some(read_response::Result::Rows(rows)) => Ok(rows),
+            _ => Err(Error::unavailable("the response has no rows")),
+        }
+    }
+
+    async fn describe_shard(&self, shard_index: u32, timeout: Duration) -> Result<Description> {
+        let operation = read_request::Operation::Describe(Describe::default());
+        let response = self.all_tenants.read(shard_index, &operation, timeout);
+        match response.await?.result {
+            Some(read_response::Result::Description(description)) => Ok(description),
+            _ => Err(Error::unavailable("the response has no description")),
+        }
+    }
+}

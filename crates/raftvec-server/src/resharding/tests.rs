@@ -1,0 +1,324 @@
+//! Runs the coordinator and the copier on three shards in this process. A change for all tenants
+//! reaches each shard before each call of the move, in every combination.
+
+use async_trait::async_trait;
+use parking_lot::{Mutex, MutexGuard};
+use prost::Message;
+use raftvec_api::generation_change::Kind as Change;
+use raftvec_api::*;
+use raftvec_store::{Shard, ShardConfig};
+
+use super::{Coordinator, Duration, MoveShards, Operation, run_actions};
+
+const TENANT: &str = "acme";
+const SHARD_COUNT: u32 = 3;
+/// Exceeds the number of calls from the beginning of an attempt through its freeze.
+const CALL_COUNT: usize = 11;
+
+/// Returns the tenant's home shard, the source and the target.
+fn list_shard_indexes() -> [u32; 3] {
+    [0, 1, 2].map(|offset| (sharding::get_home_shard(TENANT, SHARD_COUNT) + offset) % SHARD_COUNT)
+}
+
+struct ScheduledWrite {
+    call_index: usize,
+    shard_index: u32,
+    tenant: &'static str,
+    operation: Operation,
+}
+
+struct TestCollection {
+    shards: Vec<Shard>,
+    layout_version: u64,
+    call_count: usize,
+    scheduled_writes: Vec<ScheduledWrite>,
+}
+
+impl TestCollection {
+    fn create_target(&self, tenant: &str) -> Option<Target> {
+        Some(Target {
+            tenant: tenant.into(),
+            route: Some(ShardRoute {
+                layout_version: self.layout_version,
+                follows_dependencies: true,
+                ..ShardRoute::default()
+            }),
+            ..Target::default()
+        })
+    }
+
+    fn write(&self, shard_index: u32, tenant: &str, operation: Operation) -> Result<WriteResponse> {
+        let command = ShardCommand {
+            format_version: MAX_CLUSTER_VERSION,
+            kind: Some(shard_command::Kind::Write(WriteRequest {
+                target: self.create_target(tenant),
+                operation: Some(operation),
+                ..WriteRequest::default()
+            })),
+        };
+        let shard = &self.shards[shard_index as usize];
+        let entry = (
+            shard.get_applied_index() + 1,
+            Some(command.encode_to_vec().into()),
+        );
+        let result = shard.apply(&[entry]).unwrap().remove(0);
+        match ShardCommandResult::decode(result).unwrap().kind.unwrap() {
+            shard_command_result::Kind::Applied(response) => Ok(response),
+            shard_command_result::Kind::Refused(error) => Err(error),
+        }
+    }
+
+    fn read(
+        &self,
+        shard_index: u32,
+        tenant: &str,
+        operation: read_request::Operation,
+    ) -> Result<read_response::Result> {
+        let response = self.shards[shard_index as usize].read(&ReadRequest {
+            target: self.create_target(tenant),
+            operation: Some(operation),
+            ..ReadRequest::default()
+        })?;
+        Ok(response.result.unwrap())
+    }
+
+    fn get_item(&self, shard_index: u32) -> Item {
+        let get = Get {
+            ids: vec![1.into()],
+            projection: Some(Projection::new(true, true)),
+        };
+        match self.read(shard_index, TENANT, read_request::Operation::Get(get)) {
+            Ok(read_response::Result::Page(mut page)) => page.items.remove(0),
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+
+    fn get_move(&self) -> TenantMove {
+        let [home, ..] = list_shard_indexes();
+        self.shards[home as usize].find_move(TENANT).unwrap()
+    }
+
+    /// A write that a freeze delays stays scheduled.
+    fn apply_due_writes(&mut self, call_index: usize) {
+        let mut writes = std::mem::take(&mut self.scheduled_writes);
+        writes.retain(|write| {
+            write.call_index > call_index
+                || self
+                    .write(write.shard_index, write.tenant, write.operation.clone())
+                    .is_err()
+        });
+        self.scheduled_writes = writes;
+    }
+}
+
+struct TestShards(Mutex<TestCollection>);
+
+impl TestShards {
+    fn new() -> Self {
+        let spec = CollectionSpec {
+            shard_count: SHARD_COUNT,
+            multi_tenant: true,
+            generations: vec![create_spec("")],
+            ..CollectionSpec::default()
+        };
+        let create_shard = |index| Shard::new(ShardConfig::new("uuid", spec.clone(), index));
+        Self(Mutex::new(TestCollection {
+            shards: (0..SHARD_COUNT).map(create_shard).collect(),
+            layout_version: 0,
+            call_count: 0,
+            scheduled_writes: Vec::new(),
+        }))
+    }
+
+    fn begin_call(&self) -> MutexGuard<'_, TestCollection> {
+        let mut collection = self.0.lock();
+        let call_index = collection.call_count;
+        collection.apply_due_writes(call_index);
+        collection.call_count += 1;
+        collection
+    }
+
+    async fn move_tenant(&self, target: u32) {
+        let [home, ..] = list_shard_indexes();
+        let request = Operation::MoveTenant(MoveTenant::from_operator(vec![target]));
+        self.0.lock().write(home, TENANT, request).unwrap();
+        let get_move = || self.0.lock().get_move();
+        while get_move().is_running() {
+            let mut coordinator = Coordinator::new(home, get_move(), "");
+            _ = run_actions(self, &mut coordinator).await;
+        }
+        let ended = get_move();
+        assert_eq!(ended.state(), TenantMoveState::Finished);
+        self.0.lock().layout_version = ended.layout_version;
+    }
+}
+
+#[async_trait]
+impl MoveShards for TestShards {
+    async fn send_step(
+        &self,
+        shard_index: u32,
+        step: MoveStep,
+        _: Duration,
+    ) -> Result<(u32, PartitionState)> {
+        let response = (self.begin_call()).write(shard_index, TENANT, Operation::MoveStep(step))?;
+        Ok((shard_index, *response.partition.unwrap()))
+    }
+
+    async fn export_rows(
+        &self,
+        shard_index: u32,
+        row_keys: &[u64],
+        _: Duration,
+    ) -> Result<ExportedRows> {
+        let row_keys = row_keys.to_vec();
+        let operation = read_request::Operation::ExportRows(RowExport { row_keys });
+        match self.begin_call().read(shard_index, TENANT, operation)? {
+            read_response::Result::Rows(rows) => Ok(rows),
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+
+    async fn describe_shard(&self, shard_index: u32, _: Duration) -> Result<Description> {
+        let operation = read_request::Operation::Describe(Describe::default());
+        match self.begin_call().read(shard_index, "", operation)? {
+            read_response::Result::Description(description) => Ok(description),
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+}
+
+fn create_spec(name: &str) -> GenerationSpec {
+    GenerationSpec {
+        name: name.into(),
+        dimension: 1,
+        metric: Metric::Dot.into(),
+        ..GenerationSpec::default()
+    }
+}
+
+fn change_generation(kind: Change) -> Operation {
+    Operation::ChangeGeneration(GenerationChange { kind: Some(kind) })
+}
+
+#[derive(Default)]
+struct Scenario {
+    /// Applied on all shards, after the item has been stored with the unnamed vector `[1.0]`.
+    earlier_changes: Vec<Change>,
+    /// Attached before the move.
+    earlier_vectors: Vec<Vector>,
+    /// Attached on the source immediately before the change reaches it.
+    concurrent_vectors: Vec<Vector>,
+    expected_vectors: Vec<Vector>,
+}
+
+fn attach_vectors(vectors: &[Vector]) -> Operation {
+    Operation::UpdateVectors(UpdateVectors {
+        items: vec![ItemVectors {
+            id: Some(1.into()),
+            vectors: vectors.to_vec(),
+        }],
+        ..UpdateVectors::default()
+    })
+}
+
+impl Scenario {
+    async fn create_shards(&self) -> TestShards {
+        let [home, source, _] = list_shard_indexes();
+        let shards = TestShards::new();
+        let items = vec![Item {
+            id: Some(1.into()),
+            vectors: vec![Vector::new("", &[1.0])],
+            ..Item::default()
+        }];
+        let write = |index, tenant, operation| shards.0.lock().write(index, tenant, operation);
+        write(home, TENANT, Operation::Upsert(Upsert { items })).unwrap();
+        for change in &self.earlier_changes {
+            for index in 0..SHARD_COUNT {
+                write(index, "", change_generation(change.clone())).unwrap();
+            }
+        }
+        write(home, TENANT, attach_vectors(&self.earlier_vectors)).unwrap();
+        shards.move_tenant(source).await;
+        shards
+    }
+
+    async fn check_order(&self, change: &Change, call_indexes: [usize; 3]) {
+        let [_, source, target] = list_shard_indexes();
+        let shards = self.create_shards().await;
+        let first_call_index = shards.0.lock().call_count;
+        let mut writes = vec![ScheduledWrite {
+            call_index: first_call_index + call_indexes[1],
+            shard_index: source,
+            tenant: TENANT,
+            operation: attach_vectors(&self.concurrent_vectors),
+        }];
+        for (shard_index, call_index) in std::iter::zip(list_shard_indexes(), call_indexes) {
+            writes.push(ScheduledWrite {
+                call_index: first_call_index + call_index,
+                shard_index,
+                tenant: "",
+                operation: change_generation(change.clone()),
+            });
+        }
+        shards.0.lock().scheduled_writes = writes;
+        shards.move_tenant(target).await;
+
+        let mut collection = shards.0.lock();
+        let writes = collection.scheduled_writes.iter_mut();
+        for write in writes.filter(|write| write.tenant == TENANT) {
+            write.shard_index = target;
+        }
+        collection.apply_due_writes(usize::MAX);
+        assert!(collection.scheduled_writes.is_empty(), "{call_indexes:?}");
+        let vectors = collection.get_item(target).vectors;
+        assert_eq!(vectors, self.expected_vectors, "{call_indexes:?}");
+    }
+
+    async fn check_every_order(&self, change: Change) {
+        for home_index in [0, 1, CALL_COUNT] {
+            for source_index in 0..CALL_COUNT {
+                for target_index in 0..CALL_COUNT {
+                    self.check_order(&change, [home_index, source_index, target_index])
+                        .await;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn move_that_overlaps_a_rename_keeps_the_vectors() {
+    let scenario = Scenario {
+        expected_vectors: vec![Vector::new("v1", &[1.0])],
+        ..Scenario::default()
+    };
+    scenario
+        .check_every_order(Change::Rename("v1".into()))
+        .await;
+}
+
+#[tokio::test]
+async fn move_that_overlaps_an_addition_or_a_drop_keeps_a_concurrently_attached_vector() {
+    let [v1, v2, v3] =
+        [("v1", 1.0), ("v2", 2.0), ("v3", 3.0)].map(|(name, value)| Vector::new(name, &[value]));
+    for (change, expected_vectors) in [
+        (
+            Change::Add(create_spec("v4")),
+            vec![v1.clone(), v2.clone(), v3.clone()],
+        ),
+        (Change::Drop("v2".into()), vec![v1, v3.clone()]),
+    ] {
+        let scenario = Scenario {
+            earlier_changes: vec![
+                Change::Rename("v1".into()),
+                Change::Add(create_spec("v2")),
+                Change::Add(create_spec("v3")),
+            ],
+            earlier_vectors: vec![v2.clone()],
+            concurrent_vectors: vec![v3.clone()],
+            expected_vectors,
+        };
+        scenario.check_every_order(change).await;
+    }
+}
