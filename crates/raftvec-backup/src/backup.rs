@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use prost::Message;
 use raftvec_api::{CLUSTER_VERSION_1, Collection};
 use raftvec_snapshot::{Manifest, SnapshotFile};
+use raftvec_store::ShardMetadata;
 
 use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard, pin_shards};
 use crate::directory::BackupRecord;
@@ -45,29 +46,31 @@ pub async fn create_backup(
     let backup_id = directory.create_backup_id(&spec.name)?;
     // A leader of version 0.1.0 would not pause, and the old command must still read the backup.
     let topology = connection.client.refresh_topology().await?;
-    let is_point_in_time = topology.get_cluster_version() > CLUSTER_VERSION_1;
-    let backup = Backup {
-        is_point_in_time,
+    let mut backup = Backup {
+        is_point_in_time: topology.get_cluster_version() > CLUSTER_VERSION_1,
         directory,
         progress,
         copied_bytes: AtomicU64::new(0),
     };
     let mut collection = collection.clone();
+    // Any topology may be outdated, so the captured states decide whether the capture is complete.
     let manifests = loop {
-        let result = backup.copy_collection(connection, &collection).await?;
-        // A tenant may have moved to a shard that was added before the capture.
-        let topology = connection.client.refresh_topology().await?;
-        match topology
-            .collections
-            .iter()
-            .find(|current| current.uuid == collection.uuid)
-        {
-            Some(current) if current.shards.len() > collection.shards.len() => {
-                collection.clone_from(current)
-            }
-            _ => break result,
+        let manifests = backup.copy_collection(connection, &collection).await?;
+        let shards = directory.load_metadata(&manifests)?;
+        let shard_counts = shards.iter().map(ShardMetadata::get_min_shard_count);
+        let shard_count = shard_counts.max().unwrap_or(0);
+        let is_upgraded = |shard: &ShardMetadata| shard.format_version > CLUSTER_VERSION_1;
+        if !backup.is_point_in_time && shards.iter().any(is_upgraded) {
+            backup.is_point_in_time = true;
+        } else if shard_count > manifests.len() {
+            collection = connection
+                .find_collection(&collection.uuid, shard_count)
+                .await?;
+        } else {
+            break manifests;
         }
     };
+    let is_point_in_time = backup.is_point_in_time;
     let record = BackupRecord {
         collection_uuid: collection.uuid.clone(),
         spec: spec.encode_to_vec(),

@@ -15,6 +15,7 @@ use raftvec_api::CollectionSpec;
 use raftvec_snapshot::{
     Error, FileSystem, Manifest, OsFileSystem, Repository, read_record, write_record,
 };
+use raftvec_store::ShardMetadata;
 use serde::{Deserialize, Serialize};
 
 // The versions have the same fields. In the first, the shards were captured at different times.
@@ -132,6 +133,15 @@ impl BackupDirectory {
     pub(crate) fn open_shard(&self, shard_index: u32) -> Result<Repository> {
         let path = self.get_shard_path(shard_index);
         Ok(Repository::open(Arc::new(OsFileSystem), &path, 0, 0)?)
+    }
+
+    /// Reads the state files of `manifests`, which are in shard index order.
+    pub(crate) fn load_metadata(&self, manifests: &[Manifest]) -> Result<Vec<ShardMetadata>> {
+        let load_shard = |(shard_index, manifest)| {
+            let metadata = ShardMetadata::load(&self.open_shard(shard_index)?, manifest);
+            metadata.context("the backup is damaged or unreadable")
+        };
+        (0..).zip(manifests).map(load_shard).collect()
     }
 
     pub(crate) fn read_record(&self, id: &str) -> Result<BackupRecord> {

@@ -1,13 +1,15 @@
 //! Calls the `Backup` service of one replica.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::stream::{FuturesUnordered, StreamExt};
 use raftvec_api::backup_client::BackupClient;
 use raftvec_api::{
-    CaptureRequest, CaptureResponse, Error, FileChunk, Node, PauseWritesResponse, RestoreState,
-    ShardRoute, ShardSnapshot,
+    CaptureRequest, CaptureResponse, Collection, Error, FileChunk, GetTopologyRequest, Node,
+    PauseWritesResponse, RestoreState, ShardRoute, ShardSnapshot,
 };
 use raftvec_client::{Client, GrpcChannel, GrpcConfig, GrpcConnector, NodeConnector};
 use raftvec_snapshot::{FileRef, Manifest, Repository};
@@ -17,6 +19,8 @@ use tonic::{Response, Streaming};
 use crate::file_stream::{FileSink, FileSource, get_stream_bytes};
 use crate::messages::{decode_manifest, encode_file_id};
 use crate::paced_call::PacedCall;
+
+const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A client that can also reach the `Backup` service of each node.
 pub struct ClusterConnection {
@@ -36,6 +40,37 @@ impl ClusterConnection {
             connector,
             probe_connector: Arc::new(GrpcConnector::new(config)?),
         })
+    }
+
+    /// Returns the collection `uuid` from any node's topology in which it has `min_shard_count`
+    /// shards or more. The catalog need not have a leader.
+    pub(crate) async fn find_collection(
+        &self,
+        uuid: &str,
+        min_shard_count: usize,
+    ) -> Result<Collection> {
+        let fetch_collection = async |node: Node| {
+            let call = (self.connector).get_topology(&node, GetTopologyRequest::default());
+            let topology = tokio::time::timeout(TOPOLOGY_TIMEOUT, call)
+                .await
+                .ok()?
+                .ok()?;
+            let mut collections = topology.collections.into_iter();
+            collections.find(|known| known.uuid == uuid && known.shards.len() >= min_shard_count)
+        };
+        let nodes = self.client.refresh_topology().await?.nodes.clone();
+        let mut calls = FuturesUnordered::new();
+        for node in nodes {
+            calls.push(fetch_collection(node));
+        }
+        while let Some(result) = calls.next().await {
+            if let Some(collection) = result {
+                return Ok(collection);
+            }
+        }
+        anyhow::bail!(
+            "the collection has at least {min_shard_count} shards, but no reachable node knows them all"
+        )
     }
 
     pub(crate) async fn connect_replica(

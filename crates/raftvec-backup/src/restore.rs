@@ -3,7 +3,7 @@
 //! Each shard's snapshot goes to one of its replicas, and the others fetch it from there. The
 //! catalog hides the collection until every replica of every shard serves.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -62,7 +62,8 @@ pub async fn restore_backup(
         .map_or_else(|| directory.find_newest_id(), Ok)?;
     let record = directory.read_record(&backup_id)?;
     let source = record.decode_spec()?;
-    let metadata = load_metadata(directory, &record)?;
+    let metadata = directory.load_metadata(&record.manifests)?;
+    check_all_shards_present(&backup_id, &metadata)?;
     let topology = connection.client.refresh_topology().await?;
     for shard in &metadata {
         check_cluster_version(
@@ -105,12 +106,19 @@ pub async fn restore_backup(
     })
 }
 
-fn load_metadata(directory: &BackupDirectory, record: &BackupRecord) -> Result<Vec<ShardMetadata>> {
-    let load_shard = |(shard_index, manifest)| {
-        let metadata = ShardMetadata::load(&directory.open_shard(shard_index)?, manifest);
-        metadata.context("the backup is damaged")
-    };
-    (0..).zip(&record.manifests).map(load_shard).collect()
+/// Release 0.2.0 could write a backup without the shards that had just been added.
+fn check_all_shards_present(backup_id: &str, shards: &[ShardMetadata]) -> Result<()> {
+    let is_missing = |&shard_index: &u32| shard_index as usize >= shards.len();
+    let tenants = shards.iter().flat_map(ShardMetadata::list_moved_tenants);
+    let incomplete_tenants =
+        BTreeMap::from_iter(tenants.filter(|(_, indexes)| indexes.iter().any(is_missing)));
+    ensure!(
+        incomplete_tenants.is_empty(),
+        "backup {backup_id} is incomplete: it lacks the shards from index {}, and its tenants are \
+         on the shards {incomplete_tenants:?}; select another backup with --backup-id",
+        shards.len()
+    );
+    Ok(())
 }
 
 fn is_empty_repair(repair: &ShardRepair) -> bool {

@@ -92,6 +92,16 @@ impl Placement {
         self.phase == Phase::Switched || (self.phase == Phase::Frozen && access == Access::Write)
     }
 
+    /// Lists every shard that this state refers to, possibly more than once.
+    pub fn list_shard_indexes(&self) -> impl Iterator<Item = u32> {
+        let members = self.layout.iter().flat_map(|layout| &layout.shard_indexes);
+        let targets = (self.tenant_move.iter()).flat_map(|known| &known.target_shard_indexes);
+        members
+            .chain(targets)
+            .chain(self.dependencies.keys())
+            .copied()
+    }
+
     /// Checks a request that was routed with `routed_version`. Returns `None` if neither that
     /// layout nor this shard's comes from a move, and no attempt delays the request.
     pub fn check_route(&self, routed_version: u64, access: Access) -> Option<Result<()>> {

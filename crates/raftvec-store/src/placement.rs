@@ -16,6 +16,13 @@ use crate::view::View;
 /// By tenant name. A placement is never removed.
 pub(crate) type Placements = OrdMap<Arc<str>, Arc<Placement>>;
 
+/// Returns a lower bound of the collection's shard count. An added shard gets items only after a
+/// home shard has recorded a move to it.
+pub(crate) fn get_min_shard_count(placements: &Placements) -> usize {
+    let indexes = (placements.values()).flat_map(|placement| placement.list_shard_indexes());
+    indexes.max().unwrap_or(0) as usize + 1
+}
+
 /// What an operation applies to, which decides how its target is checked.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Scope {

@@ -16,7 +16,7 @@ use raftvec_api::{
 use raftvec_resharding::Access;
 
 use crate::generation::GenerationMetadata;
-use crate::placement::Placements;
+use crate::placement::{Placements, get_min_shard_count};
 use crate::tenant::TenantTable;
 use crate::view::IndexedKeys;
 
@@ -233,6 +233,21 @@ fn list_spanning_tenants<'a>(
 }
 
 impl ShardMetadata {
+    /// Returns how many shards the collection must have for this shard's moves to be valid.
+    pub fn get_min_shard_count(&self) -> usize {
+        get_min_shard_count(&self.placements)
+    }
+
+    /// Lists the moved tenants whose home is this shard, each with the shards that hold its items.
+    pub fn list_moved_tenants(&self) -> impl Iterator<Item = (&str, &[u32])> {
+        let placements = self.placements.iter();
+        placements
+            .filter(|(_, placement)| placement.tenant_move.is_some())
+            .filter_map(|(name, placement)| {
+                Some((&**name, &*placement.layout.as_ref()?.shard_indexes))
+            })
+    }
+
     fn is_unused(&self) -> bool {
         (self.placements.values()).all(|placement| {
             placement.layout.is_none() && !placement.blocks_all_tenants(Access::Write)

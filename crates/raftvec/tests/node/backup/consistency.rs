@@ -4,15 +4,12 @@ use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{GenerationChange, ShardRoute, Target, Upsert, WriteId, WriteRequest};
 use raftvec_client::{GrpcConfig, GrpcConnector, NodeConnector};
-use raftvec_snapshot::{Manifest, OsFileSystem, read_record, write_record};
+use raftvec_snapshot::{OsFileSystem, read_record, write_record};
 
 use super::*;
 
 const SHARD_COUNT: u32 = 3;
 const SPANNING_ITEM_COUNT: u64 = 3_000_000;
-
-/// The collection's UUID, its specification and its manifests.
-type Record = (String, Vec<u8>, Vec<Manifest>);
 
 impl Fixture {
     /// Restores, as `name`, the backup that version 0.1.0 writes if it captures the shards in

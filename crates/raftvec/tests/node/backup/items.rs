@@ -5,13 +5,6 @@ use raftvec_api::payload_edit::{Change, Selection};
 
 use super::*;
 
-impl Fixture {
-    async fn run_client_command(&self, command: &str) -> Result<String> {
-        let address = &self.cluster.nodes[0].http_address;
-        run_command(&format!("{command} --url http://{address}")).await
-    }
-}
-
 async fn edit_item(session: &Session, id: u64, payload: &'static str) -> Result<()> {
     let selection = Selection::Ids(IdList {
         ids: vec![id.into()],

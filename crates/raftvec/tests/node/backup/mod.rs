@@ -1,3 +1,5 @@
+mod added_shards;
+mod connector;
 mod consistency;
 mod items;
 
@@ -21,6 +23,9 @@ use crate::{BINARY, assert_command_fails, run_command};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const DIMENSION: usize = 16;
+
+/// The collection's UUID, its specification and its manifests.
+type Record = (String, Vec<u8>, Vec<raftvec_snapshot::Manifest>);
 
 struct Fixture {
     cluster: LocalCluster,
@@ -59,6 +64,11 @@ impl Fixture {
 
     async fn run_command(&self, command: &str) -> Result<String> {
         run_command(&self.complete_command(command)).await
+    }
+
+    async fn run_client_command(&self, command: &str) -> Result<String> {
+        let address = &self.cluster.nodes[0].http_address;
+        run_command(&format!("{command} --url http://{address}")).await
     }
 
     fn list_files(&self, extension: &str) -> Vec<PathBuf> {
