@@ -147,9 +147,11 @@ impl CaptureCall {
 
     async fn send_request(&mut self, save: bool) -> Result<CaptureResponse> {
         // This fails only after the call has ended, and the response then gives the reason.
-        _ = self
-            .requests
-            .unbounded_send(CaptureRequest { route: None, save });
+        _ = self.requests.unbounded_send(CaptureRequest {
+            route: None,
+            save,
+            verifies_shard_count: true,
+        });
         let response = self.responses.message().await.map_err(Error::from)?;
         response.context("the node ended the capture")
     }
@@ -160,7 +162,7 @@ impl RemoteReplica {
         let (requests, receiver) = unbounded();
         requests.unbounded_send(CaptureRequest {
             route: Some(self.route.clone()),
-            save: false,
+            ..CaptureRequest::default()
         })?;
         let responses = extract_body(self.service.clone().capture_snapshot(receiver).await)?;
         Ok(CaptureCall {

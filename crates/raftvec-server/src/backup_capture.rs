@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use raftvec_api::{CaptureRequest, CaptureResponse, Error, Result, ShardSnapshot};
+use raftvec_api::{
+    CLUSTER_VERSION_3, CaptureRequest, CaptureResponse, Error, Result, ShardSnapshot,
+};
 use raftvec_backup::messages::encode_snapshot;
 use raftvec_replication::{ReadConsistency, SnapshotReservation};
 use raftvec_snapshot::{Repository, Snapshot};
@@ -48,7 +50,8 @@ impl BackupCapture {
             })?;
             Ok::<_, Status>(match request? {
                 None => None,
-                Some(CaptureRequest { save: true, .. }) => {
+                Some(request) if request.save => {
+                    capture.check_caller(&request)?;
                     let responses = capture.save().await?.map(|snapshot| CaptureResponse {
                         snapshot: Some(snapshot),
                         ..CaptureResponse::default()
@@ -65,6 +68,20 @@ impl BackupCapture {
             })
         });
         responses.map_ok(|part| part.map(Ok)).try_flatten().boxed()
+    }
+
+    /// The command of release 0.2.0 omits the added shards that its topology lacks.
+    fn check_caller(&self, request: &CaptureRequest) -> Result<()> {
+        let shard = &self.shard.machine.shard;
+        if request.verifies_shard_count
+            || shard.get_format_version() < CLUSTER_VERSION_3
+            || shard.get_min_shard_count() == 1
+        {
+            return Ok(());
+        }
+        Err(Error::failed_precondition(
+            "the collection has moved tenants; run `raftvec backup` of version 0.3.0 or later",
+        ))
     }
 
     /// Captures a state that has every entry committed before the call, and returns its log index.

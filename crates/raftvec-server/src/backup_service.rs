@@ -90,14 +90,9 @@ impl Backup for BackupService {
         request: Request<ShardRoute>,
     ) -> GrpcResult<Self::PinSnapshotStream> {
         let shard = self.find_serving_shard(&request.into_inner())?;
-        if shard.collection.shards.len() > 1
-            && self.cluster.get_cluster_version() > CLUSTER_VERSION_1
-        {
-            let message = "PinSnapshot cannot capture several shards at one instant; run `raftvec backup` of version 0.2.0 or later";
-            return Err(Error::failed_precondition(message).into());
-        }
-        let mut capture = BackupCapture::reserve(shard).await?;
+        let mut capture = BackupCapture::reserve(shard.clone()).await?;
         capture.capture_state().await?;
+        self.check_separate_capture(&shard)?;
         Ok(capture.save().await?.map(Ok).boxed().into())
     }
 
@@ -188,6 +183,20 @@ impl Backup for BackupService {
 }
 
 impl BackupService {
+    /// Checks that a backup may capture `shard` without the others. It must follow the capture, so
+    /// that it sees every move in the captured state even if this node's topology is outdated.
+    fn check_separate_capture(&self, shard: &ShardReplica) -> Result<()> {
+        let topology = self.cluster.get_topology()?;
+        let has_several_shards = (topology.collections.iter())
+            .any(|known| known.uuid == shard.collection.uuid && known.shards.len() > 1);
+        let is_upgraded = self.cluster.get_cluster_version() > CLUSTER_VERSION_1;
+        if (has_several_shards && is_upgraded) || shard.machine.shard.get_min_shard_count() > 1 {
+            let message = "PinSnapshot cannot capture several shards at one instant; run `raftvec backup` of version 0.2.0 or later";
+            return Err(Error::failed_precondition(message));
+        }
+        Ok(())
+    }
+
     fn find_serving_shard(&self, route: &ShardRoute) -> Result<Arc<ShardReplica>> {
         self.cluster
             .get_replica(&route.collection_uuid, route.shard_index)

@@ -7,7 +7,7 @@ use raftvec_api::{ErrorCode, ReadRequest, Target, TenantMove, WriteRequest};
 use raftvec_resharding::Access;
 
 use super::Shard;
-use crate::placement::Scope;
+use crate::placement::{Scope, get_min_shard_count};
 use crate::view::View;
 
 const RECENT_ENDED_MOVE_COUNT: usize = 3;
@@ -32,6 +32,11 @@ impl Shard {
     /// Returns the number of live items, hidden ones included, in constant time.
     pub fn get_item_count(&self) -> u64 {
         self.published_view.load().items.live.row_count as u64
+    }
+
+    /// Returns how many shards the collection must have for this shard's moves to be valid.
+    pub fn get_min_shard_count(&self) -> usize {
+        get_min_shard_count(&self.published_view.load().placements)
     }
 
     /// Lists the running moves of the tenants whose home is this shard.
