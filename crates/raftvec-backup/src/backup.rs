@@ -166,7 +166,9 @@ impl Backup<'_> {
         replica: &RemoteReplica,
         snapshot: PinnedSnapshot,
     ) -> Result<Manifest> {
-        let repository = &self.directory.open_shard(replica.route.shard_index)?;
+        let repository = &self
+            .directory
+            .open_snapshot(replica.route.shard_index, &snapshot.manifest)?;
         let copy_file = async |SnapshotFile { file, .. }| {
             // A reused file is verified, so that damage does not spread to new backups.
             let verification =

@@ -102,7 +102,7 @@ impl BackupDirectory {
                 .iter()
                 .filter_map(|record| record.manifests.get(shard_index as usize))
                 .flat_map(|manifest| &manifest.contents.files)
-                .filter_map(|entry| repository.pin_existing_file(&entry.file))
+                .map(|entry| repository.pin_file(entry.file))
                 .collect();
             repository.collect_garbage()?;
         }
@@ -128,17 +128,29 @@ impl BackupDirectory {
         Ok(id)
     }
 
-    /// Opens the data files of a shard. The manifests are in the records, so the repository needs
-    /// no identity.
-    pub(crate) fn open_shard(&self, shard_index: u32) -> Result<Repository> {
+    /// Opens the data files of a shard, and recovers those of `manifest` that are quarantined but intact.
+    pub(crate) fn open_snapshot(
+        &self,
+        shard_index: u32,
+        manifest: &Manifest,
+    ) -> Result<Repository> {
+        let repository = self.open_shard(shard_index)?;
+        for entry in &manifest.contents.files {
+            repository.recover_quarantined_file(&entry.file)?;
+        }
+        Ok(repository)
+    }
+
+    fn open_shard(&self, shard_index: u32) -> Result<Repository> {
         let path = self.get_shard_path(shard_index);
-        Ok(Repository::open(Arc::new(OsFileSystem), &path, 0, 0)?)
+        Ok(Repository::open_backup(Arc::new(OsFileSystem), &path)?)
     }
 
     /// Reads the state files of `manifests`, which are in shard index order.
     pub(crate) fn load_metadata(&self, manifests: &[Manifest]) -> Result<Vec<ShardMetadata>> {
         let load_shard = |(shard_index, manifest)| {
-            let metadata = ShardMetadata::load(&self.open_shard(shard_index)?, manifest);
+            let metadata =
+                ShardMetadata::load(&self.open_snapshot(shard_index, manifest)?, manifest);
             metadata.context("the backup is damaged or unreadable")
         };
         (0..).zip(manifests).map(load_shard).collect()

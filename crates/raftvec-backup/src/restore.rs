@@ -198,7 +198,9 @@ impl Restore<'_> {
         let Some(files) = shard.list_missing_files().await? else {
             return Ok(());
         };
-        let repository = self.directory.open_shard(shard.replica.route.shard_index)?;
+        let repository = self
+            .directory
+            .open_snapshot(shard.replica.route.shard_index, shard.manifest)?;
         stream::iter(files)
             .map(|entry| self.upload_file(&shard.replica, &repository, entry))
             .buffer_unordered(CONCURRENT_FILE_COUNT)
@@ -216,7 +218,7 @@ impl Restore<'_> {
         match access_repository(repository, move |repository| repository.verify_file(&file)).await {
             Ok(_) => replica.upload_file(file, repository).await?,
             Err(_) if is_derived => _ = self.skipped_file_count.fetch_add(1, Ordering::Relaxed),
-            Err(error) => anyhow::bail!("the backup is damaged: {}", error.message),
+            Err(error) => anyhow::bail!("the backup is damaged or unreadable: {}", error.message),
         }
         self.progress.inc(file.length);
         Ok(())

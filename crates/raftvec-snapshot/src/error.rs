@@ -90,17 +90,6 @@ impl Error {
             reason: reason.to_string(),
         }
     }
-
-    /// Classifies a failed read: `EIO` means unreadable sectors, which a new copy repairs.
-    pub(crate) fn from_read_failure(path: &Path, source: io::Error) -> Self {
-        if rustix::io::Errno::from_io_error(&source) == Some(rustix::io::Errno::IO) {
-            return Self::damaged(path, source);
-        }
-        Self::Io {
-            path: path.to_owned(),
-            source,
-        }
-    }
 }
 
 impl From<Error> for io::Error {

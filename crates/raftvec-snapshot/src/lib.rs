@@ -5,6 +5,7 @@
 //! [`Repository`] holds the snapshots of one Raft group. All I/O is synchronous and goes through
 //! [`FileSystem`]. `docs/snapshots.md` describes the formats.
 
+mod confirmation;
 mod data_file;
 mod error;
 mod file_system;

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::confirmation::{RECORD_DELAYS, confirm_damage};
 use crate::error::WithPath;
 use crate::file_system::remove_or_warn;
 use crate::{Error, FileSystem, Result};
@@ -42,11 +43,13 @@ pub fn read_record<T: DeserializeOwned>(
     path: &Path,
     version: u32,
 ) -> Result<Option<T>> {
-    match file_system.read_at(path, 0, usize::MAX) {
-        Ok(bytes) => decode_record(path, version, &bytes).map(Some),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(Error::from_read_failure(path, error)),
-    }
+    confirm_damage(RECORD_DELAYS, || {
+        match file_system.read_at(path, 0, usize::MAX) {
+            Ok(bytes) => decode_record(path, version, &bytes).map(Some),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error).with_path(path),
+        }
+    })
 }
 
 fn replace_file(

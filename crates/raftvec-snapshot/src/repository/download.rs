@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::file_name::FileName;
 use super::syncing_file::SyncingFile;
-use super::{FileHandle, Repository, Snapshot};
+use super::{FileHandle, Repository, Role, Snapshot};
 use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
 use crate::file_system::remove_or_warn;
 use crate::{Block, Error, FileRef, Manifest, Result};
@@ -161,8 +161,9 @@ impl PartialFile {
             output.sync()
         })?;
         let _directory = self.repository.lock_directory();
-        // A local writer or a concurrent download may have completed the same file.
-        if !self.repository.has_file(&file) {
+        // A local writer or a concurrent download may have completed the same file. In a backup,
+        // a damaged copy keeps its name until it is replaced here.
+        if !self.repository.has_file(&file) || self.repository.shared.role == Role::Backup {
             self.repository
                 .commit_file(state.output.path(), &self.handle)?;
         }

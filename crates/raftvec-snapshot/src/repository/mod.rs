@@ -5,6 +5,7 @@
 //! - A manifest is published only after the names of its data files are durable.
 //! - A file is deleted only if it is not pinned. Every manifest on disk pins its files.
 
+mod backup;
 mod download;
 mod file_name;
 mod open;
@@ -45,7 +46,15 @@ pub struct Repository {
     shared: Arc<Shared>,
 }
 
+/// What a repository's directory belongs to.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Replica,
+    Backup,
+}
+
 struct Shared {
+    role: Role,
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
     cluster_id: u128,
@@ -168,7 +177,8 @@ impl Repository {
         self.shared.directory_lock.lock()
     }
 
-    fn pin_file(&self, file: FileRef) -> FileHandle {
+    /// Protects `file` from garbage collection, whether it is complete or partial.
+    pub fn pin_file(&self, file: FileRef) -> FileHandle {
         self.lock_state().pins.pin_file(file)
     }
 

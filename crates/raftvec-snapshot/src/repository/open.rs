@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::file_name::{FileName, is_temporary_name};
-use super::{Repository, Shared, Snapshot};
+use super::{Repository, Role, Shared, Snapshot};
 use crate::error::WithPath;
 use crate::{Error, FileSystem, Manifest, Result};
 
@@ -19,11 +19,22 @@ impl Repository {
         cluster_id: u128,
         group_id: u64,
     ) -> Result<Self> {
+        Self::open_with_role(Role::Replica, file_system, directory, cluster_id, group_id)
+    }
+
+    pub(super) fn open_with_role(
+        role: Role,
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
+        cluster_id: u128,
+        group_id: u64,
+    ) -> Result<Self> {
         file_system
             .create_directories(directory)
             .with_path(directory)?;
         let repository = Self {
             shared: Arc::new(Shared {
+                role,
                 file_system,
                 directory: directory.to_owned(),
                 cluster_id,
@@ -47,6 +58,7 @@ impl Repository {
             Some(FileName::Data(file)) => {
                 self.lock_state().files.insert(file);
             }
+            _ if self.shared.role == Role::Backup => {}
             Some(FileName::Manifest(id)) => {
                 if let Some(snapshot) = self.recover_manifest(FileName::Manifest(id))? {
                     self.lock_state().snapshots.insert(id, snapshot);

@@ -8,8 +8,10 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use super::file_name::FileName;
-use super::{FileHandle, Repository};
+use super::{FileHandle, Repository, Role};
+use crate::confirmation::{DATA_FILE_DELAYS, confirm_damage};
 use crate::data_file::{CHECKSUM_BYTES, Defect, TRAILER, verify_trailer};
+use crate::error::WithPath;
 use crate::{Block, Error, FileRef, Result};
 
 /// The verified content of a data file.
@@ -102,7 +104,7 @@ impl Repository {
             }));
         }
         let (part, _) = self.read_or_quarantine(file, |path| {
-            let part = self.read_unverified_part(path, file, block_index, range)?;
+            let part = self.read_unverified_part(path, file, block_index, range.clone())?;
             Ok(part.ok_or(Defect::Block(block_index))?)
         })?;
         Ok(Some(part))
@@ -110,16 +112,22 @@ impl Repository {
 
     /// Verifies and pins `file`, on the calling thread. A damaged file is quarantined.
     pub fn verify_file(&self, file: &FileRef) -> Result<FileHandle> {
-        let ((), handle) = self.read_or_quarantine(file, |path| {
-            for index in 0..file.get_block_count() {
-                self.read_valid_block(path, file, index)?
-                    .ok_or(Defect::Block(index))?;
-            }
-            let offset = file.get_trailer_offset();
-            let trailer = self.file_system().read_at(path, offset, TRAILER.len())?;
-            Ok(verify_trailer(&trailer)?)
-        })?;
+        let ((), handle) = self.read_or_quarantine(file, |path| self.verify_copy(path, file))?;
         Ok(handle)
+    }
+
+    pub(super) fn verify_copy(
+        &self,
+        path: &Path,
+        file: &FileRef,
+    ) -> std::result::Result<(), ReadFailure> {
+        for index in 0..file.get_block_count() {
+            self.read_valid_block(path, file, index)?
+                .ok_or(Defect::Block(index))?;
+        }
+        let offset = file.get_trailer_offset();
+        let trailer = self.file_system().read_at(path, offset, TRAILER.len())?;
+        Ok(verify_trailer(&trailer)?)
     }
 
     /// Verifies every data file and manifest. Damaged files are quarantined.
@@ -195,11 +203,12 @@ impl Repository {
         Ok(Some(Block { checksum, data }))
     }
 
-    /// Runs `read` on the path of `file` while the file is pinned.
+    /// Runs `read` on the path of `file` while the file is pinned. A backup has no other copy, so
+    /// its files are never quarantined.
     pub(super) fn read_or_quarantine<T>(
         &self,
         file: &FileRef,
-        read: impl FnOnce(&Path) -> std::result::Result<T, ReadFailure>,
+        mut read: impl FnMut(&Path) -> std::result::Result<T, ReadFailure>,
     ) -> Result<(T, FileHandle)> {
         let handle = self
             .pin_existing_file(file)
@@ -211,17 +220,22 @@ impl Repository {
                 io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
             )
         };
-        let error = match read(&path) {
-            Ok(value) => return Ok((value, handle)),
-            Err(ReadFailure::Io(error)) if !is_content_missing(&error) => {
-                Error::from_read_failure(&path, error)
-            }
-            Err(failure) => Error::damaged(&path, failure),
+        let mut read_once = || {
+            read(&path).or_else(|failure| match failure {
+                ReadFailure::Io(error) if !is_content_missing(&error) => {
+                    Err(error).with_path(&path)
+                }
+                failure => Err(Error::damaged(&path, failure)),
+            })
         };
-        if matches!(error, Error::Damaged { .. }) {
-            self.quarantine_file(file, &error);
+        let result = match self.shared.role {
+            Role::Replica => confirm_damage(DATA_FILE_DELAYS, read_once),
+            Role::Backup => return Ok((read_once()?, handle)),
+        };
+        if let Err(error @ Error::Damaged { .. }) = &result {
+            self.quarantine_file(file, error);
         }
-        Err(error)
+        Ok((result?, handle))
     }
 
     /// Turns `file` into a partial file, so that a repair transfers only its damaged blocks.

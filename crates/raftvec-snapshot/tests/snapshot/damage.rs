@@ -1,6 +1,7 @@
 //! Detection and repair of damaged files and manifests.
 
-use raftvec_snapshot::{BLOCK_BYTES, CrashMode, Error, FileSystem, ScrubReport};
+use raftvec_snapshot::{BLOCK_BYTES, CrashMode, Error, FileSystem, Repository, ScrubReport};
+use rustix::io::Errno;
 
 use crate::fixture::*;
 
@@ -143,4 +144,47 @@ fn block_parts_stay_within_their_block_and_the_first_detects_damage() {
         read_part(0, 10..20),
         Err(Error::MissingFile { .. })
     ));
+}
+
+#[test]
+fn transient_eio_discards_neither_a_file_nor_a_manifest() {
+    let (disk, repository) = create_repository(&[1]);
+    let expected_paths = disk.list_files();
+    disk.fail_next_reads(vec![Errno::IO; 2]);
+    repository.load_file(&get_file(1, TAIL_FILE)).unwrap();
+    disk.fail_next_reads(vec![Errno::IO; 2]);
+    assert_eq!(get_newest_index(&open_repository(&disk).unwrap()), Some(1));
+    assert_eq!(disk.list_files(), expected_paths);
+}
+
+#[test]
+fn of_the_persistent_read_errors_only_eio_is_damage() {
+    let (disk, repository) = create_repository(&[1]);
+    let (file, expected_paths) = (get_file(1, TAIL_FILE), disk.list_files());
+    for error in [Errno::NOSPC, Errno::MFILE, Errno::ACCESS, Errno::NOMEM] {
+        disk.fail_next_reads(vec![error; 100]);
+        assert!(matches!(repository.load_file(&file), Err(Error::Io { .. })));
+        assert!(matches!(open_repository(&disk), Err(Error::Io { .. })));
+        assert_eq!(disk.list_files(), expected_paths);
+    }
+    disk.fail_next_reads(vec![Errno::IO; 100]);
+    assert!(matches!(
+        repository.load_file(&file),
+        Err(Error::Damaged { .. })
+    ));
+    assert!(!repository.has_file(&file));
+}
+
+#[test]
+fn failed_reads_change_nothing_in_a_backup() {
+    let (disk, _) = create_repository(&[1]);
+    let (file, expected_paths) = (get_file(1, TAIL_FILE), disk.list_files());
+    disk.fail_reads_after(Some(0));
+    let backup = Repository::open_backup(disk.clone(), DIRECTORY.as_ref()).unwrap();
+    backup.load_file(&file).unwrap_err();
+    disk.fail_reads_after(None);
+    backup.load_file(&file).unwrap();
+    disk.corrupt_byte(&backup.get_file_path(&file), 0).unwrap();
+    backup.load_file(&file).unwrap_err();
+    assert_eq!(disk.list_files(), expected_paths);
 }

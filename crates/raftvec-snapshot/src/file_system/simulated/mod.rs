@@ -41,6 +41,7 @@ struct State {
     is_halted: bool,
     syncs_before_failure: Option<u64>,
     reads_before_failure: Option<u64>,
+    read_errors: std::vec::IntoIter<rustix::io::Errno>,
 }
 
 impl State {
@@ -59,6 +60,9 @@ impl State {
     }
 
     fn read_content(&mut self, path: &Path) -> io::Result<&[u8]> {
+        if let Some(error) = self.read_errors.next() {
+            return Err(error.into());
+        }
         let remaining = self.reads_before_failure;
         self.reads_before_failure = remaining.map(|count| count.saturating_sub(1));
         if remaining == Some(0) {
@@ -109,6 +113,7 @@ impl SimulatedFileSystem {
             is_halted: false,
             syncs_before_failure: None,
             reads_before_failure: None,
+            read_errors: Default::default(),
         };
         Arc::new(Self {
             state: Arc::new(Mutex::new(state)),
@@ -169,6 +174,11 @@ impl SimulatedFileSystem {
     /// this is called with `None`.
     pub fn fail_reads_after(&self, read_count: Option<u64>) {
         self.state.lock().reads_before_failure = read_count;
+    }
+
+    /// Makes the next reads of file contents fail, one with each of `errors`.
+    pub fn fail_next_reads(&self, errors: Vec<rustix::io::Errno>) {
+        self.state.lock().read_errors = errors.into_iter();
     }
 
     /// Makes writes fail that would grow the summed file lengths past `capacity_bytes`.

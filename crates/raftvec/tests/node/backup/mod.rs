@@ -2,6 +2,7 @@ mod added_shards;
 mod connector;
 mod consistency;
 mod items;
+mod retention;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -367,8 +368,7 @@ async fn failed_restore_stays_hidden_and_resumes_after_a_full_restart() -> Resul
             .await;
         assert_eq!(read.unwrap_err().code(), ErrorCode::NotFound);
     }
-    // Verification has renamed the damaged file.
-    fs::rename(segment_path.with_extension("partial"), &segment_path)?;
+    assert_eq!(fixture.list_files("partial"), Vec::<PathBuf>::new());
     flip_bit(&segment_path)?;
 
     for node in &mut fixture.cluster.nodes {
