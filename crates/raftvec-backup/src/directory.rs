@@ -13,7 +13,8 @@ use anyhow::{Context, Result, ensure};
 use prost::Message;
 use raftvec_api::CollectionSpec;
 use raftvec_snapshot::{
-    Error, FileSystem, Manifest, OsFileSystem, Repository, read_record, write_record,
+    Error, FileSystem, Manifest, OsFileSystem, Repository, has_record_magic, read_record,
+    write_record,
 };
 use raftvec_store::ShardMetadata;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 // The versions have the same fields. In the first, the shards were captured at different times.
 const SEPARATE_SHARDS_VERSION: u32 = 1;
 const POINT_IN_TIME_VERSION: u32 = 2;
+const ID_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
 const RECORD_SUFFIX: &str = ".backup";
 const OWNER_ONLY_MODE: u32 = 0o700;
 const SHARD_PREFIX: &str = "shard-";
@@ -80,9 +82,27 @@ impl BackupDirectory {
         })
     }
 
-    /// Lists the ids of the complete backups, oldest first.
+    /// Lists the ids of the complete backups, oldest first. Other programs use the suffix too.
     fn list_backup_ids(&self) -> Result<Vec<String>> {
+        let mut names = self.list_record_names()?;
+        names.retain(|name| is_backup_id(name));
+        Ok(names)
+    }
+
+    fn list_record_names(&self) -> Result<Vec<String>> {
         self.parse_names(|name| Some(name.strip_suffix(RECORD_SUFFIX)?.to_owned()))
+    }
+
+    /// Reads the records whose names an operator has chosen. They are never removed.
+    fn read_renamed_records(&self) -> Result<Vec<BackupRecord>> {
+        let mut records = Vec::new();
+        for name in self.list_record_names()? {
+            let path = self.get_record_path(&name);
+            if !is_backup_id(&name) && !path.is_dir() && has_record_magic(&OsFileSystem, &path)? {
+                records.push(self.read_record(&name)?);
+            }
+        }
+        Ok(records)
     }
 
     /// Removes all but the newest `kept_count` backups, and the files that no backup lists.
@@ -90,7 +110,8 @@ impl BackupDirectory {
         let mut old_ids = self.list_backup_ids()?;
         let kept_ids = old_ids.split_off(old_ids.len().saturating_sub(kept_count.get()));
         let records = kept_ids.iter().map(|id| self.read_record(id));
-        let records = records.collect::<Result<Vec<_>>>()?;
+        let mut records = records.collect::<Result<Vec<_>>>()?;
+        records.extend(self.read_renamed_records()?);
         for id in old_ids {
             let path = self.get_record_path(&id);
             std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
@@ -111,7 +132,7 @@ impl BackupDirectory {
 
     /// Returns the id for a new backup of `collection`: the current time.
     pub(crate) fn create_backup_id(&self, collection: &str) -> Result<String> {
-        let id = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%S%.3fZ");
+        let id = jiff::Timestamp::now().strftime(ID_FORMAT);
         let (id, path) = (id.to_string(), &self.path);
         if let Some(newest_id) = self.list_backup_ids()?.pop() {
             let name = self.read_record(&newest_id)?.decode_spec()?.name;
@@ -206,4 +227,9 @@ impl BackupDirectory {
     fn get_shard_path(&self, shard_index: u32) -> PathBuf {
         self.path.join(format!("{SHARD_PREFIX}{shard_index}"))
     }
+}
+
+fn is_backup_id(name: &str) -> bool {
+    let time = jiff::civil::DateTime::strptime(ID_FORMAT, name);
+    time.is_ok_and(|time| time.strftime(ID_FORMAT).to_string() == name)
 }

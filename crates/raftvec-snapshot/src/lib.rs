@@ -20,7 +20,7 @@ pub use file_system::{
     SimulatedFileSystem, WritableFile, confirm_loaded_files,
 };
 pub use manifest::{Manifest, SnapshotContents, SnapshotFile};
-pub use record::{read_record, write_record};
+pub use record::{has_record_magic, read_record, write_record};
 pub use repository::{
     FileHandle, LoadedFile, OpenFile, PartialFile, PreloadedFile, Repository, ScrubReport, Snapshot,
 };

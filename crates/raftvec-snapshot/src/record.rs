@@ -52,6 +52,11 @@ pub fn read_record<T: DeserializeOwned>(
     })
 }
 
+/// Returns whether the file at `path` starts like a record, without reading the rest.
+pub fn has_record_magic(file_system: &dyn FileSystem, path: &Path) -> Result<bool> {
+    Ok(file_system.read_at(path, 0, MAGIC.len()).with_path(path)? == MAGIC)
+}
+
 fn replace_file(
     file_system: &dyn FileSystem,
     temporary_path: &Path,

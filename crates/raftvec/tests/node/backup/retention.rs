@@ -27,3 +27,38 @@ async fn file_that_an_earlier_release_quarantined_is_kept_and_restored() -> Resu
     assert!(read_contents(&fixture.open_session("copy")?).await? == expected_contents);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_ignores_the_backup_files_of_other_programs() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let paths = ["2020-01-01-postgres.backup", "postgres.backup"]
+        .map(|name| fixture.directory.path().join(name));
+    for path in &paths {
+        fs::write(path, "PGDMP")?;
+        fixture.run_command("backup --keep 1 passages").await?;
+        assert!(path.exists(), "{path:?}");
+    }
+    assert_eq!(fixture.list_files("backup").len(), 3);
+    fixture.run_command("restore --collection copy").await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_spares_a_renamed_backup() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    tenant.upsert(create_items(0..20)).await?;
+    fixture.run_command("backup passages").await?;
+    let path = fixture.list_files("backup").remove(0);
+    fs::rename(&path, path.with_file_name("2020-renamed.backup"))?;
+    tenant.upsert(create_items(0..500)).await?;
+    fixture.run_command("backup --keep 1 passages").await?;
+    fixture
+        .run_command("restore --collection copy --backup-id 2020-renamed")
+        .await?;
+    assert_eq!(
+        read_contents(&fixture.open_session("copy")?).await?.1.len(),
+        20
+    );
+    Ok(())
+}
