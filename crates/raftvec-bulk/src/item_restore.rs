@@ -3,7 +3,7 @@
 //! Nothing records whether a deletion or an edit was a mistake, so each kind of change has its own
 //! option, and without one the collections are only compared.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use raftvec_api::{Describe, Item, ItemId, Projection, Scroll, UpsertMode};
+use raftvec_api::{Describe, GenerationStatus, Item, ItemId, Projection, Scroll, UpsertMode};
 use raftvec_client::{Client, Session};
 
 use crate::batch::{WriteMode, write_rows};
@@ -67,6 +67,8 @@ pub struct ItemRestoreReport {
     pub undeleted_count: u64,
     /// Changed items that were replaced.
     pub overwritten_count: u64,
+    /// Generations that the live collection lacks. Their vectors were neither compared nor stored.
+    pub omitted_generations: BTreeSet<String>,
 }
 
 /// Compares a tenant of `collection` with its copy in `options.from`, and makes the changes that
@@ -94,10 +96,10 @@ pub async fn restore_items(
     );
     progress.set_length(item_count);
     let generations = target.describe(Describe::default()).await?.generations;
-    let specs = generations.into_iter().filter_map(|status| status.spec);
+    let source_generations = source.describe(Describe::default()).await?.generations;
     let restore = ItemRestore {
         source,
-        generation_names: specs.map(|spec| spec.name).collect(),
+        generation_names: map_generation_names(&source_generations, &generations),
         target,
         selection: options
             .only
@@ -120,6 +122,22 @@ pub async fn restore_items(
     }
     let report = restore.compare_items(None, true).await;
     report.context("the restore of the items is unfinished; it is safe to repeat")
+}
+
+/// Returns the name in `target` of each generation of `source` that it has. The unnamed generation
+/// may have been renamed in either.
+fn map_generation_names(
+    source: &[GenerationStatus],
+    target: &[GenerationStatus],
+) -> HashMap<String, String> {
+    let find_target = |name: &str| target.iter().find(|status| status.has_name(name));
+    let unnamed_target = find_target("").filter(|status| !status.has_unnamed_alias);
+    let map_name = |status: &GenerationStatus| {
+        let name = &status.spec.as_ref()?.name;
+        let found = find_target(name).or(unnamed_target.filter(|_| status.has_unnamed_alias))?;
+        Some((name.clone(), found.spec.as_ref()?.name.clone()))
+    };
+    source.iter().filter_map(map_name).collect()
 }
 
 /// Returns the version of each listed id, which is 0 for a deleted item.
@@ -150,8 +168,8 @@ struct ItemRestore<'a> {
     source: Session,
     target: Session,
     tenant: String,
-    /// Those of `target`.
-    generation_names: Vec<String>,
+    /// The result of [`map_generation_names`].
+    generation_names: HashMap<String, String>,
     selection: Option<HashMap<Option<ItemId>, u64>>,
     options: &'a ItemRestoreOptions,
     progress: &'a ProgressBar,
@@ -219,8 +237,14 @@ impl ItemRestore<'_> {
         for mut item in items {
             let live_item = live_items.get(&item.id);
             item.version = live_item.map_or(0, |live_item| live_item.version);
-            item.vectors
-                .retain(|vector| self.generation_names.contains(&vector.generation));
+            for mut vector in std::mem::take(&mut item.vectors) {
+                if let Some(name) = self.generation_names.get(&vector.generation) {
+                    vector.generation.clone_from(name);
+                    item.vectors.push(vector);
+                } else {
+                    report.omitted_generations.insert(vector.generation);
+                }
+            }
             let is_excluded =
                 |versions: &HashMap<_, _>| versions.get(&item.id) != Some(&item.version);
             if live_item.is_some_and(|live_item| has_content(live_item, &item)) {

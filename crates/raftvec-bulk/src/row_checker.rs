@@ -4,21 +4,18 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use raftvec_api::{Describe, GenerationSpec, Item, Vector};
+use raftvec_api::{Describe, GenerationStatus, Item, Vector};
 use raftvec_client::Session;
 use rayon::prelude::*;
 
 use crate::CONCURRENT_READ_COUNT;
 use crate::row::Row;
 
-/// A generation, and whether it is active for one tenant.
-type TenantGeneration = (GenerationSpec, bool);
-
 pub(crate) struct RowChecker<'a> {
     session: &'a Session,
     is_multi_tenant: bool,
     is_backfill: bool,
-    generations_by_tenant: HashMap<String, Vec<TenantGeneration>>,
+    generations_by_tenant: HashMap<String, Vec<GenerationStatus>>,
 }
 
 impl<'a> RowChecker<'a> {
@@ -66,17 +63,13 @@ impl<'a> RowChecker<'a> {
         })
     }
 
-    async fn describe_tenant(&self, tenant: &str) -> Result<Vec<TenantGeneration>> {
+    async fn describe_tenant(&self, tenant: &str) -> Result<Vec<GenerationStatus>> {
         ensure!(
             !(self.is_multi_tenant && tenant.is_empty()),
             "field tenant is missing, and the collection has tenants; add it or pass --tenant"
         );
         let session = self.session.with_tenant(tenant);
-        let generations = session.describe(Describe::default()).await?.generations;
-        Ok(generations
-            .into_iter()
-            .map(|status| (status.spec.unwrap_or_default(), status.active))
-            .collect())
+        Ok(session.describe(Describe::default()).await?.generations)
     }
 
     fn check_row(&self, Row { tenant, item, .. }: &Row) -> Result<()> {
@@ -99,10 +92,12 @@ impl<'a> RowChecker<'a> {
     }
 }
 
-fn check_vector(vector: &Vector, generations: &[TenantGeneration]) -> Result<()> {
+fn check_vector(vector: &Vector, generations: &[GenerationStatus]) -> Result<()> {
     let name = &vector.generation;
-    let Some((spec, _)) = generations.iter().find(|(spec, _)| spec.name == *name) else {
-        let names: Vec<_> = generations.iter().map(|(spec, _)| &spec.name).collect();
+    let status = generations.iter().find(|status| status.has_name(name));
+    let Some(spec) = status.and_then(|status| status.spec.as_ref()) else {
+        let specs = generations.iter().flat_map(|status| &status.spec);
+        let names: Vec<_> = specs.map(|spec| &spec.name).collect();
         ensure!(
             !name.is_empty(),
             "the vector names no generation; pass --generation with one of {names:?}"
@@ -118,10 +113,19 @@ fn check_vector(vector: &Vector, generations: &[TenantGeneration]) -> Result<()>
     Ok(spec.check_value_range(vector)?)
 }
 
-fn check_active_generations(item: &Item, generations: &[TenantGeneration]) -> Result<()> {
-    for (GenerationSpec { name, .. }, is_active) in generations {
+fn check_active_generations(item: &Item, generations: &[GenerationStatus]) -> Result<()> {
+    for status in generations {
+        let name = status.spec.as_ref().map_or("", |spec| &spec.name);
+        let vectors = item.vectors.iter();
+        let vector_count = vectors
+            .filter(|vector| status.has_name(&vector.generation))
+            .count();
         ensure!(
-            !is_active || item.find_vector(name).is_some(),
+            vector_count <= 1,
+            "field vector has both generation {name:?} and its unnamed alias"
+        );
+        ensure!(
+            !status.active || vector_count == 1,
             "field vector lacks the active generation {name:?}"
         );
     }

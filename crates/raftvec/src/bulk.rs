@@ -83,6 +83,12 @@ pub async fn run_item_restore(command: ItemRestoreCommand) -> Result<()> {
         &create_row_progress(),
     )
     .await?;
+    for name in &report.omitted_generations {
+        eprintln!(
+            "warning: collection {:?} lacks the backup's generation {name:?}; those vectors are neither compared nor restored",
+            command.collection
+        );
+    }
     print_line(format!(
         "Since the backup: {} unchanged, {} deleted, {} changed.",
         report.equal_count, report.deleted_count, report.changed_count

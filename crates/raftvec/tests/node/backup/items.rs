@@ -134,3 +134,44 @@ async fn restore_of_one_tenant_changes_only_what_its_options_select() -> Result<
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn items_from_before_a_rename_are_compared_and_restored_with_their_vectors() -> Result<()> {
+    let fixture = Fixture::start_with_generation(1, "").await?;
+    let session = fixture.open_session("passages")?;
+    let tenant = session.with_tenant("acme");
+    let mut items = create_items(0..4);
+    items
+        .iter_mut()
+        .for_each(|item| item.vectors[0].generation.clear());
+    tenant.upsert(items.clone()).await?;
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection before").await?;
+    session.change_generation(Kind::Rename("v1".into())).await?;
+    let read_vectors = async || {
+        let (_, items) = read_contents(&session).await?;
+        anyhow::Ok(Vec::from_iter(items.into_iter().map(|item| item.vectors)))
+    };
+    let expected_vectors = read_vectors().await?;
+    tenant.delete(vec![1.into()]).await?;
+    items[0].id = Some(2.into());
+    tenant.upsert(items[..1].to_vec()).await?;
+
+    let command = "restore-items passages --from before --tenant acme --undelete --overwrite";
+    let output = fixture.run_client_command(command).await?;
+    assert!(
+        output.contains("2 unchanged, 1 deleted, 1 changed"),
+        "{output}"
+    );
+    assert_eq!(read_vectors().await?, expected_vectors);
+
+    tenant.delete(vec![1.into()]).await?;
+    let path = fixture.directory.path().join("export.jsonl");
+    for command in ["export before", "import passages"] {
+        fixture
+            .run_client_command(&format!("{command} {}", path.display()))
+            .await?;
+    }
+    assert_eq!(read_vectors().await?, expected_vectors);
+    Ok(())
+}

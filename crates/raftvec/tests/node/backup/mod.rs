@@ -35,12 +35,16 @@ struct Fixture {
 
 impl Fixture {
     async fn start(shard_count: u32) -> Result<Self> {
+        Self::start_with_generation(shard_count, "v1").await
+    }
+
+    async fn start_with_generation(shard_count: u32, generation: &str) -> Result<Self> {
         let cluster = start_cluster().await?;
         let spec = CollectionSpec {
             name: "passages".into(),
             shard_count,
             multi_tenant: true,
-            generations: vec![create_generation("v1")],
+            generations: vec![create_generation(generation)],
             ..CollectionSpec::default()
         };
         cluster.connect()?.create_collection(spec).await?;
