@@ -83,6 +83,11 @@ pub async fn restore_items(
         options.from != collection,
         "--from is {collection:?}, the collection to change; restore the backup under another name"
     );
+    if options.overwrite {
+        let cluster_version = client.refresh_topology().await?.get_cluster_version();
+        (UpsertMode::UpdateAtVersion.check_cluster_version(cluster_version))
+            .context("nothing was changed: --overwrite")?;
+    }
     let tenant = options.tenant.clone().unwrap_or_default();
     let [source, target] = [&options.from, collection].map(|name| {
         let session = client.open_session(name).with_timeout(REQUEST_TIMEOUT);
@@ -217,10 +222,12 @@ impl ItemRestore<'_> {
                 checker.check_items(&self.tenant, &rows).await?;
                 continue;
             }
-            // The modes keep a concurrent insertion or deletion.
+            // The modes keep a concurrent insertion, edit or deletion.
             let (deleted, changed) = rows.into_iter().partition(is_deleted);
             report.undeleted_count += self.store_rows(deleted, UpsertMode::InsertOnly).await?;
-            report.overwritten_count += self.store_rows(changed, UpsertMode::UpdateOnly).await?;
+            report.overwritten_count += self
+                .store_rows(changed, UpsertMode::UpdateAtVersion)
+                .await?;
         }
         list.map(OutputFile::finish).transpose()?;
         Ok(report)

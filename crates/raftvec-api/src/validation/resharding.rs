@@ -11,6 +11,9 @@ use crate::{
 impl Operation {
     /// Refuses the operation if a node of `cluster_version` could not apply it.
     pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
+        if let Self::ConditionalUpsert(upsert) = self {
+            upsert.mode().check_cluster_version(cluster_version)?;
+        }
         let feature = match self {
             _ if cluster_version >= CLUSTER_VERSION_2 => return Ok(()),
             Self::ChangeGeneration(crate::GenerationChange {
@@ -54,6 +57,20 @@ impl Operation {
             Self::UpdateVectors(update) => update.condition.as_ref(),
             _ => None,
         }
+    }
+}
+
+impl crate::UpsertMode {
+    /// Refuses the mode if a node of `cluster_version` could not apply it.
+    pub fn check_cluster_version(self, cluster_version: u32) -> Result<()> {
+        if self != Self::UpdateAtVersion {
+            return Ok(());
+        }
+        check_cluster_version(
+            "an upsert at a version",
+            crate::CLUSTER_VERSION_3,
+            cluster_version,
+        )
     }
 }
 

@@ -48,12 +48,15 @@ impl ItemWriter<'_> {
         for item in &upsert.items {
             // Skipped items are checked too, so that all shards of a batch reach the same verdict.
             let id = self.check_item(item, &mut vec![None; self.view.generations.len()])?;
-            let is_selected = match self.find_item(id) {
-                Some(existing) => {
-                    upsert.mode() != UpsertMode::InsertOnly
-                        && condition.matches_item(self.view, existing)?
+            let is_selected = match (self.find_item(id), upsert.mode()) {
+                (None, mode) => matches!(mode, UpsertMode::InsertOrUpdate | UpsertMode::InsertOnly),
+                (Some(_), UpsertMode::InsertOnly) => false,
+                (Some(existing), UpsertMode::UpdateAtVersion)
+                    if self.view.items.get_record(existing).version != item.version =>
+                {
+                    false
                 }
-                None => upsert.mode() != UpsertMode::UpdateOnly,
+                (Some(existing), _) => condition.matches_item(self.view, existing)?,
             };
             selected.extend(is_selected.then(|| item.clone()));
         }

@@ -58,6 +58,9 @@ impl ModelTenant {
                 UpsertMode::InsertOrUpdate => is_new || matches.contains(id),
                 UpsertMode::InsertOnly => is_new,
                 UpsertMode::UpdateOnly => matches.contains(id),
+                UpsertMode::UpdateAtVersion => {
+                    matches.contains(id) && self.items[id].version == item.version
+                }
             }
         });
         selected.cloned().collect()

@@ -1,5 +1,6 @@
 //! A restore of one tenant changes nothing unasked.
 
+use futures::FutureExt;
 use raftvec_api::IdList;
 use raftvec_api::payload_edit::{Change, Selection};
 
@@ -173,5 +174,41 @@ async fn items_from_before_a_rename_are_compared_and_restored_with_their_vectors
             .await?;
     }
     assert_eq!(read_vectors().await?, expected_vectors);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overwrite_skips_an_item_that_is_edited_after_its_comparison() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    tenant.upsert(create_items(0..6)).await?;
+    let mut expected = read_payloads(&tenant).await?;
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection before").await?;
+    for id in 0..3 {
+        edit_item(&tenant, id, r#"{"edit":1}"#).await?;
+    }
+    let writer = tenant.clone();
+    let concurrent_writes = async move {
+        edit_item(&writer, 1, r#"{"edit":2}"#).await.unwrap();
+        writer.delete(vec![2.into()]).await.unwrap();
+    };
+    let client = fixture.connect_intercepted(connector::Interception {
+        before_write: Some(concurrent_writes.boxed().shared()),
+        ..Default::default()
+    })?;
+    let options = raftvec_bulk::ItemRestoreOptions {
+        from: "before".into(),
+        tenant: Some("acme".into()),
+        undelete: false,
+        overwrite: true,
+        list: None,
+        only: None,
+    };
+    let progress = indicatif::ProgressBar::hidden();
+    let report = raftvec_bulk::restore_items(&client, "passages", &options, &progress).await?;
+    (expected[1], expected[2]) = (r#"{"edit":2}"#.into(), String::new());
+    assert_eq!(read_payloads(&tenant).await?, expected);
+    assert_eq!((report.changed_count, report.overwritten_count), (3, 1));
     Ok(())
 }
