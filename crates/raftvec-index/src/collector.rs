@@ -10,6 +10,9 @@ use crate::query::{EncodedQuery, Estimates};
 use crate::record_batch::BATCH_LENGTH;
 use crate::slots::Slots;
 
+/// The part of [`Collector::get_candidate_limit`] that does not depend on k.
+const BASE_CANDIDATE_LIMIT: usize = 480;
+
 /// What a [`Collector`] compares, and which slots it may keep.
 #[derive(Clone, Copy)]
 pub(crate) struct Scan<'a> {
@@ -28,6 +31,8 @@ pub(crate) struct Collector {
     /// The greatest of `upper_bounds` once there are `k`, and infinite before.
     threshold: f32,
     candidates: Vec<Candidate>,
+    /// The least lower bound that `truncate_candidates` has dropped.
+    truncation_bound: Option<f32>,
 }
 
 struct Candidate {
@@ -51,6 +56,7 @@ impl Collector {
             upper_bounds: BinaryHeap::with_capacity(INITIAL_CAPACITY),
             threshold: f32::INFINITY,
             candidates: Vec::with_capacity(INITIAL_CAPACITY),
+            truncation_bound: None,
         }
     }
 
@@ -125,7 +131,11 @@ impl Collector {
             lower_bound,
             upper_bound,
         } = interval;
-        if !self.is_beyond_threshold(lower_bound) && (scan.accepts)(slot) {
+        let is_truncated = |bound: f32| lower_bound.total_cmp(&bound).is_ge();
+        if !self.is_beyond_threshold(lower_bound)
+            && !self.truncation_bound.is_some_and(is_truncated)
+            && (scan.accepts)(slot)
+        {
             let row = scan.source.get_row(slot);
             self.candidates.push(Candidate {
                 row,
@@ -152,6 +162,34 @@ impl Collector {
                 self.threshold = greatest.0;
             }
         }
+    }
+
+    /// Returns the number of candidates up to which a measurement knows the exact nearest rows.
+    pub fn get_candidate_limit(&self) -> usize {
+        self.k.saturating_mul(2).saturating_add(BASE_CANDIDATE_LIMIT)
+    }
+
+    /// Returns whether more rows than `get_candidate_limit` need a rerank.
+    pub fn exceeds_candidate_limit(&self) -> bool {
+        self.iter_kept().nth(self.get_candidate_limit()).is_some()
+    }
+
+    /// Bounds the memory of a measurement: of many rows with overlapping bounds, only
+    /// `get_candidate_limit` remain. A query must not call it, because it may drop a result.
+    pub fn truncate_candidates(&mut self) {
+        let limit = self.get_candidate_limit();
+        if self.candidates.len() > limit + limit / 2 {
+            let compare = |a: &Candidate, b: &Candidate| a.lower_bound.total_cmp(&b.lower_bound);
+            let (_, dropped, _) = self.candidates.select_nth_unstable_by(limit, compare);
+            self.truncation_bound = Some(dropped.lower_bound);
+            self.candidates.truncate(limit);
+        }
+    }
+
+    /// Returns whether `truncate_candidates` has dropped a row that may be among the nearest.
+    pub fn is_incomplete(&self) -> bool {
+        self.truncation_bound
+            .is_some_and(|bound| !self.is_beyond_threshold(bound))
     }
 
     fn iter_kept(&self) -> impl Iterator<Item = &Candidate> {

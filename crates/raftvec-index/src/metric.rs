@@ -31,6 +31,14 @@ impl Metric {
         self.convert_to_score(self.compute_sort_key(a, b))
     }
 
+    /// Returns whether `score` is strictly nearer than `other_score`.
+    pub(crate) fn is_nearer(self, score: f32, other_score: f32) -> bool {
+        match self {
+            Self::Cosine | Self::Dot => score > other_score,
+            Self::Euclidean => score < other_score,
+        }
+    }
+
     /// Lower is nearer for every metric.
     fn compute_sort_key(self, a: &[f32], b: &[f32]) -> f64 {
         match self {

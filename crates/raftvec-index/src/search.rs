@@ -188,6 +188,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
         collector.scan_list(Scan { accepts, ..scan }, &accepted);
         collector.scan_list(scan, &untested);
+        // No measurement has covered the order among this many candidates.
+        if collector.exceeds_candidate_limit() {
+            return None;
+        }
         // A slot that was collected twice would count as two of the nearest `k`.
         let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
         let accepts = &|slot| (scan.accepts)(slot) && is_new(slot);

@@ -17,6 +17,8 @@ const MIN_MARGIN_ERROR_COUNT: f32 = 1.0;
 /// A query may have the same distance from all nodes, as a zero vector has by inner product. Its
 /// search would then put the whole graph in the beam, in quadratic time.
 const MAX_COPY_COUNT: usize = 1 << 14;
+/// The same limit for the copies that tie with the last possible result, which are all expanded.
+const MAX_TIED_RESULT_COUNT: usize = 512;
 
 /// A slot and its estimated distance from a query or node.
 #[derive(Clone, Copy, Debug)]
@@ -226,7 +228,11 @@ impl Frontier {
     /// Returns whether the beam has so many copies that no further entry is expanded.
     #[inline(always)]
     pub fn has_excess_copies(&self) -> bool {
-        self.beam.len() > MAX_COPY_COUNT && count_copies(&self.beam) > MAX_COPY_COUNT
+        let last_tied = self
+            .beam
+            .get(self.copy_limit.saturating_add(MAX_TIED_RESULT_COUNT));
+        last_tied.is_some_and(|entry| entry.has_same_distance(self.beam[self.copy_limit]))
+            || (self.beam.len() > MAX_COPY_COUNT && count_copies(&self.beam) > MAX_COPY_COUNT)
     }
 
     /// Returns the beam entries that are not copies.

@@ -92,6 +92,7 @@ impl Probe {
         };
         let mut nearest = self.nearest.lock();
         nearest.scan_list(scan, slots);
+        nearest.truncate_candidates();
         nearest.get_threshold()
     }
 
@@ -103,14 +104,29 @@ impl Probe {
         max_width: usize,
     ) -> ProbeResult {
         let (metric, mut candidates) = (table.context.config.metric, Vec::new());
-        self.nearest.lock().append_rows(&mut candidates);
-        let nearest = rerank_rows(metric, &self.query.vector, usize::MAX, candidates, rows)
-            .unwrap_or_default();
-        let graph = table.pin_graph();
+        let collector = self.nearest.lock();
+        collector.append_rows(&mut candidates);
+        let score_rows = |candidates| {
+            rerank_rows(metric, &self.query.vector, usize::MAX, candidates, rows)
+                .unwrap_or_default()
+        };
+        let nearest = score_rows(candidates);
+        let (ranks, graph) = (rank_rows(&nearest), table.pin_graph());
+        let list_found_ranks = |search: &BeamSearch| {
+            let found_rows = search.iter_slots().map(|slot| graph.slots.get_row(slot));
+            if !collector.is_incomplete() {
+                return Vec::from_iter(found_rows.filter_map(|row| ranks.get(&row).copied()));
+            }
+            // The beam may have other tied rows than the collector, so their scores are compared.
+            let found = score_rows(found_rows.take(collector.get_candidate_limit()).collect());
+            Vec::from_iter(found.iter().map(|found| {
+                nearest.partition_point(|other| metric.is_nearer(other.score, found.score))
+            }))
+        };
         let mut search = BeamSearch::new(&graph, &self.encoded_query, &self.query.excluded_slots);
         let mut recorder = CurveRecorder {
-            slots: graph.slots,
-            ranks: rank_rows(&nearest),
+            list_found_ranks: &list_found_ranks,
+            nearest_count: nearest.len(),
             live_share: table.state.get_counters().live_share,
             curves: vec![RecallCurve::new(search.assess_query()); self.k_count],
         };
@@ -142,9 +158,10 @@ impl Probe {
 
 /// Compares the beams of one search with the nearest rows.
 struct CurveRecorder<'a> {
-    slots: &'a Slots,
-    /// The result of `rank_rows`.
-    ranks: HashMap<u64, usize>,
+    /// Returns, for the rows of a beam that may be results, the number of strictly nearer rows.
+    list_found_ranks: &'a dyn Fn(&BeamSearch) -> Vec<usize>,
+    /// The number of live rows that the scan has kept.
+    nearest_count: usize,
     live_share: f32,
     /// For the first `CALIBRATED_KS`.
     curves: Vec<RecallCurve>,
@@ -188,9 +205,7 @@ impl CurveRecorder<'_> {
     /// A step that finds a nearer cluster ends with a far greater margin than a search needs to take
     /// that step, so its recall already counts from `sufficient_margins` on.
     fn observe_search(&mut self, search: &BeamSearch, sufficient_margins: Margins) {
-        let found_rows = search.iter_slots().map(|slot| self.slots.get_row(slot));
-        let found_ranks =
-            Vec::from_iter(found_rows.filter_map(|row| self.ranks.get(&row).copied()));
+        let found_ranks = (self.list_found_ranks)(search);
         let width = search.count_distinct();
         if width == 0 {
             return;
@@ -198,7 +213,7 @@ impl CurveRecorder<'_> {
         let margins = self.compute_margins(search);
         let compute_recall = |k: usize| {
             // Fewer than `k` remain if some were deleted after the scan.
-            let expected_count = k.min(self.ranks.len()).max(1);
+            let expected_count = k.min(self.nearest_count).max(1);
             let found_count = found_ranks.iter().filter(|&&rank| rank < k).count();
             found_count.min(expected_count) as f32 / expected_count as f32
         };

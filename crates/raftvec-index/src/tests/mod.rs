@@ -18,3 +18,4 @@ mod rare_topics;
 mod recall;
 mod scan;
 mod store;
+mod ties;
