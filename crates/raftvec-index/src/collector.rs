@@ -166,7 +166,9 @@ impl Collector {
 
     /// Returns the number of candidates up to which a measurement knows the exact nearest rows.
     pub fn get_candidate_limit(&self) -> usize {
-        self.k.saturating_mul(2).saturating_add(BASE_CANDIDATE_LIMIT)
+        self.k
+            .saturating_mul(2)
+            .saturating_add(BASE_CANDIDATE_LIMIT)
     }
 
     /// Returns whether more rows than `get_candidate_limit` need a rerank.

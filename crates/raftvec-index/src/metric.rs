@@ -8,7 +8,8 @@ pub(crate) const INITIAL_CAPACITY: usize = 32;
 /// How vectors are compared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Metric {
-    /// Inner product of rows and queries that the caller has passed to [`normalize_vector`].
+    /// Cosine of rows and queries that the caller has passed to [`normalize_vector`]. A row may have
+    /// been rounded since, so the inner product is divided by its norm.
     Cosine,
     /// Inner product.
     Dot,
@@ -26,7 +27,8 @@ pub struct Neighbor {
 }
 
 impl Metric {
-    /// Returns the inner product (higher is nearer) or the Euclidean distance (lower is nearer).
+    /// Returns the cosine or inner product (higher is nearer), or the Euclidean distance (lower is
+    /// nearer), of the query `a` and the row `b`.
     pub fn compute_score(self, a: &[f32], b: &[f32]) -> f32 {
         self.convert_to_score(self.compute_sort_key(a, b))
     }
@@ -39,10 +41,18 @@ impl Metric {
         }
     }
 
+    /// Returns whether every row has the score 0 for `query`, so that any result is correct.
+    pub(crate) fn has_constant_score(self, query: &[f32]) -> bool {
+        self != Self::Euclidean && query.iter().all(|&value| value == 0.0)
+    }
+
     /// Lower is nearer for every metric.
     fn compute_sort_key(self, a: &[f32], b: &[f32]) -> f64 {
         match self {
-            Self::Cosine | Self::Dot => -compute_inner_product(a, b),
+            Self::Cosine => {
+                -compute_inner_product(a, b) * find_normalization_factor(b).unwrap_or(1.0)
+            }
+            Self::Dot => -compute_inner_product(a, b),
             Self::Euclidean => compute_squared_distance(a, b),
         }
     }
@@ -64,12 +74,16 @@ pub(crate) fn compute_squared_distance(a: &[f32], b: &[f32]) -> f64 {
     Kernel::get_fastest().sum_terms(a, b, |a, b| (a - b) * (a - b))
 }
 
+/// Returns the reciprocal of the norm, unless that is 0, or 1 within f32 precision.
+fn find_normalization_factor(vector: &[f32]) -> Option<f64> {
+    let norm = compute_inner_product(vector, vector).sqrt();
+    (norm > 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON)).then(|| norm.recip())
+}
+
 /// Scales `vector` to unit length, whatever its magnitude. A zero vector stays zero. A vector that
 /// has unit length up to rounding is unchanged, so storing a stored vector again is exact.
 pub fn normalize_vector(vector: &mut [f32]) {
-    let norm = compute_inner_product(vector, vector).sqrt();
-    if norm > 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON) {
-        let factor = norm.recip();
+    if let Some(factor) = find_normalization_factor(vector) {
         Kernel::get_fastest().run_vectorized(
             #[inline(always)]
             move || {

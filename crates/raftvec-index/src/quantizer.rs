@@ -9,7 +9,7 @@ use crate::kernels::Kernel;
 use crate::metric::{Metric, compute_inner_product};
 use crate::query::{EncodedQuery, FLOAT_TOLERANCE, Objective};
 use crate::record::{
-    GROUP_LENGTH, Header, choose_scale, pack_record, round_to_code, round_to_record_code,
+    GROUP_LENGTH, Header, Record, choose_scale, pack_record, round_to_code, round_to_record_code,
     sum_squares,
 };
 use crate::rotation::rotate_vector;
@@ -23,11 +23,21 @@ pub(crate) struct Quantizer {
     config: IndexConfig,
     /// Empty stands for the origin.
     center: Vec<f32>,
+    /// The record of the zero vector, if the metric is cosine.
+    zero_record: Option<Vec<u32>>,
 }
 
 impl Quantizer {
     pub fn new(config: IndexConfig, center: Vec<f32>) -> Self {
-        Self { config, center }
+        let mut quantizer = Self {
+            config,
+            center,
+            zero_record: None,
+        };
+        if config.metric == Metric::Cosine {
+            quantizer.zero_record = Some(quantizer.encode_row(&vec![0.0; config.dimension]));
+        }
+        quantizer
     }
 
     pub fn get_center(&self) -> &[f32] {
@@ -106,6 +116,9 @@ impl Quantizer {
         );
         let error_factor = (MIN_REGULAR_DIMENSION / self.config.dimension as f32).sqrt();
         query.error_factor = error_factor.clamp(1.0, MAX_ERROR_FACTOR);
+        if let Some(words) = &self.zero_record {
+            query.set_zero_record(Record(words));
+        }
         query
     }
 

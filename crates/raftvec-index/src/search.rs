@@ -107,7 +107,7 @@ impl<R: RowSource> SearchRequest<'_, R> {
         search
             .collect_rows(unlinked.as_deref())
             .append_rows(candidates);
-        state.is_graph_usable && {
+        state.is_graph_usable && !table.context.config.metric.has_constant_score(self.query) && {
             table.workload.record_query(
                 self.query,
                 search.cost,

@@ -210,7 +210,10 @@ impl Measurement {
         Progress::Finished
     }
 
-    fn start_set(&mut self, table: &Table, queries: Vec<ProbeQuery>, max_k_count: usize) {
+    fn start_set(&mut self, table: &Table, mut queries: Vec<ProbeQuery>, max_k_count: usize) {
+        // Their recall is always 1, which would hide the misses of the others.
+        let metric = table.context.config.metric;
+        queries.retain(|query| !metric.has_constant_score(&query.vector));
         let counts = get_query_counts(queries.len());
         let probes = queries.into_iter().enumerate().map(|(index, query)| {
             let k_count = counts.partition_point(|&count| index < count);

@@ -2,7 +2,7 @@
 
 use super::{EncodedQuery, FLOAT_TOLERANCE, Objective};
 use crate::kernels::{Simd, SimdOperation};
-use crate::record::{Precision, read_center_product, read_scale, read_squared_norm};
+use crate::record::{Precision, Record, read_center_product, read_scale, read_squared_norm};
 use crate::record_batch::{BATCH_LENGTH, Block, RecordBatch, RecordBlock, map_block};
 
 /// The results for a batch of records. The values after the last record are arbitrary.
@@ -50,6 +50,16 @@ impl EncodedQuery {
         });
     }
 
+    /// Makes coarse estimates give `record`, which encodes the zero vector, the distance of cosine 0.
+    /// Its correction is in the header's norm, which the coarse plane lacks.
+    pub fn set_zero_record(&mut self, record: Record) {
+        let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
+        batch.count = 1;
+        batch.set_records(record.get_code_length(), |_| record);
+        self.estimate_distances(Precision::Coarse, &batch, &mut estimates);
+        self.zero_estimate = [estimates.distances[0], estimates.scales[0]];
+    }
+
     /// Returns the distances and the scales.
     #[inline(always)]
     fn estimate_coarse<S: Simd>(&self, simd: S, records: RecordBlock) -> [Block<f32>; 2] {
@@ -60,10 +70,13 @@ impl EncodedQuery {
             return [map_block!(|lane| -products[lane]), scales];
         }
         let step = self.roundings[Precision::Coarse as usize].step;
+        let [zero_distance, zero_scale] = self.zero_estimate;
         let bias = self.unit_squared_error * step * step;
         let distances = map_block!(|lane| {
             let squared_norm = scales[lane] * scales[lane] * (squared_norms[lane] as f32 - bias);
-            self.squared_norm + squared_norm - 2.0 * products[lane]
+            let distance = self.squared_norm + squared_norm - 2.0 * products[lane];
+            let is_zero = (distance == zero_distance) & (scales[lane] == zero_scale);
+            distance + f32::from(is_zero)
         });
         [distances, scales]
     }

@@ -66,6 +66,8 @@ pub(crate) struct EncodedQuery {
     unit_squared_error: f32,
     /// By `Precision`.
     roundings: [Rounding; 2],
+    /// The uncorrected coarse distance and the scale that identify a zero vector, or NaN.
+    zero_estimate: [f32; 2],
 }
 
 /// Describes the rounding error of a record's code, in units of its scale.
@@ -98,6 +100,7 @@ impl EncodedQuery {
             ],
             kernel: Kernel::get_fastest(),
             error_factor: 1.0,
+            zero_estimate: [f32::NAN; 2],
             code: QueryCode::new(code),
             scale,
             squared_norm,

@@ -36,6 +36,22 @@ impl Generator {
             .collect()
     }
 
+    /// Returns each of `centers` in turn, plus noise with the standard deviation `noise_scale`.
+    pub fn sample_around(
+        &mut self,
+        centers: &[Vec<f32>],
+        count: usize,
+        noise_scale: f32,
+    ) -> Vec<Vec<f32>> {
+        let mut vectors = self.sample_gaussian(count);
+        for (vector, center) in vectors.iter_mut().zip(centers.iter().cycle()) {
+            for (value, offset) in vector.iter_mut().zip(center) {
+                *value = offset + noise_scale * *value;
+            }
+        }
+        vectors
+    }
+
     /// Overlapping clusters with a power-law spectrum, like text embeddings.
     pub fn sample_clustered(&mut self, count: usize) -> Vec<Vec<f32>> {
         let mut vectors = self.sample_gaussian(count);

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::data::Generator;
+use super::data::{Generator, map_components};
 use super::fixture::{Fixture, Rows};
 use crate::{Metric, RowSource, VectorReadError};
 
@@ -59,10 +59,58 @@ fn sampled_queries_that_tie_with_all_rows_keep_a_bounded_number() {
         (Metric::Dot, 0.0),
         (Metric::Euclidean, 1e12),
     ] {
-        let fixture = Fixture::build(metric, Generator::new(16, 2).sample_clustered(ROW_COUNT / 3));
+        let fixture = Fixture::build(
+            metric,
+            Generator::new(16, 2).sample_clustered(ROW_COUNT / 3),
+        );
         for _ in 0..200 {
             assert_eq!(fixture.search(&[value; 16], 10, None).len(), 10);
         }
         assert_bounded_maintenance(&fixture);
+    }
+}
+
+#[test]
+fn zero_vectors_do_not_count_as_near_matches_of_a_filter() {
+    const TOPIC_COUNT: usize = 300;
+    let mut generator = Generator::new(128, 3);
+    let centers = generator.sample_gaussian(TOPIC_COUNT);
+    let mut vectors = generator.sample_around(&centers, 100 * TOPIC_COUNT, 1.0);
+    for vector in vectors.iter_mut().step_by(49) {
+        vector.fill(0.0);
+    }
+    let fixture = Fixture::build(Metric::Cosine, vectors);
+    let queries = generator.sample_around(&centers[TOPIC_COUNT / 2..], 300, 1.0);
+    for k in [1, 3, 10] {
+        let filter = |row| row as usize % TOPIC_COUNT < TOPIC_COUNT / 2;
+        fixture.assert_recall(&queries, k, Some(&filter));
+    }
+}
+
+#[test]
+fn rounded_unit_vectors_have_one_order_in_ordinary_and_exact_searches() {
+    let mut generator = Generator::new(768, 4);
+    let mut sample_vectors = |count| {
+        map_components(generator.sample_gaussian(count), |axis, value| {
+            value + 140.0 * f32::from(axis < 3)
+        })
+    };
+    let mut fixture = Fixture::new(768, Metric::Cosine);
+    fixture.index = crate::GenerationIndex::new(fixture.config).into();
+    for (row, mut vector) in (0..).zip(sample_vectors(2000)) {
+        crate::normalize_vector(&mut vector);
+        for value in &mut vector {
+            // Rounds to the 10 mantissa bits of a float16.
+            *value = f32::from_bits((value.to_bits() + (1 << 12)) >> 13 << 13);
+        }
+        fixture.index.append(super::fixture::TENANT, row, &vector);
+        fixture.rows.0.push(Some(vector.into()));
+    }
+    fixture.finish_maintenance();
+    fixture.assert_recall(&sample_vectors(100), 10, None);
+    for (row, vector) in fixture.rows.iter_live().take(20) {
+        let nearest = fixture.search_exact(vector, 1, None)[0];
+        assert_eq!(nearest.row, row);
+        assert!((nearest.score - 1.0).abs() < 1e-6, "{nearest:?}");
     }
 }
