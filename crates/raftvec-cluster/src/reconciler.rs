@@ -82,6 +82,8 @@ impl<S: ShardMachine> Reconciler<S> {
                 self.update_view(member, &state, freshness);
                 if freshness == Freshness::ConfirmedByLeader {
                     self.delete_obsolete_replicas(member, &state).await;
+                    let groups = state.list_groups_on_node(self.node_id);
+                    self.host.release_damaged_logs(groups.map(|group| group.id));
                 }
             }
             let _ = timeout(RETRY_INTERVAL, copies.changed()).await;

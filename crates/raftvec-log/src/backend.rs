@@ -26,10 +26,14 @@ pub(crate) trait Backend: Send + Sync {
     fn write_marker(&self, marker: Marker);
     fn remove_marker(&self, identity: GroupIdentity);
     fn generate_token(&self) -> u64;
-    /// Only a backend that keeps the bytes of removed entries needs this and the next method.
+    /// Only a backend that keeps the bytes of removed entries needs this and the following methods.
     fn request_erasure(&self) {}
     fn is_erasure_pending(&self) -> bool {
         false
+    }
+    fn release_damaged_logs(&self) {}
+    fn get_damaged_index(&self, _group_id: u64) -> Option<u64> {
+        None
     }
 }
 

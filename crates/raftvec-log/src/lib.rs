@@ -19,7 +19,7 @@ mod record;
 mod simulated;
 mod store;
 
-pub use engine::{LogConfig, is_erasure_error};
+pub use engine::{LogConfig, is_erasure_error, is_log_thread};
 pub use error::{LogError, Result};
 pub use group_log::GroupLog;
 pub use raftvec_rejoin::DiskState;

@@ -112,9 +112,20 @@ impl LogStore {
         self.get_shared().backend.request_erasure();
     }
 
-    /// Returns whether a [`Self::request_erasure`] has not been completed.
+    /// Returns whether a [`Self::request_erasure`] has not been completed, or a damaged log is kept.
     pub fn is_erasure_pending(&self) -> bool {
         self.get_shared().backend.is_erasure_pending()
+    }
+
+    /// Starts deleting the logs that were moved aside. Call it once every replica of the node has
+    /// caught up.
+    pub fn release_damaged_logs(&self) {
+        self.get_shared().backend.release_damaged_logs();
+    }
+
+    /// Returns the group's last entry that cannot be copied. No file is freed until it is removed.
+    pub fn get_damaged_index(&self, group_id: u64) -> Option<u64> {
+        self.get_shared().backend.get_damaged_index(group_id)
     }
 
     pub(crate) async fn sync_group(&self, group_id: u64) -> Result<()> {

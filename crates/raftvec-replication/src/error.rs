@@ -117,7 +117,7 @@ impl From<Failure> for std::io::Error {
 impl From<LogError> for Failure {
     fn from(error: LogError) -> Self {
         match error {
-            LogError::Corrupt { .. } => Self::Recoverable(error.to_string()),
+            LogError::Corrupt { .. } | LogError::Io { .. } => Self::Recoverable(error.to_string()),
             _ => Self::Fatal(error.to_string()),
         }
     }

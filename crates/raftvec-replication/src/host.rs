@@ -188,6 +188,13 @@ impl ReplicaHost {
         self.options.log_store.is_erasure_pending()
     }
 
+    /// Lets the log store delete the logs that it has moved aside, if all of `group_ids` serve.
+    pub fn release_damaged_logs(&self, mut group_ids: impl Iterator<Item = GroupId>) {
+        if group_ids.all(|id| (self.get_replica(id)).is_some_and(|replica| replica.is_serving())) {
+            self.options.log_store.release_damaged_logs();
+        }
+    }
+
     /// Returns the free space of this node's disk.
     pub fn get_free_disk_bytes(&self) -> u64 {
         self.services.disk_space.get_available_bytes()

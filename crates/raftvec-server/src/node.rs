@@ -182,10 +182,7 @@ fn install_abort_hook() {
             return;
         }
         report_panic(panic);
-        let is_log_thread = std::thread::current()
-            .name()
-            .is_some_and(|name| name.starts_with("log-"));
-        if !is_log_thread && !raftvec_api::is_panic_caught() {
+        if !raftvec_log::is_log_thread() && !raftvec_api::is_panic_caught() {
             std::process::abort();
         }
     }));

@@ -1,9 +1,11 @@
 //! The protobuf envelope in which raft-engine stores an entry: the payload, then its index.
+//! Its epoch is in a field that releases before 0.3.0 ignore.
 
 use bytes::Bytes;
 use protobuf::well_known_types::BytesValue;
 
 const INDEX_BYTES: usize = size_of::<u64>();
+const EPOCH_FIELD_NUMBER: u32 = 2;
 
 pub(super) struct Envelope;
 
@@ -18,11 +20,20 @@ impl raft_engine::MessageExt for Envelope {
     }
 }
 
-pub(super) fn wrap_entry(index: u64, payload: &[u8]) -> BytesValue {
-    BytesValue {
+pub(super) fn wrap_entry(index: u64, epoch: Option<u32>, payload: &[u8]) -> BytesValue {
+    let mut entry = BytesValue {
         value: [payload, &index.to_le_bytes()].concat(),
         ..BytesValue::default()
+    };
+    if let Some(epoch) = epoch {
+        entry.unknown_fields.add_fixed32(EPOCH_FIELD_NUMBER, epoch);
     }
+    entry
+}
+
+pub(super) fn get_entry_epoch(entry: &BytesValue) -> Option<u32> {
+    let values = entry.unknown_fields.get(EPOCH_FIELD_NUMBER)?;
+    values.fixed32.first().copied()
 }
 
 pub(super) fn unwrap_entry(mut entry: BytesValue) -> Bytes {

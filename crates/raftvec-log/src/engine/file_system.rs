@@ -1,34 +1,36 @@
-//! A layer under raft-engine that corrects its handling of failed fsync, a full disk and a
-//! truncated file.
+//! A layer under raft-engine that corrects its handling of failed fsync, a full disk, a
+//! failed read and a power loss during a rewrite.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::failure::FailureHandler;
+use super::file_reader::{GuardedReader, ReadErrorSlot};
 
 pub(super) struct GuardedFileSystem<F> {
     inner: F,
     failure: Arc<FailureHandler>,
     is_recovering: AtomicBool,
+    read_error: ReadErrorSlot,
 }
 
 pub(super) struct GuardedHandle<H> {
     inner: Arc<H>,
-    path: PathBuf,
+    path: Arc<Path>,
     failure: Arc<FailureHandler>,
+    read_error: ReadErrorSlot,
 }
 
-pub(super) struct GuardedReader<R> {
-    inner: R,
-    allows_end_of_file: bool,
+pub(super) struct GuardedWriter<W, H> {
+    inner: W,
+    /// The file, if it belongs to the rewrite queue.
+    rewrite_handle: Option<Arc<GuardedHandle<H>>>,
 }
-
-pub(super) struct GuardedWriter<W>(W);
 
 impl<F: FileSystem> GuardedFileSystem<F> {
     pub fn new(inner: F, failure: Arc<FailureHandler>) -> Self {
@@ -36,6 +38,7 @@ impl<F: FileSystem> GuardedFileSystem<F> {
             inner,
             failure,
             is_recovering: AtomicBool::new(true),
+            read_error: ReadErrorSlot::default(),
         }
     }
 
@@ -44,10 +47,16 @@ impl<F: FileSystem> GuardedFileSystem<F> {
         self.is_recovering.store(false, Ordering::SeqCst);
     }
 
+    /// Returns the error of a read that failed during the last attempt to open the engine.
+    pub fn take_read_error(&self) -> Option<io::Error> {
+        self.read_error.lock().take()
+    }
+
     fn wrap_handle(&self, handle: F::Handle, path: &Path) -> GuardedHandle<F::Handle> {
         GuardedHandle {
             inner: Arc::new(handle),
-            path: path.to_owned(),
+            path: path.into(),
+            read_error: self.read_error.clone(),
             failure: self.failure.clone(),
         }
     }
@@ -64,10 +73,12 @@ impl<F: FileSystem> GuardedFileSystem<F> {
 impl<F: FileSystem> FileSystem for GuardedFileSystem<F> {
     type Handle = GuardedHandle<F::Handle>;
     type Reader = GuardedReader<F::Reader>;
-    type Writer = GuardedWriter<F::Writer>;
+    type Writer = GuardedWriter<F::Writer, F::Handle>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Self::Handle> {
         self.check_not_failed()?;
+        // A rotation opens the directory after the file, and panics if no descriptor is left.
+        let _directory = path.as_ref().parent().map(File::open).transpose()?;
         Ok(self.wrap_handle(self.inner.create(&path)?, path.as_ref()))
     }
 
@@ -92,21 +103,29 @@ impl<F: FileSystem> FileSystem for GuardedFileSystem<F> {
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Reader> {
-        Ok(GuardedReader {
-            inner: self.inner.new_reader(handle.inner.clone())?,
-            allows_end_of_file: self.is_recovering.load(Ordering::SeqCst),
-        })
+        let is_recovering = self.is_recovering.load(Ordering::SeqCst);
+        Ok(GuardedReader::new(
+            self.inner.new_reader(handle.inner.clone())?,
+            handle.path.clone(),
+            is_recovering.then(|| self.read_error.clone()),
+        ))
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {
-        self.inner
-            .new_writer(handle.inner.clone())
-            .map(GuardedWriter)
+        let is_rewrite_file = handle.path.extension() == Some("rewrite".as_ref());
+        Ok(GuardedWriter {
+            inner: self.inner.new_writer(handle.inner.clone())?,
+            rewrite_handle: is_rewrite_file.then_some(handle),
+        })
     }
 }
 
 impl<H: Handle> Handle for GuardedHandle<H> {
+    /// Recovery takes a failed read in the last file for a torn batch, and would truncate it there.
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        if self.read_error.lock().is_some() {
+            return Err(io::Error::other("a read of the log has failed"));
+        }
         self.inner.truncate(offset)
     }
 
@@ -132,49 +151,37 @@ impl<H: Handle> Handle for GuardedHandle<H> {
     }
 }
 
-impl<R: Read> Read for GuardedReader<R> {
-    /// raft-engine would panic on the short read of an entry.
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.inner.read(buffer)? {
-            0 if !buffer.is_empty() && !self.allows_end_of_file => {
-                Err(io::ErrorKind::UnexpectedEof.into())
-            }
-            byte_count => Ok(byte_count),
+impl<W: Write, H: Handle> Write for GuardedWriter<W, H> {
+    /// Removes the message by which raft-engine recognizes a full disk. It would create a new file
+    /// on every attempt, and if that file's header does not fit, go on writing to the previous
+    /// file, whose tail recovery then no longer repairs.
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        let byte_count = self.inner.write(buffer).map_err(|error| error.kind())?;
+        // Recovery verifies the entries of a file's last batch only. After a power loss, an earlier
+        // batch that was not synced would replace the intact entries of which it is a copy.
+        if let Some(handle) = &self.rewrite_handle {
+            handle.sync()?;
         }
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
     }
 }
 
-impl<R: Seek> Seek for GuardedReader<R> {
+impl<W: Seek, H> Seek for GuardedWriter<W, H> {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
         self.inner.seek(position)
     }
 }
 
-impl<W: Write> Write for GuardedWriter<W> {
-    /// Removes the message by which raft-engine recognizes a full disk. It would create a new file
-    /// on every attempt, and if that file's header does not fit, go on writing to the previous
-    /// file, whose tail recovery then no longer repairs.
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.0.write(buffer).map_err(|error| error.kind().into())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
-impl<W: Seek> Seek for GuardedWriter<W> {
-    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        self.0.seek(position)
-    }
-}
-
-impl<W: WriteExt> WriteExt for GuardedWriter<W> {
+impl<W: WriteExt, H> WriteExt for GuardedWriter<W, H> {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.0.truncate(offset)
+        self.inner.truncate(offset)
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        self.0.allocate(offset, size)
+        self.inner.allocate(offset, size)
     }
 }

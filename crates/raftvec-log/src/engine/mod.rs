@@ -1,15 +1,22 @@
 //! The raft-engine backend: one writer thread and one reader thread per store.
 
 mod entry;
+mod epochs;
 mod erasure;
 mod failure;
+mod file_reader;
 mod file_system;
+mod log_files;
 mod marker_files;
 mod reader;
 mod recovery;
+mod rewriter;
+mod stored_record;
 mod writer;
 
+use std::fs::File;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,11 +25,12 @@ use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem};
 
 use self::erasure::Erasure;
-pub use self::erasure::is_erasure_error;
 use self::failure::FailureHandler;
 use self::file_system::GuardedFileSystem;
 use self::marker_files::MarkerDirectory;
 use self::reader::ReaderCommand;
+pub use self::rewriter::is_erasure_error;
+use self::rewriter::{DamagedIndexes, Rewriter};
 use crate::backend::{Backend, ReadRequest};
 use crate::commit::SharedLog;
 use crate::marker::Marker;
@@ -30,9 +38,9 @@ use crate::{GroupIdentity, LogError, LogStore, Result};
 
 /// `EX_IOERR` of sysexits.h.
 const IO_FAILURE_EXIT_CODE: i32 = 74;
-/// The key of each group's record, whose value is a version byte followed by postcard.
-const RECORD_KEY: &[u8] = b"record";
-const RECORD_FORMAT_VERSION: u8 = 1;
+
+/// The number of stores that are being opened.
+static OPENING_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 type Engine<F> = raft_engine::Engine<GuardedFileSystem<F>>;
 
@@ -65,6 +73,13 @@ impl LogConfig {
     }
 }
 
+/// Returns whether a log store handles the panics of the current thread. raft-engine recovers its
+/// files on unnamed threads.
+pub fn is_log_thread() -> bool {
+    let is_opening = OPENING_COUNT.load(Ordering::SeqCst) > 0;
+    (thread::current().name()).map_or(is_opening, |name| name.starts_with("log-"))
+}
+
 impl LogStore {
     /// Opens or creates the log. This call blocks.
     ///
@@ -88,10 +103,18 @@ impl LogStore {
         let markers = Arc::new(MarkerDirectory::open(&config.runtime_directory)?);
         let failure = Arc::new(FailureHandler::new(markers.clone(), Box::new(exit_process)));
         let file_system = Arc::new(GuardedFileSystem::new(file_system, failure.clone()));
-        let (engine, records) = recovery::open_or_replace_engine(config, file_system.clone())?;
+        OPENING_COUNT.fetch_add(1, Ordering::SeqCst);
+        let result = recovery::open_or_replace_engine(config, file_system.clone());
+        OPENING_COUNT.fetch_sub(1, Ordering::SeqCst);
+        let (engine, records) = result?;
         file_system.finish_recovery();
         tracing::info!(bytes = engine.get_used_size(), duration = ?started_at.elapsed(), "opened the log");
-        let erasure = Arc::new(Erasure::new(&engine));
+        let attach_path = LogError::attach_path(&config.directory);
+        let directory = File::open(engine.path()).map_err(&attach_path)?;
+        let damaged_directory = config.directory.join(recovery::DAMAGED_DIRECTORY);
+        let has_damaged_logs = damaged_directory.try_exists().map_err(&attach_path)?;
+        let erasure = Arc::new(Erasure::new(&engine, has_damaged_logs));
+        let damaged_indexes = Arc::new(DamagedIndexes::default());
         let engine = Arc::new(engine);
 
         let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
@@ -102,6 +125,7 @@ impl LogStore {
             markers,
             failure: failure.clone(),
             erasure: erasure.clone(),
+            damaged_indexes: damaged_indexes.clone(),
         };
         let shared = Arc::new(SharedLog::new(
             Box::new(backend),
@@ -114,8 +138,15 @@ impl LogStore {
             let (purge_lock, erasure) = (purge_lock.clone(), erasure.clone());
             let (engine, failure, config) = (engine.clone(), failure.clone(), config.clone());
             move || {
+                let rewriter = Rewriter {
+                    engine: &engine,
+                    file_system: &file_system,
+                    failure: &failure,
+                    damaged_indexes: &damaged_indexes,
+                    directory,
+                };
                 failure.catch_panic(|| {
-                    reader::run_reader(&engine, &reader_commands, &config, &purge_lock, &erasure)
+                    reader::run_reader(&rewriter, &reader_commands, &config, &purge_lock, &erasure)
                 })
             }
         })?;
@@ -154,6 +185,7 @@ struct EngineBackend {
     markers: Arc<MarkerDirectory>,
     failure: Arc<FailureHandler>,
     erasure: Arc<Erasure>,
+    damaged_indexes: Arc<DamagedIndexes>,
 }
 
 impl Backend for EngineBackend {
@@ -194,7 +226,15 @@ impl Backend for EngineBackend {
     }
 
     fn is_erasure_pending(&self) -> bool {
-        self.erasure.is_pending()
+        self.erasure.is_pending() || self.erasure.has_damaged_logs()
+    }
+
+    fn release_damaged_logs(&self) {
+        self.erasure.release_damaged_logs();
+    }
+
+    fn get_damaged_index(&self, group_id: u64) -> Option<u64> {
+        self.damaged_indexes.lock().get(&group_id).copied()
     }
 
     fn generate_token(&self) -> u64 {

@@ -6,19 +6,23 @@
 
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use raft_engine::env::FileSystem;
 
-use super::entry::{Envelope, unwrap_entry};
+use super::Engine;
+use super::entry::{Envelope, get_entry_epoch, unwrap_entry};
 use super::erasure::{Erasure, ErasurePass};
-use super::{Engine, recovery};
+use super::file_reader::is_damage;
+use super::rewriter::Rewriter;
+use super::stored_record::read_epochs;
 use crate::backend::ReadRequest;
 use crate::{LogConfig, LogError, Result};
 
-const ERASURE_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A failed erasure is repeated after this many purge intervals.
+const ERASURE_RETRY_INTERVALS: u32 = 10;
 
 pub(super) enum ReaderCommand {
     Read(ReadRequest),
@@ -26,7 +30,7 @@ pub(super) enum ReaderCommand {
 }
 
 pub(super) fn run_reader<F: FileSystem>(
-    engine: &Engine<F>,
+    rewriter: &Rewriter<F>,
     commands: &Receiver<ReaderCommand>,
     config: &LogConfig,
     purge_lock: &Mutex<()>,
@@ -34,12 +38,14 @@ pub(super) fn run_reader<F: FileSystem>(
 ) {
     let mut purge_time = Instant::now() + config.purge_interval;
     let (mut erasure_time, mut pass) = (purge_time, None::<ErasurePass>);
+    let mut scan_time = purge_time;
+    let retry_delay = config.purge_interval * ERASURE_RETRY_INTERVALS;
     loop {
         let timeout = purge_time.saturating_duration_since(Instant::now());
         match commands.recv_timeout(timeout) {
             Ok(ReaderCommand::Read(request)) if !request.response.is_closed() => {
                 _ = request.response.send(read_entries(
-                    engine,
+                    rewriter.engine,
                     request.group_id,
                     request.index_range,
                 ));
@@ -52,19 +58,28 @@ pub(super) fn run_reader<F: FileSystem>(
         }
         let purge_guard = purge_lock.lock();
         let step = match pass.take() {
-            Some(pass) => pass.advance(engine, erasure, config),
+            Some(pass) => pass.advance(rewriter, erasure),
             None if erasure.is_pending() && Instant::now() >= erasure_time => {
-                ErasurePass::start(engine, erasure).map(Some)
+                ErasurePass::start(rewriter, erasure).map(Some)
             }
             None => Ok(None),
         };
         pass = step.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot erase the removed entries from the log files yet");
-            erasure_time = Instant::now() + ERASURE_RETRY_DELAY;
+            erasure_time = Instant::now() + retry_delay;
             None
         });
         if pass.is_none() {
-            purge_files(engine, config.file_bytes);
+            if let Err(error) = erasure.delete_released_logs(config) {
+                tracing::warn!(%error, "cannot delete the damaged logs");
+            }
+            if let Err(error) = rewriter.purge_files(config.file_bytes) {
+                tracing::warn!(%error, "cannot purge log files");
+                if Instant::now() >= scan_time {
+                    rewriter.find_damaged_entries();
+                    scan_time = Instant::now() + retry_delay;
+                }
+            }
             purge_time = Instant::now() + config.purge_interval;
         }
         MutexGuard::unlock_fair(purge_guard);
@@ -77,36 +92,27 @@ fn read_entries<F: FileSystem>(
     range: Range<u64>,
 ) -> Result<Vec<Bytes>> {
     let mut entries = Vec::new();
-    let reason = match engine.fetch_entries_to::<Envelope>(
-        group_id,
-        range.start,
-        range.end,
-        None,
-        &mut entries,
-    ) {
+    let result =
+        engine.fetch_entries_to::<Envelope>(group_id, range.start, range.end, None, &mut entries);
+    let epochs = read_epochs(engine, group_id);
+    let is_current = |&(index, entry): &(u64, _)| {
+        (epochs.get_epoch(index)).is_none_or(|epoch| get_entry_epoch(entry) == Some(epoch))
+    };
+    let current_count = range.clone().zip(&entries).take_while(is_current).count();
+    let reason = match result {
+        _ if current_count < entries.len() => "only an overwritten entry remains".to_owned(),
         Ok(entry_count) if entry_count as u64 == range.end - range.start => {
             return Ok(entries.into_iter().map(unwrap_entry).collect());
         }
         Ok(_) => "the entry is missing".to_owned(),
+        Err(raft_engine::Error::Io(error)) if !is_damage(&error) => {
+            return Err(LogError::attach_path(engine.path().as_ref())(error));
+        }
         Err(error) => error.to_string(),
     };
     Err(LogError::Corrupt {
         group_id,
-        index: range.start + entries.len() as u64,
+        index: range.start + current_count as u64,
         reason,
     })
-}
-
-/// Frees files once at least half of the sealed bytes are garbage. raft-engine copies the live
-/// entries out of old files after ten calls, so calling it unconditionally would write every
-/// entry that lives that long twice.
-fn purge_files<F: FileSystem>(engine: &Engine<F>, file_bytes: u64) {
-    let live_bytes = recovery::sum_live_bytes(engine);
-    // Each of the engine's two queues has one unsealed file.
-    let sealed_bytes = (engine.get_used_size() as u64).saturating_sub(2 * file_bytes);
-    if sealed_bytes > 2 * live_bytes
-        && let Err(error) = engine.purge_expired_files()
-    {
-        tracing::warn!(%error, "cannot purge log files");
-    }
 }

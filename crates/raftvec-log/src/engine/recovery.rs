@@ -1,26 +1,35 @@
 //! Opens raft-engine, and tells damaged files from an environment that prevents reading them.
 
+use std::any::Any;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use raft_engine::ReadableSize;
 use raft_engine::env::FileSystem;
 
+use super::Engine;
+use super::file_reader::is_damage;
 use super::file_system::GuardedFileSystem;
-use super::{Engine, RECORD_FORMAT_VERSION, RECORD_KEY};
+use super::log_files::list_log_files;
+use super::stored_record::read_record;
 use crate::record::{Confirmation, GroupRecord};
 use crate::{LogConfig, LogError, Result};
 
 const LOCK_FILE: &str = "LOCK";
 const ENGINE_DIRECTORY: &str = "engine";
-/// Holds the most recent log that could not be opened, for inspection, until the next erasure.
+/// Holds each log that could not be opened, in a numbered directory, until the node has caught up.
 pub(super) const DAMAGED_DIRECTORY: &str = "damaged";
+/// An unreadable file is damaged if it is still unreadable after this time.
+const UNREADABLE_FILE_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) enum OpenError {
     Damaged(String),
+    /// The device has reported an error for a file.
+    Unreadable(String),
     /// The files may be intact, so they must be left alone.
     Inaccessible(LogError),
 }
@@ -52,21 +61,29 @@ pub(super) fn open_or_replace_engine<F: FileSystem>(
 ) -> Result<(Engine<F>, Vec<GroupRecord>)> {
     let attach_path = LogError::attach_path(&config.directory);
     let mut result = open_engine(config, file_system.clone());
-    if let Err(OpenError::Damaged(reason)) = &result {
-        let destination = config.directory.join(DAMAGED_DIRECTORY);
+    if let Err(OpenError::Unreadable(reason)) = &result {
+        tracing::warn!(reason, "cannot read the log; retrying");
+        std::thread::sleep(UNREADABLE_FILE_DELAY);
+        result = open_engine(config, file_system.clone());
+    }
+    if let Err(OpenError::Damaged(reason) | OpenError::Unreadable(reason)) = &result {
+        let damaged_directory = config.directory.join(DAMAGED_DIRECTORY);
+        create_directory(&damaged_directory).map_err(&attach_path)?;
+        let mut paths = (1_u64..).map(|number| damaged_directory.join(number.to_string()));
+        let destination = paths.find(|path| !path.exists()).expect("a number is free");
         tracing::error!(
             reason,
             ?destination,
             "the log is damaged; moving it aside and starting with an empty log"
         );
-        if destination.exists() {
-            fs::remove_dir_all(&destination).map_err(&attach_path)?;
-        }
         fs::rename(config.directory.join(ENGINE_DIRECTORY), destination).map_err(&attach_path)?;
+        sync_directory(&damaged_directory).map_err(&attach_path)?;
         result = open_engine(config, file_system);
     }
     result.map_err(|error| match error {
-        OpenError::Damaged(reason) => attach_path(io::Error::other(reason)),
+        OpenError::Damaged(reason) | OpenError::Unreadable(reason) => {
+            attach_path(io::Error::other(reason))
+        }
         OpenError::Inaccessible(error) => error,
     })
 }
@@ -92,20 +109,44 @@ fn open_engine<F: FileSystem>(
         ..raft_engine::Config::default()
     };
     create_directory(&directory).map_err(&attach_path)?;
-    let engine = catch_unwind(AssertUnwindSafe(|| {
-        Engine::open_with_file_system(engine_config, file_system)
-    }))
-    .map_err(|_| OpenError::Damaged("raft-engine panicked during replay".to_owned()))?
-    .map_err(|error| classify_error(error, &directory))?;
+    let files = list_log_files(&directory).map_err(&attach_path)?;
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        Engine::open_with_file_system(engine_config, file_system.clone())
+    }));
+    match file_system.take_read_error() {
+        Some(error) if is_damage(&error) => return Err(OpenError::Unreadable(error.to_string())),
+        Some(error) => return Err(attach_path(error).into()),
+        None => {}
+    }
+    let engine = result
+        .map_err(|payload| classify_panic(&*payload, &directory))?
+        .map_err(|error| classify_error(error, &directory))?;
+    // raft-engine skips a file whose `stat` fails. A real gap has no file next to the engine's.
+    if let Some(file) = files.iter().find(|file| {
+        let (first_file, last_file) = engine.file_span(file.queue);
+        file.seq + 1 == first_file || file.seq > last_file
+    }) {
+        return Err(attach_path(io::Error::other(format!("raft-engine skipped {file:?}"))).into());
+    }
     // raft-engine does not sync the directory entries of its first files.
     sync_directory(&directory).map_err(&attach_path)?;
 
     let mut records = Vec::new();
     for group_id in engine.raft_groups() {
-        records
-            .extend(read_record(&engine, group_id)?.map(|record| verify_entries(&engine, record)));
+        let record = read_record(&engine, group_id)?;
+        records.extend(record.map(|(record, _)| verify_entries(&engine, record)));
     }
     Ok((engine, records))
+}
+
+/// raft-engine panics if batches are missing, but also if it cannot start a thread.
+fn classify_panic(payload: &(dyn Any + Send), directory: &Path) -> OpenError {
+    let message = payload.downcast_ref::<String>().map_or("", String::as_str);
+    let reason = format!("raft-engine panicked during replay: {message}");
+    if message.starts_with("memtable ") && message.ends_with(" has a hole") {
+        return OpenError::Damaged(reason);
+    }
+    LogError::attach_path(directory)(io::Error::other(reason)).into()
 }
 
 fn classify_error(error: raft_engine::Error, directory: &Path) -> OpenError {
@@ -119,33 +160,11 @@ fn classify_error(error: raft_engine::Error, directory: &Path) -> OpenError {
             OpenError::Damaged("the last batch of a sealed file is corrupt".to_owned())
         }
         raft_engine::Error::Io(error) => attach_path(error).into(),
-        raft_engine::Error::Other(error) => attach_path(io::Error::other(error)).into(),
-        error => OpenError::Damaged(error.to_string()),
-    }
-}
-
-pub(super) fn read_record<F: FileSystem>(
-    engine: &Engine<F>,
-    group_id: u64,
-) -> std::result::Result<Option<GroupRecord>, OpenError> {
-    match engine.get(group_id, RECORD_KEY).as_deref() {
-        None | Some([]) => Ok(None),
-        Some([RECORD_FORMAT_VERSION, body @ ..]) => postcard::from_bytes(body)
-            .map(Some)
-            .map_err(|error| OpenError::Damaged(format!("record of group_id={group_id}: {error}"))),
-        Some(&[format_version, ..]) => Err(LogError::UnsupportedVersion {
-            group_id,
-            format_version,
+        raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => {
+            OpenError::Damaged(error.to_string())
         }
-        .into()),
+        error => attach_path(io::Error::other(error)).into(),
     }
-}
-
-/// Returns the size of the entries that have not been removed.
-pub(super) fn sum_live_bytes<F: FileSystem>(engine: &Engine<F>) -> u64 {
-    let group_ids = engine.raft_groups().into_iter();
-    let records = group_ids.filter_map(|group_id| read_record(engine, group_id).ok().flatten());
-    records.map(|record| record.byte_count).sum()
 }
 
 /// Resets a group whose entries are missing: raft-engine silently ignores every file before a gap

@@ -9,10 +9,11 @@ use parking_lot::Mutex;
 use raft_engine::env::FileSystem;
 use raft_engine::{Command, LogBatch};
 
+use super::Engine;
 use super::entry::{Envelope, wrap_entry};
 use super::erasure::Erasure;
 use super::failure::FailureHandler;
-use super::{Engine, RECORD_FORMAT_VERSION, RECORD_KEY};
+use super::stored_record::{put_record, read_epochs};
 use crate::backend::{FLUSH_INTERVAL, FULL_DISK_RETRY_INTERVAL, GroupWrite};
 use crate::commit::{Batch, SharedLog};
 
@@ -61,7 +62,7 @@ fn write_with_retries<F: FileSystem>(
 ) -> raft_engine::Result<()> {
     let _write_guard = erasure.write_lock.lock();
     loop {
-        let mut batch = encode_batch(writes)?;
+        let mut batch = encode_batch(engine, writes)?;
         erasure.update_key(engine, &mut batch)?;
         let result = engine.write(&mut batch, true);
         let is_full = result.as_ref().is_err_and(is_disk_full);
@@ -84,7 +85,10 @@ fn is_disk_full(error: &raft_engine::Error) -> bool {
         if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
-fn encode_batch(writes: &[GroupWrite]) -> raft_engine::Result<LogBatch> {
+fn encode_batch<F: FileSystem>(
+    engine: &Engine<F>,
+    writes: &[GroupWrite],
+) -> raft_engine::Result<LogBatch> {
     let mut batch = LogBatch::default();
     for write in writes {
         if write.should_clear {
@@ -93,15 +97,18 @@ fn encode_batch(writes: &[GroupWrite]) -> raft_engine::Result<LogBatch> {
         if let Some(index) = write.purge_before_index {
             batch.add_command(write.group_id, Command::Compact { index });
         }
+        let mut epochs = read_epochs(engine, write.group_id);
+        if discards_suffix(engine, write) {
+            epochs.start_epoch(write.first_index);
+        }
         let entries: Vec<_> = (write.first_index..)
             .zip(&write.entries)
-            .map(|(index, payload)| wrap_entry(index, payload))
+            .map(|(index, payload)| wrap_entry(index, epochs.get_epoch(index), payload))
             .collect();
         batch.add_entries::<Envelope>(write.group_id, &entries)?;
         if let Some(record) = &write.record {
-            let value = postcard::to_extend(record, vec![RECORD_FORMAT_VERSION])
-                .map_err(io::Error::other)?;
-            batch.put(write.group_id, RECORD_KEY.to_vec(), value)?;
+            epochs.remove_before(record.index_range.start);
+            put_record(&mut batch, record, &epochs)?;
         }
     }
     Ok(batch)

@@ -10,7 +10,8 @@ use rand::rngs::StdRng;
 
 use crate::faulty_file_system::{FaultyFileSystem, FileState, FileStates};
 use crate::support::{
-    TestMachine, assert_entries, create_identity, create_payload, list_files, wait_until,
+    TestMachine, append_entries, assert_entries, create_identity, create_payload, list_files,
+    wait_until,
 };
 use crate::workload::{AllowedStates, Workload};
 
@@ -101,6 +102,48 @@ async fn acknowledged_changes_survive_a_crash_at_every_file_operation() {
         }
     }
     println!("crash_point_count={crash_point_count}");
+}
+
+#[tokio::test]
+async fn power_loss_that_keeps_only_the_end_of_a_rewrite_loses_no_entry() {
+    let mut machine = TestMachine::new();
+    machine.config.file_bytes = 1 << 20;
+    let file_system = FaultyFileSystem::default();
+    let store =
+        LogStore::open_with_file_system(&machine.config, file_system.clone(), || ()).unwrap();
+    append_entries(&store.open_group(create_identity(1)).unwrap(), 0..130).await;
+    append_entries(&store.open_group(create_identity(2)).unwrap(), 0..130).await;
+    append_entries(&store.open_group(create_identity(3)).unwrap(), 0..130).await;
+    let (sender, crash_points) = mpsc::channel();
+    file_system.lock_state().observer = Some(Box::new(move |files| _ = sender.send(files.clone())));
+    // The second erasure copies the rewrite queue, of which there is no other copy.
+    for _ in 0..2 {
+        store.request_erasure();
+        wait_until("the erasure ends", || !store.is_erasure_pending()).await;
+    }
+    store.close();
+    let drop_early_unsynced_sector = |file: &FileState| {
+        let mut contents = get_cached_contents(file)?;
+        let synced = get_synced_contents(file).unwrap_or_default();
+        let pairs = contents.iter().zip(&synced);
+        let synced_bytes = pairs
+            .take_while(|(cached, synced)| cached == synced)
+            .count();
+        let sector = contents.iter_mut().skip(synced_bytes + 512).take(512);
+        sector.for_each(|byte| *byte = 0);
+        Some(contents)
+    };
+    for files in crash_points.try_iter() {
+        let restarted = create_crashed_machine(&files, drop_early_unsynced_sector);
+        let store = LogStore::open(&restarted.config).unwrap();
+        for group_id in 1..=3 {
+            assert_entries(
+                &store.open_group(create_identity(group_id)).unwrap(),
+                0..130,
+            )
+            .await;
+        }
+    }
 }
 
 #[tokio::test]

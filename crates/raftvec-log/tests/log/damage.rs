@@ -1,13 +1,16 @@
 //! What the marker and the recovery code make of old, empty, corrupt and inaccessible disks.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
 use raftvec_log::{DiskState, GroupIdentity, LogError, LogStore};
 
 use crate::support::{
-    TestMachine, append_entries, assert_entries, create_identity, list_files, replace_directory,
+    TestMachine, append_entries, assert_entries, create_identity, flip_bit, list_files,
+    replace_directory, wait_until,
 };
 
 /// Returns a stopped machine with a confirmed log of entries `0..20`, in three files.
@@ -19,12 +22,6 @@ async fn create_confirmed_machine() -> TestMachine {
     log.confirm().await.unwrap();
     append_entries(&log, 0..20).await;
     machine
-}
-
-fn flip_bit(path: &Path, offset: usize) {
-    let mut contents = fs::read(path).unwrap();
-    contents[offset] ^= 1;
-    fs::write(path, contents).unwrap();
 }
 
 #[tokio::test]
@@ -143,6 +140,101 @@ async fn damage_to_any_part_of_any_file_is_detected() {
             .await;
         }
     }
+}
+
+/// The header of a file and the header of its first batch have no checksum.
+#[tokio::test]
+async fn log_of_a_killed_process_opens_with_any_header_bit_flipped() {
+    const HEADER_BYTES: usize = 69 + 16;
+    const PREALLOCATED_BYTES: usize = 4_096;
+    for bit_index in 0..8 * HEADER_BYTES {
+        assert_damage_is_not_silent(2, |path| {
+            let mut contents = fs::read(path).unwrap();
+            contents[bit_index / 8] ^= 1 << (bit_index % 8);
+            contents.extend([0; PREALLOCATED_BYTES]);
+            fs::write(path, contents).unwrap();
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn overwritten_entries_do_not_replace_those_of_a_lost_file() {
+    for should_remove_group in [false, true] {
+        let mut machine = TestMachine::new();
+        let store = LogStore::open(&machine.config).unwrap();
+        let log = store.open_group(create_identity(1)).unwrap();
+        append_entries(&log, 0..2).await;
+        log.append(2, vec!["uncommitted".into(); 30], || ())
+            .unwrap();
+        log.sync().await.unwrap();
+        // This moves the entries to the rewrite queue, which outlives the append queue's files.
+        store.request_erasure();
+        wait_until("the erasure ends", || !store.is_erasure_pending()).await;
+        store.close();
+
+        machine.config.purge_interval = Duration::from_hours(1);
+        let store = LogStore::open(&machine.config).unwrap();
+        if should_remove_group {
+            store.remove_group(1).await.unwrap();
+        }
+        let log = store.open_group(create_identity(1)).unwrap();
+        log.truncate(2).unwrap();
+        let first_index = log.get_index_range().end;
+        append_entries(&log, first_index..20).await;
+        store.close();
+        fs::remove_file(&machine.list_log_files()[0]).unwrap();
+
+        let result = machine.open_group().read_entries(0..20, u64::MAX).await;
+        assert!(
+            matches!(result, Err(LogError::Corrupt { index, .. }) if index == first_index),
+            "should_remove_group={should_remove_group} error={:?}",
+            result.err()
+        );
+    }
+}
+
+#[tokio::test]
+async fn stray_file_never_discards_the_log() {
+    let names: [&[u8]; 4] = [
+        b"caf\xe9.txt",
+        "fifteen-letters\u{e9}.txt".as_bytes(),
+        b"0000000000000002 (copy).raftlog",
+        b"notes.txt",
+    ];
+    for name in names {
+        let machine = create_confirmed_machine().await;
+        let path = machine.get_engine_directory().join(OsStr::from_bytes(name));
+        fs::write(&path, "").unwrap();
+        match LogStore::open(&machine.config) {
+            Ok(_) => assert_eq!(name, b"notes.txt"),
+            Err(error) => assert!(error.to_string().contains(&format!("{path:?}")), "{error}"),
+        }
+        fs::remove_file(path).unwrap();
+        let log = machine.open_group();
+        assert_eq!(log.get_disk_state(), DiskState::Confirmed);
+        assert_entries(&log, 0..20).await;
+    }
+}
+
+#[tokio::test]
+async fn damaged_logs_are_kept_through_further_damage_and_erasures() {
+    let mut machine = create_confirmed_machine().await;
+    for _ in 0..2 {
+        flip_bit(&machine.list_log_files()[0], 0);
+        append_entries(&machine.open_group(), 0..20).await;
+    }
+    machine.config.purge_interval = Duration::from_millis(1);
+    let newest_file = machine.list_log_files().pop().unwrap();
+    let store = LogStore::open(&machine.config).unwrap();
+    store.request_erasure();
+    wait_until("the files are replaced", || !newest_file.exists()).await;
+    let damaged_directory = machine.config.directory.join("damaged");
+    assert_eq!(list_files(&damaged_directory).len(), 2);
+    assert!(store.is_erasure_pending());
+    store.release_damaged_logs();
+    wait_until("the erasure ends", || !store.is_erasure_pending()).await;
+    assert!(!damaged_directory.exists());
 }
 
 #[tokio::test]

@@ -54,7 +54,24 @@ async fn removed_group_and_damaged_log_are_erased_after_a_restart() {
 
     machine.config.purge_interval = purge_interval;
     let store = LogStore::open(&machine.config).unwrap();
+    store.release_damaged_logs();
     wait_until("the erasure ends", || !store.is_erasure_pending()).await;
     assert!(!has_entry_bytes(&machine, 2) && !damaged_directory.exists());
     assert!(store.list_groups().is_empty());
+}
+
+#[tokio::test]
+async fn files_before_a_missing_file_are_erased() {
+    let mut machine = TestMachine::new();
+    let purge_interval = machine.config.purge_interval;
+    machine.config.purge_interval = std::time::Duration::from_hours(1);
+    append_entries(&machine.open_group(), 0..20).await;
+    fs::remove_file(&machine.list_log_files()[1]).unwrap();
+
+    machine.config.purge_interval = purge_interval;
+    let store = LogStore::open(&machine.config).unwrap();
+    assert!(has_entry_bytes(&machine, 0));
+    store.remove_group(1).await.unwrap();
+    wait_until("the erasure ends", || !store.is_erasure_pending()).await;
+    assert!(!has_entry_bytes(&machine, 0));
 }

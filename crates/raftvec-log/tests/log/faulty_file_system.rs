@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +51,7 @@ impl FileState {
 }
 
 pub type FileStates = BTreeMap<PathBuf, FileState>;
+type FaultInjector = Box<dyn FnMut() -> io::Result<()> + Send>;
 type Observer = Box<dyn FnMut(&FileStates) + Send>;
 
 #[derive(Default)]
@@ -62,6 +63,8 @@ pub struct FaultState {
     /// The fsync call that fails, counted from 1. Later calls succeed, as on Linux.
     pub failing_sync_number: Option<usize>,
     pub is_full: bool,
+    /// Called before every operation except fsync and fallocate. Its error replaces the operation.
+    pub fault_injector: Option<FaultInjector>,
     /// Delays each fsync of a purge, without blocking other file operations.
     pub rewrite_sync_delay: Duration,
     pub files: FileStates,
@@ -74,6 +77,11 @@ impl FaultyFileSystem {
     /// File operations block while the returned guard exists.
     pub fn lock_state(&self) -> MutexGuard<'_, FaultState> {
         self.0.lock()
+    }
+
+    fn inject_fault(&self) -> io::Result<()> {
+        let injector = &mut self.lock_state().fault_injector;
+        injector.as_mut().map_or(Ok(()), |inject| inject())
     }
 
     fn run_operation<T>(
@@ -107,10 +115,11 @@ pub struct FaultyFile<T> {
 
 impl FileSystem for FaultyFileSystem {
     type Handle = FaultyFile<Arc<<DefaultFileSystem as FileSystem>::Handle>>;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Reader = FaultyFile<<DefaultFileSystem as FileSystem>::Reader>;
     type Writer = FaultyFile<<DefaultFileSystem as FileSystem>::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Self::Handle> {
+        self.inject_fault()?;
         let handle = self.run_operation(path.as_ref(), |state| {
             // raft-engine syncs the directory for each new file, which makes deletions durable.
             state.files.retain(|_, file| file.cached.is_some());
@@ -120,6 +129,7 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Self::Handle> {
+        self.inject_fault()?;
         Ok(self.wrap_file(
             Arc::new(DefaultFileSystem.open(&path, permission)?),
             path.as_ref(),
@@ -127,6 +137,7 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.inject_fault()?;
         self.run_operation(path.as_ref(), |_| fs::remove_file(&path))
     }
 
@@ -135,7 +146,8 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle.inner.clone())
+        let reader = DefaultFileSystem.new_reader(handle.inner.clone())?;
+        Ok(self.wrap_file(reader, &handle.path))
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {
@@ -148,6 +160,7 @@ impl FileSystem for FaultyFileSystem {
 
 impl<H: Handle> Handle for FaultyFile<Arc<H>> {
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        self.file_system.inject_fault()?;
         self.file_system
             .run_operation(&self.path, |_| self.inner.truncate(offset))
     }
@@ -173,8 +186,16 @@ impl<H: Handle> Handle for FaultyFile<Arc<H>> {
     }
 }
 
+impl<R: Read> Read for FaultyFile<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file_system.inject_fault()?;
+        self.inner.read(buffer)
+    }
+}
+
 impl<W: Write> Write for FaultyFile<W> {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.file_system.inject_fault()?;
         self.file_system.run_operation(&self.path, |state| {
             if state.is_full {
                 self.inner.write_all(&buffer[..buffer.len() / 2])?;
@@ -197,6 +218,7 @@ impl<W: Seek> Seek for FaultyFile<W> {
 
 impl<W: WriteExt> WriteExt for FaultyFile<W> {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.file_system.inject_fault()?;
         self.file_system
             .run_operation(&self.path, |_| self.inner.truncate(offset))
     }

@@ -84,6 +84,12 @@ pub fn replace_directory(source: &Path, destination: &Path) {
     }
 }
 
+pub fn flip_bit(path: &Path, offset: usize) {
+    let mut contents = fs::read(path).unwrap();
+    contents[offset] ^= 1;
+    fs::write(path, contents).unwrap();
+}
+
 pub fn create_payload(index: u64) -> Bytes {
     format!("<entry {index:04}>").repeat(80).into()
 }

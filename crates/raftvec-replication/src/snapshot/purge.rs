@@ -33,7 +33,24 @@ impl Instance {
             {
                 tracing::warn!(%error, swept_index, "purging deleted data failed; retrying");
             }
+            if let Err(error) = self.trim_damaged_entries().await {
+                tracing::warn!(%error, "trimming damaged log entries failed; retrying");
+            }
         }
+    }
+
+    /// Replaces the entries that the log store cannot copy with a snapshot.
+    async fn trim_damaged_entries(&self) -> Result<(), Rejection> {
+        let damaged_index = (self.group.host.log_store).get_damaged_index(self.group.group_id);
+        if damaged_index < Some(self.log.get_first_index()) || !self.group.gate.is_open() {
+            return Ok(());
+        }
+        if damaged_index > Some(self.applier.get_snapshot_index()) {
+            self.save_snapshot().await?;
+        }
+        let _history = self.save_history.lock().await;
+        self.release_fallback(self.applier.get_snapshot_index())
+            .await
     }
 
     /// Returns a log index such that no snapshot holds data that was deleted at or before it. Nor
