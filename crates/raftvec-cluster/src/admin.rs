@@ -1,19 +1,17 @@
 //! The administrative operations. Any node takes them, and each is safe to repeat.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use raftvec_api::{
     ClusterStatus, Collection, CollectionSpec, ConfigurePlacementRequest, DeleteCollectionRequest,
-    DeleteCollectionResponse, DrainNodeRequest, DrainNodeResponse, Error, ForceRejoinRequest,
-    ForceRejoinResponse, InitClusterResponse, NodeStatus, RemoveNodeRequest, RemoveNodeResponse,
-    Result, Topology,
+    DeleteCollectionResponse, DrainNodeRequest, DrainNodeResponse, Error, InitClusterResponse,
+    NodeStatus, RemoveNodeRequest, RemoveNodeResponse, Result, Topology,
 };
 use raftvec_replication::NodeId;
 
-use crate::catalog::{CatalogState, Command, Group, NodeRecord};
+use crate::catalog::{CatalogState, Command, NodeRecord};
 use crate::encoding::Protobuf;
 use crate::leader::list_moves;
 use crate::outages::list_outages;
@@ -229,40 +227,6 @@ impl<S: ShardMachine> ClusterNode<S> {
         Ok(RemoveNodeResponse {})
     }
 
-    /// Lets waiting replicas rejoin without the voters that do not answer. Writes that only those
-    /// voters still hold are lost.
-    pub async fn force_rejoin(&self, request: ForceRejoinRequest) -> Result<ForceRejoinResponse> {
-        let context = self.get_context();
-        let state = context.get_state()?;
-        select_groups(&state, &request)?;
-        if !request.accept_data_loss {
-            return Err(Error::failed_precondition(
-                "accept_data_loss is false: a forced rejoin permanently loses every acknowledged \
-                 write that only the unreachable replicas hold, and deleted items may reappear; \
-                 bring those nodes back instead if their disks survive",
-            ));
-        }
-        self.collect_newest_state().await?;
-        let may_lose_catalog_entries =
-            request.collection.is_empty() && self.fetch_state().await.is_err();
-        let mut state = context.get_state()?;
-        if may_lose_catalog_entries {
-            state = Arc::new(state.skip_lost_versions());
-        }
-        let groups = select_groups(&state, &request)?;
-        let node_ids: BTreeSet<NodeId> = groups.iter().flat_map(Group::list_members).collect();
-        let request = Request::ForceRejoin {
-            group_ids: groups.iter().map(|group| group.id).collect(),
-            state: state.clone(),
-        };
-        let calls = node_ids
-            .into_iter()
-            .map(|node_id| context.call_node::<u32>(node_id, &request, PEER_TIMEOUT));
-        Ok(ForceRejoinResponse {
-            replica_count: join_all(calls).await.into_iter().flatten().sum(),
-        })
-    }
-
     async fn fetch_state(&self) -> Result<Arc<CatalogState>> {
         let result = self
             .send_to_leader(LeaderRequest::GetState, READ_RETRY_TIMEOUT)
@@ -293,23 +257,4 @@ impl<S: ShardMachine> ClusterNode<S> {
         context.install_state(&state);
         Ok(state)
     }
-}
-
-fn select_groups<'a>(state: &'a CatalogState, request: &ForceRejoinRequest) -> Result<&'a [Group]> {
-    let groups = match request.collection.as_str() {
-        "" => std::slice::from_ref(&state.catalog_group),
-        name => &state.find_collection(name)?.shards,
-    };
-    let Some(shard_index) = request.shard_index else {
-        return Ok(groups);
-    };
-    groups
-        .get(shard_index as usize)
-        .map(std::slice::from_ref)
-        .ok_or_else(|| {
-            Error::invalid_argument(format!(
-                "shard_index {shard_index} is not below the shard count {}",
-                groups.len()
-            ))
-        })
 }

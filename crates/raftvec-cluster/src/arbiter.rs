@@ -1,4 +1,4 @@
-//! The catalog as the arbiter of the shards' demotions.
+//! The catalog as the arbiter of the shards' demotions, and as the evidence for a single voter.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use raftvec_api::{Error, Result};
 use raftvec_replication::{DemotionArbiter, GroupId};
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogState, Command};
-use crate::context::NodeContext;
+use crate::context::{CatalogCopy, Freshness, NodeContext};
 use crate::protocol::{LeaderRequest, PEER_TIMEOUT};
 
 impl CatalogState {
@@ -40,6 +40,18 @@ impl CatalogState {
 impl DemotionArbiter for NodeContext {
     fn covers_group(&self, group_id: GroupId) -> bool {
         group_id != CATALOG_GROUP_ID
+    }
+
+    fn is_verified_single_voter(&self, group_id: GroupId) -> bool {
+        let CatalogCopy { state, freshness } = self.catalog.borrow().clone();
+        let required_freshness = match group_id {
+            CATALOG_GROUP_ID => Freshness::ComparedWithAllPeers,
+            _ => Freshness::ConfirmedByLeader,
+        };
+        let mut groups = state.iter().flat_map(|state| state.list_groups());
+        freshness >= required_freshness
+            && groups
+                .any(|group| group.id == group_id && group.voters.iter().eq(self.node_id.get()))
     }
 
     fn get_known_epoch(&self, group_id: GroupId) -> u64 {

@@ -22,6 +22,9 @@ pub(crate) enum Freshness {
     Unchecked,
     /// It has asked the reachable peers for a newer copy.
     ComparedWithPeers,
+    /// Every join address and every node of the copy has answered. Only the catalog's single voter
+    /// checks this, because it has no leader to ask.
+    ComparedWithAllPeers,
     /// The copy includes every change committed before the process started.
     ConfirmedByLeader,
 }

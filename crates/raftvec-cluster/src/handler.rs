@@ -69,6 +69,10 @@ impl<S: ShardMachine> PeerHandler<S> {
             Request::ForceRejoin { group_ids, state } => {
                 encode_result(Ok(self.node.get_member()?.force_rejoin(&group_ids, &state)))
             }
+            Request::PrepareOverride { holders, state } => {
+                self.node.get_member()?.prepare_override(holders, &state);
+                encode_result(Ok(()))
+            }
             Request::VouchForDisks => encode_result(Ok(self.node.get_member()?.vouch_for_disks())),
             Request::Leader(request) => {
                 let leader = self

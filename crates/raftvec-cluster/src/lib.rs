@@ -11,6 +11,7 @@ mod catalog;
 mod config;
 mod context;
 mod encoding;
+mod force_rejoin;
 mod handler;
 mod leader;
 mod load_meter;

@@ -45,7 +45,7 @@ pub(crate) struct CatalogReplica {
 
 pub(crate) struct HostedShard<S> {
     pub shard: Arc<ShardReplica<S>>,
-    /// The replica is the target of a move, or a read replica. The shard does not depend on it.
+    /// The placement does not list the replica as a voter, so readiness does not depend on it.
     pub is_incoming: bool,
 }
 
@@ -241,23 +241,5 @@ impl<S: ShardMachine> Member<S> {
         };
         self.context.contact_wakeup.notify_one();
         result.map_err(|error| Error::unavailable(error.to_string()))
-    }
-
-    /// Returns how many of the groups' local replicas were waiting.
-    pub fn force_rejoin(&self, group_ids: &[GroupId], state: &Arc<CatalogState>) -> u32 {
-        let replicas = group_ids
-            .iter()
-            .filter_map(|&group_id| self.host.get_replica(group_id));
-        let replica_count = replicas
-            .map(|replica| u32::from(replica.force_rejoin()))
-            .sum();
-        if replica_count > 0 {
-            tracing::warn!(
-                ?group_ids,
-                "an operator overrode the rejoin rule; acknowledged writes may be lost"
-            );
-            self.context.install_state(state);
-        }
-        replica_count
     }
 }

@@ -106,6 +106,12 @@ fn describe_outage(voters: &[Voter]) -> Option<(bool, String)> {
              acknowledged writes.",
             damaged.join(", ")
         )
+    } else if let [voter] = voters {
+        format!(
+            "{} cannot verify that it is still the only voter. Start the other nodes and those in its \
+             --join, or, if no disk was restored, run {RECOVER_COMMAND}.",
+            voter.name
+        )
     } else if unreachable.is_empty() {
         format!(
             "{} cannot verify their disks, although every replica's node is running. Check the \

@@ -10,6 +10,7 @@ use uuid::Uuid;
 
 use crate::catalog::{CatalogState, Command, NodeRecord};
 use crate::encoding::Protobuf;
+use crate::force_rejoin::ReplicaHolders;
 use crate::membership::PeerIdentity;
 use crate::planner::{Instruction, NodeReport};
 
@@ -45,7 +46,7 @@ pub(crate) enum Request {
         group_id: GroupId,
         instruction: Instruction,
     },
-    /// Returns the number of overridden replicas. If it is not 0, the node installs `state`.
+    /// Returns the number of overridden replicas.
     ForceRejoin {
         group_ids: Vec<GroupId>,
         state: Arc<CatalogState>,
@@ -53,6 +54,11 @@ pub(crate) enum Request {
     Leader(LeaderRequest),
     /// Returns the number of replicas that were waiting. Since cluster version 2.
     VouchForDisks,
+    /// Precedes `ForceRejoin`, with the newest copy of the catalog. Returns `()`. Since release 0.3.0.
+    PrepareOverride {
+        holders: ReplicaHolders,
+        state: Arc<CatalogState>,
+    },
 }
 
 /// A request for the catalog leader. Unless stated otherwise, it returns the resulting

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use raftvec_replication::{GroupId, NodeId, ReadConsistency, ReplicaHost};
+use raftvec_replication::{GroupId, NodeId, ReplicaHost};
 use tokio::time::timeout;
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState, CollectionRecord, Group};
@@ -35,6 +35,9 @@ pub(crate) struct Reconciler<S> {
     // A replica stays in these two fields until it is deleted, even if the view omits it.
     catalog_replica: Option<CatalogReplica>,
     shard_replicas: BTreeMap<GroupId, Arc<ShardReplica<S>>>,
+    /// Groups that the catalog places elsewhere, but whose voters have not confirmed that. They stay
+    /// open, so that the planner can correct the group.
+    retained_group_ids: BTreeSet<GroupId>,
     /// Loading them at the same time as the voters would prolong the risk of another failure.
     are_read_replicas_deferred: bool,
 }
@@ -48,6 +51,7 @@ impl<S: ShardMachine> Reconciler<S> {
             shard_factory,
             catalog_replica: None,
             shard_replicas: BTreeMap::new(),
+            retained_group_ids: BTreeSet::new(),
             are_read_replicas_deferred: true,
         }
     }
@@ -97,11 +101,19 @@ impl<S: ShardMachine> Reconciler<S> {
                 || member.context.started_at.elapsed() >= MAX_READ_REPLICA_DELAY);
         self.are_read_replicas_deferred &= !ends_deferral;
         if ends_deferral || (view.state.version, view.freshness) != (state.version, freshness) {
-            member
-                .view
-                .store(Arc::new(self.open_replicas(state, freshness)));
-            member.context.contact_wakeup.notify_one();
+            self.publish_view(member, state, freshness);
         }
+    }
+
+    fn publish_view(
+        &mut self,
+        member: &Member<S>,
+        state: &Arc<CatalogState>,
+        freshness: Freshness,
+    ) {
+        let view = self.open_replicas(state, freshness);
+        member.view.store(Arc::new(view));
+        member.context.contact_wakeup.notify_one();
     }
 
     /// Opens the replicas that `state` assigns to this node, and updates those already open.
@@ -113,10 +125,16 @@ impl<S: ShardMachine> Reconciler<S> {
         let has_catalog_replica = self.may_open(&state.catalog_group, freshness);
         let mut collections = BTreeMap::new();
         for record in state.collections.values() {
-            collections.insert(
-                record.uuid.to_string(),
-                self.open_collection(record, 0, freshness),
-            );
+            let mut hosted = self.open_collection(record, 0, freshness);
+            let is_retained =
+                |&index: &u32, _: &mut _| !record.shards[index as usize].has_member(self.node_id);
+            let retained = HostedCollection {
+                is_creating: record.is_creating,
+                shards: hosted.shards.extract_if(.., is_retained).collect(),
+            };
+            // No request finds them under this key.
+            collections.insert(format!("{}/retained", record.uuid), retained);
+            collections.insert(record.uuid.to_string(), hosted);
             if let Some(new_shards) = state.find_new_shards(record) {
                 // No request finds them under this key. An aborted addition's indexes are reused.
                 let hosted =
@@ -175,7 +193,8 @@ impl<S: ShardMachine> Reconciler<S> {
                 && group
                     .list_read_replicas()
                     .any(|node_id| node_id == self.node_id);
-            if is_deferred || !self.may_open(group, freshness) {
+            let is_retained = self.retained_group_ids.contains(&group.id);
+            if is_deferred || !(is_retained || self.may_open(group, freshness)) {
                 continue;
             }
             self.stored_group_ids.lock().insert(group.id);
@@ -203,7 +222,7 @@ impl<S: ShardMachine> Reconciler<S> {
         }
     }
 
-    async fn delete_obsolete_replicas(&mut self, member: &Member<S>, state: &CatalogState) {
+    async fn delete_obsolete_replicas(&mut self, member: &Member<S>, state: &Arc<CatalogState>) {
         let assigned_ids = state
             .list_groups_on_node(self.node_id)
             .map(|group| group.id)
@@ -211,30 +230,33 @@ impl<S: ShardMachine> Reconciler<S> {
         let obsolete_ids = &*self.stored_group_ids.lock() - &assigned_ids;
         let checks = obsolete_ids
             .iter()
-            .map(|&group_id| self.is_current_voter(state, group_id));
-        for (&group_id, is_voter) in obsolete_ids.iter().zip(join_all(checks).await) {
-            if !is_voter {
-                self.delete_replica(group_id).await;
-                member.context.contact_wakeup.notify_one();
-            }
+            .map(async |&group_id| self.may_delete(state, group_id).await.then_some(group_id));
+        let removed_ids = BTreeSet::from_iter(join_all(checks).await.into_iter().flatten());
+        let retained_ids = &obsolete_ids - &removed_ids;
+        if retained_ids != self.retained_group_ids {
+            tracing::info!(
+                ?retained_ids,
+                "keeping replicas until their groups serve without them"
+            );
+            self.retained_group_ids = retained_ids;
+            self.publish_view(member, state, Freshness::ConfirmedByLeader);
+        }
+        for group_id in removed_ids {
+            self.delete_replica(group_id).await;
+            member.context.contact_wakeup.notify_one();
         }
     }
 
-    /// A membership change that was delayed in transit can make this node a voter after the
-    /// catalog has dropped it. It then keeps its data until the planner has corrected the group.
-    async fn is_current_voter(&self, state: &CatalogState, group_id: GroupId) -> bool {
-        let Some(replica) = self.host.get_replica(group_id) else {
-            return false;
+    /// This node can be a voter although the catalog has dropped it: after a membership change that
+    /// was delayed in transit, or after an override that lost a move. Only the group can tell.
+    async fn may_delete(&self, state: &CatalogState, group_id: GroupId) -> bool {
+        let Some(group) = state.list_groups().find(|group| group.id == group_id) else {
+            return true;
         };
-        let is_listed = || replica.get_status().voters.contains(&self.node_id);
-        let group_exists = state.list_groups().any(|group| group.id == group_id);
-        group_exists
-            && is_listed()
-            && replica
-                .wait_for_read(ReadConsistency::Linearizable, MEMBERSHIP_CHECK_TIMEOUT)
-                .await
-                .is_ok()
-            && is_listed()
+        let check = self
+            .host
+            .is_replica_removed(group_id, group.get_voter_set());
+        timeout(MEMBERSHIP_CHECK_TIMEOUT, check).await == Ok(true)
     }
 
     async fn delete_replica(&mut self, group_id: GroupId) {

@@ -29,7 +29,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         if !request.no_disk_restored {
             return Err(Error::failed_precondition(
                 "no_disk_restored is false: the command is safe only if no running node's disk was \
-                 restored, replaced or rolled back since its shards last served; otherwise it can \
+                 restored, replaced or rolled back since its replicas last served; otherwise it can \
                  lose acknowledged writes, so start the unreachable nodes instead",
             ));
         }

@@ -10,11 +10,13 @@
 //! code. The type parameter `L` is a log id, ordered by term and then by index.
 
 mod encoding;
+mod incarnation;
 mod membership;
 mod poll;
 mod rejoin;
 mod report;
 
+pub use incarnation::{IncarnationCheck, IncarnationHeader, Incarnations};
 pub use membership::{Demotion, Membership};
 pub use rejoin::{Rejoin, RejoinConfig, Step, WaitReason};
 pub use report::{DiskState, NodeId, ReplicaReport};

@@ -4,10 +4,13 @@
 //! committed with the forgotten acknowledgement, and the leader can then lose its unsynced copy
 //! before it replies. The second round finds the entry on the follower.
 
+mod operator_commands;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_mutation::{Mutation, is_enabled};
 
+pub(crate) use self::operator_commands::OverrideState;
 use crate::membership::{is_even, is_majority};
 use crate::{DiskState, Membership, NodeId, RejoinConfig, ReplicaReport, WaitReason};
 
@@ -27,7 +30,9 @@ pub(crate) struct Poll<'a, L> {
     pub config: &'a RejoinConfig,
     pub local: &'a ReplicaReport<L>,
     pub rounds: [&'a Round<L>; 2],
-    pub is_forced: bool,
+    pub override_state: &'a OverrideState,
+    /// The floor of the last successful poll, also one from before a restart.
+    pub stored_floor: Option<&'a L>,
     /// The group's demotion epoch, as read from the catalog during the second round.
     pub demotion_epoch: Option<u64>,
 }
@@ -48,19 +53,20 @@ impl<L: Clone + Ord> Poll<'_, L> {
         if self.is_proven_non_voter() {
             return Ok(result);
         }
-        if !self.is_forced && !self.has_vouched_majority() {
-            self.check_replies(&(&self.get_required_members() | &self.get_admitting_voters()))?;
-            if members.len() == 1 {
-                // No other member could report that the group has grown since.
-                self.check_replies(&self.config.known_voters)?;
-            }
-            self.check_data_loss()?;
+        match self.override_state {
+            OverrideState::Absent if self.has_vouched_majority() => {}
+            OverrideState::Absent => self.check_evidence(&members)?,
+            OverrideState::Requested => self.check_override_quorum()?,
+            OverrideState::Applied(responders) => self.check_override_responders(responders)?,
+        }
+        if self.is_forced() {
+            self.check_non_voter_logs(result.floor.as_ref())?;
         }
         if self
             .iter_reports()
             .all(|(_, report)| report.last_log_id.is_none())
         {
-            if !self.config.may_initialize && !self.is_forced {
+            if !self.config.may_initialize && !self.is_forced() {
                 return Err(WaitReason::NoHistory);
             }
             // Not even the override may create a second history beside an unreachable one.
@@ -69,6 +75,24 @@ impl<L: Clone + Ord> Poll<'_, L> {
         }
 
         Ok(result)
+    }
+
+    fn is_forced(&self) -> bool {
+        *self.override_state != OverrideState::Absent
+    }
+
+    /// Fails unless the replies bound what the replica may have forgotten, without an operator.
+    fn check_evidence(&self, members: &BTreeSet<NodeId>) -> Result<(), WaitReason<L>> {
+        self.check_replies(&(&self.get_required_members() | &self.get_admitting_voters()))?;
+        if members.len() == 1 {
+            // No other member could report that the group has grown since.
+            self.check_replies(&self.config.known_voters)?;
+        }
+        self.check_data_loss()?;
+        if members.len() == 1 && self.config.is_single_voter_unverified {
+            return Err(WaitReason::UnverifiedSingleVoter);
+        }
+        Ok(())
     }
 
     fn iter_reports(&self) -> impl Iterator<Item = (NodeId, &ReplicaReport<L>)> {
@@ -154,24 +178,6 @@ impl<L: Clone + Ord> Poll<'_, L> {
         self.iter_live_memberships()
             .filter_map(|membership| membership.demotion)
             .any(|demotion| !demotion.is_ending && demotion.epoch >= known_epoch)
-    }
-
-    /// Returns whether the operator vouches for the disks, and a majority of those disks replied.
-    /// Nobody can vouch for a disk that is empty or is known to have lost data.
-    fn has_vouched_majority(&self) -> bool {
-        let has_history = |node_id: &NodeId| {
-            let mut reports = self.iter_reports().filter(|(id, _)| id == node_id);
-            self.has_replied(*node_id)
-                && reports.all(|(_, report)| {
-                    report.disk_state != DiskState::DataLost && report.last_log_id.is_some()
-                })
-        };
-        self.config.are_disks_vouched_for
-            && has_history(&self.config.node_id)
-            && self
-                .get_voter_sets()
-                .iter()
-                .all(|voters| is_majority(voters, has_history))
     }
 
     /// Returns the voters that are admitting an unconfirmed replica.
@@ -268,7 +274,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
         let is_other_counted_voter =
             |&node_id: &NodeId| ![Some(self.config.node_id), demoted].contains(&Some(node_id));
         self.local.disk_state == DiskState::DataLost
-            && !self.is_forced
+            && !self.is_forced()
             && voter_sets.iter().all(|voters| {
                 *voters == voter_sets[0] && is_majority(voters, is_other_counted_voter)
             })

@@ -5,11 +5,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::poll::{Poll, PollResult, Round};
+use crate::poll::{OverrideState, Poll, PollResult, Round};
 use crate::{DiskState, Membership, NodeId, ReplicaReport};
 
 /// What the replica knows about its group from outside the group's own log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RejoinConfig {
     /// The node that hosts this replica.
     pub node_id: NodeId,
@@ -22,6 +22,12 @@ pub struct RejoinConfig {
     pub may_skip_members: bool,
     /// Whether an operator has stated that no disk of the group was restored or rolled back.
     pub are_disks_vouched_for: bool,
+    /// Whether `known_voters` is only this node, and may be as old as the disk.
+    pub is_single_voter_unverified: bool,
+    /// Nodes that have a replica, whether they vote or not. Only the override polls them.
+    pub replica_holders: BTreeSet<NodeId>,
+    /// A leader that has tried to send entries. It is polled if no voter of the placement has a log.
+    pub contacting_leader: Option<NodeId>,
 }
 
 /// What the caller does after a polling round.
@@ -51,6 +57,10 @@ pub enum WaitReason<L> {
     MajorityLostData(BTreeSet<NodeId>),
     /// The durable log has not reached this log id.
     Floor(L),
+    /// Only this disk says that the replica is the only voter.
+    UnverifiedSingleVoter,
+    /// Under the override, this non-voter has the greatest log id. The caller copies its state.
+    NonVoterLog(NodeId, L),
 }
 
 impl<L: fmt::Debug> WaitReason<L> {
@@ -70,6 +80,13 @@ impl<L: fmt::Debug> WaitReason<L> {
                 "nodes {} lost data and form a majority; acknowledged writes may be lost, so only \
                  the operator override resumes the group",
                 format_nodes(node_ids)
+            ),
+            Self::UnverifiedSingleVoter => {
+                "waiting for other nodes to confirm that this is still the only voter".to_owned()
+            }
+            Self::NonVoterLog(node_id, log_id) => format!(
+                "waiting for a snapshot at log id {log_id:?} from nodes {}",
+                format_nodes(&[*node_id].into())
             ),
             Self::Floor(log_id) => {
                 format!("waiting for the durable log to reach log id {log_id:?}")
@@ -92,13 +109,14 @@ enum Phase<L> {
     Confirmed,
 }
 
-/// The rejoin state of one replica. It is not persisted: a restart polls again.
+/// The rejoin state of one replica. Only its floor is persisted: a restart polls again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Rejoin<L> {
     config: RejoinConfig,
     phase: Phase<L>,
     previous_round: Round<L>,
-    is_forced: bool,
+    override_state: OverrideState,
+    stored_floor: Option<L>,
     demotion_epoch: Option<u64>,
 }
 
@@ -117,9 +135,33 @@ impl<L: Clone + Ord> Rejoin<L> {
             config,
             phase,
             previous_round: Round::new(),
-            is_forced: false,
+            override_state: OverrideState::Absent,
+            stored_floor: None,
             demotion_epoch: None,
         }
+    }
+
+    /// Sets the floor of an earlier rejoin that has not finished. The disk may lack acknowledged
+    /// entries up to it, even if it has not been restored since.
+    pub fn with_stored_floor(self, stored_floor: Option<L>) -> Self {
+        Self {
+            stored_floor,
+            ..self
+        }
+    }
+
+    /// Returns the floor, which the caller stores from [`Step::Start`] until the disk is confirmed.
+    pub fn get_floor(&self) -> Option<L> {
+        match &self.phase {
+            Phase::CatchingUp { floor, .. } => floor.clone(),
+            _ => None,
+        }
+    }
+
+    /// Returns whether no voter in the last round reached the stored floor.
+    pub fn is_below_stored_floor(&self, local: &ReplicaReport<L>) -> bool {
+        let poll = self.create_poll(local, [&self.previous_round; 2]);
+        poll.is_below_stored_floor()
     }
 
     /// Returns whether the next round should read the group's demotion epoch from the catalog,
@@ -145,7 +187,8 @@ impl<L: Clone + Ord> Rejoin<L> {
             config: &self.config,
             local,
             rounds,
-            is_forced: self.is_forced,
+            override_state: &self.override_state,
+            stored_floor: self.stored_floor.as_ref(),
             demotion_epoch: self.demotion_epoch,
         }
     }
@@ -158,12 +201,16 @@ impl<L: Clone + Ord> Rejoin<L> {
     /// Returns the nodes to poll in the next round.
     pub fn get_poll_targets(&self, local: &ReplicaReport<L>) -> BTreeSet<NodeId> {
         let reports = self.previous_round.values().chain([local]);
+        let holders = self.config.replica_holders.iter().copied();
+        let has_no_history = self.get_wait_reason() == Some(WaitReason::NoHistory);
         reports
             .clone()
             .flat_map(ReplicaReport::iter_memberships)
             .flat_map(Membership::iter_polled_members)
             .chain(reports.flat_map(|report| report.admitting_voters.iter().copied()))
             .chain(self.config.known_voters.iter().copied())
+            .chain(holders.filter(|_| self.is_forced()))
+            .chain(self.config.contacting_leader.filter(|_| has_no_history))
             .filter(|&node_id| node_id != self.config.node_id)
             .collect()
     }
@@ -175,11 +222,12 @@ impl<L: Clone + Ord> Rejoin<L> {
         local: &ReplicaReport<L>,
         replies: &BTreeMap<NodeId, ReplicaReport<L>>,
     ) -> bool {
-        let poll = Poll {
-            is_forced: false,
-            ..self.create_poll(local, [replies; 2])
-        };
-        !matches!(poll.evaluate(), Err(WaitReason::Replies(_)))
+        let poll = self.create_poll(local, [replies; 2]);
+        self.override_state != OverrideState::Requested
+            && !matches!(
+                poll.evaluate(),
+                Err(WaitReason::Replies(_) | WaitReason::NoHistory)
+            )
     }
 
     /// Consumes one round's replies. Their requests must have been sent after the previous call
@@ -194,10 +242,21 @@ impl<L: Clone + Ord> Rejoin<L> {
         let has_new_responder = replies
             .keys()
             .any(|node_id| !self.previous_round.contains_key(node_id));
+        if self.override_state == OverrideState::Requested {
+            if matches!(outcome, Ok(_) | Err(WaitReason::NonVoterLog(..))) {
+                self.override_state = OverrideState::Applied(poll.list_responders());
+            } else if !has_new_responder {
+                self.override_state = OverrideState::Absent;
+            }
+        }
         self.previous_round = replies;
         self.demotion_epoch = None;
         match outcome {
-            Ok(result) => self.apply_poll_result(result),
+            Ok(result) => {
+                let step = self.apply_poll_result(result);
+                self.stored_floor = self.get_floor();
+                step
+            }
             Err(reason) => {
                 if let Phase::Polling { wait_reason } = &mut self.phase {
                     *wait_reason = Some(reason);
@@ -268,15 +327,16 @@ impl<L: Clone + Ord> Rejoin<L> {
         ) && self.is_floor_reached(candidate_last_log_id)
     }
 
-    /// Applies the operator override: later rounds use the replies that arrive and require no
-    /// others. Writes that only unreachable or damaged replicas held are lost.
+    /// Applies the operator override: the next poll needs only a quorum, and later polls need the
+    /// replicas that answered it. Writes that only unreachable or damaged replicas held are lost.
+    /// If that poll fails, the override expires.
     pub fn force(&mut self) {
-        self.is_forced = true;
+        self.override_state = OverrideState::Requested;
     }
 
-    /// Returns whether [`Self::force`] has been called.
+    /// Returns whether the override is in effect.
     pub fn is_forced(&self) -> bool {
-        self.is_forced
+        self.override_state != OverrideState::Absent
     }
 
     /// Returns what the replica waits for, or `None` before the first round and once confirmed.

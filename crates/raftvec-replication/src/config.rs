@@ -43,6 +43,8 @@ pub struct ReplicationConfig {
     pub max_transfer_bytes_per_s: Option<NonZeroU64>,
     /// Seed of the election timeouts. It is combined with the node id and the group id.
     pub random_seed: u64,
+    /// The Unix time at the host's start, in place of the system clock. A simulation sets it.
+    pub simulated_start_time: Option<Duration>,
 }
 
 impl Default for ReplicationConfig {
@@ -60,6 +62,7 @@ impl Default for ReplicationConfig {
             scrub_interval: Duration::from_secs(60),
             max_transfer_bytes_per_s: None,
             random_seed: 0,
+            simulated_start_time: None,
         }
     }
 }

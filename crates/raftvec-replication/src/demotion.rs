@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::group::Group;
 use crate::instance::Instance;
 use crate::raft::{Members, RaftLog, StoredMembership};
-use crate::{GroupId, NodeId, ReplicaPhase, ReplicationError};
+use crate::{GroupId, NodeId, ReplicationError};
 
 type Result<T> = std::result::Result<T, ReplicationError>;
 
@@ -38,6 +38,9 @@ pub trait DemotionArbiter: Send + Sync + 'static {
 
     /// Tries to commit an epoch greater than `epoch`.
     async fn revoke_epoch(&self, group_id: GroupId, epoch: u64);
+
+    /// Returns whether a placement that is newer than this node's disk has it as the only voter.
+    fn is_verified_single_voter(&self, group_id: GroupId) -> bool;
 }
 
 impl Group {
@@ -163,9 +166,10 @@ impl Instance {
         let demote = async {
             let current = self.wait_for_committed_membership().await?;
             let members = current.membership();
+            // A demotion that cannot be committed would only delay the voter's return.
             if members.demotion.is_some()
                 || !members.has_voter(node_id)
-                || !self.has_serving_quorum(members, node_id).await
+                || !self.has_serving_quorum(members, Some(node_id)).await
             {
                 return Ok(());
             }
@@ -190,20 +194,6 @@ impl Instance {
             }
             sleep(self.group.host.config.heartbeat_interval).await;
         }
-    }
-
-    /// A demotion that cannot be committed would only delay the return of `silent_voter`.
-    async fn has_serving_quorum(&self, members: &Members, silent_voter: NodeId) -> bool {
-        let mut serving = vec![self.group.host.node_id];
-        let peers = &members.list_voters() - &[serving[0], silent_voter].into();
-        let mut responses = self.group.poll_peers(peers);
-        while let Some((node_id, response)) = responses.next().await {
-            serving.extend((response.phase == ReplicaPhase::Serving).then_some(node_id));
-            if members.has_quorum(&serving) {
-                return true;
-            }
-        }
-        false
     }
 
     /// Ends the demotion if its voter `has_replied`: through the log if possible, and otherwise

@@ -17,7 +17,7 @@ use crate::instance::Instance;
 use crate::quiescence::Activity;
 use crate::raft::{LogId, RaftLog, Vote};
 use crate::read_gate::ReadGate;
-use crate::recovery::RecoveryTimeline;
+use crate::recovery::{RecoveryTimeline, RejoinRecord};
 use crate::stall::StallDetector;
 use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, Seed, StateMachine};
 
@@ -35,6 +35,8 @@ pub(crate) struct Diagnostics {
     pub recovery_phase: ReplicaPhase,
     /// Describes a wait that the operator override ends.
     pub overridable_wait: Option<String>,
+    /// A catch-up has not finished, and no voter that answers has its entries.
+    pub is_below_stored_floor: bool,
     /// A demoted voter that answers, while the other voters have no quorum.
     pub uncounted_voter: Option<NodeId>,
     /// Why the replica does not restart.
@@ -58,6 +60,8 @@ pub(crate) struct Group {
     pub seed: Mutex<Option<Seed>>,
     /// Present before `instance`, so that polls are answered while Raft is stopped.
     pub log: ArcSwapOption<RaftLog>,
+    /// Set before `log` is first present.
+    pub rejoin_record: OnceLock<RejoinRecord>,
     /// Present while Raft runs.
     pub instance: ArcSwapOption<Instance>,
     /// The vote of the current leader.
@@ -71,9 +75,15 @@ pub(crate) struct Group {
     pub leader_commit_index: AtomicU64,
     /// A local entry that a damaged peer knows to be committed. Setting it restarts the instance.
     pub reported_commit: watch::Sender<Option<LogId>>,
-    /// Set by the operator override, and cleared when the disk is confirmed.
+    /// Set by the operator override, and cleared by the next polling round.
     pub is_rejoin_forced: AtomicBool,
-    /// Set when an operator states that no disk is old, and cleared when the disk is confirmed.
+    /// The nodes that the override polls in addition to the voters.
+    pub replica_holders: Mutex<BTreeSet<NodeId>>,
+    /// The last leader that sent a request while Raft was stopped.
+    pub contacting_leader: Mutex<Option<NodeId>>,
+    /// Set when a peer knows a later incarnation of this replica, until the next rejoin begins.
+    pub is_replaced: watch::Sender<bool>,
+    /// Set when an operator states that no disk is old, and cleared by the next poll.
     pub are_disks_vouched_for: AtomicBool,
     /// The membership entry whose demotion an operator has revoked.
     pub overridden_membership: Mutex<Option<LogId>>,
@@ -104,6 +114,7 @@ impl Group {
             repository: OnceLock::new(),
             seed: Mutex::new(None),
             log: ArcSwapOption::empty(),
+            rejoin_record: OnceLock::new(),
             instance: ArcSwapOption::empty(),
             leader_vote: watch::Sender::new(None),
             gate: ReadGate::new(),
@@ -114,6 +125,9 @@ impl Group {
             leader_commit_index: AtomicU64::new(0),
             reported_commit: watch::Sender::new(None),
             is_rejoin_forced: AtomicBool::new(false),
+            replica_holders: Mutex::default(),
+            contacting_leader: Mutex::default(),
+            is_replaced: watch::Sender::new(false),
             are_disks_vouched_for: AtomicBool::new(false),
             overridden_membership: Mutex::new(None),
             stall_detector: Mutex::default(),

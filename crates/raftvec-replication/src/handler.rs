@@ -44,6 +44,7 @@ impl RaftHandler {
             source,
             target,
             request,
+            header,
         } = envelope;
         if (cluster_id, target) != (self.cluster_id, self.node_id) {
             return Err(format!(
@@ -57,18 +58,32 @@ impl RaftHandler {
             group.ok_or_else(|| format!("node_id={target} does not host group_id={group_id}"))
         };
         match request {
-            Request::Poll => Ok(encode_message(&get_group()?.answer_poll()?)),
+            Request::Poll => {
+                let group = get_group()?;
+                if group.merge_header(source, header)?.is_sender_new {
+                    group.sync_incarnations().await;
+                }
+                Ok(encode_message(&group.answer_poll(source)?))
+            }
             Request::DurablePoll => {
                 let group = get_group()?;
-                let (instance, response) = (group.get_instance()?, group.answer_poll()?);
+                let (instance, response) = (group.get_instance()?, group.answer_poll(source)?);
                 instance.log.sync().await?;
                 Ok(encode_message(&response))
             }
             Request::Raft(request) => {
-                get_group()?
-                    .get_instance()?
-                    .handle_request(source, request)
-                    .await
+                let group = get_group()?;
+                if group.merge_header(source, header)?.is_sender_replaced
+                    || *group.is_replaced.borrow()
+                {
+                    return Err(format!("node_id={source} or node_id={target} was replaced").into());
+                }
+                let instance = group.get_instance().inspect_err(|_| {
+                    if matches!(request, RaftRequest::Append { .. }) {
+                        *group.contacting_leader.lock() = Some(source);
+                    }
+                })?;
+                instance.handle_request(source, request).await
             }
             Request::WatchNode(known) => {
                 Ok(encode_message(&self.node_watch.answer_poll(known).await))
@@ -78,7 +93,14 @@ impl RaftHandler {
 }
 
 impl Group {
-    fn answer_poll(&self) -> Result<PollResponse, Rejection> {
+    /// The wait is bounded, because a full or stalled disk must not keep the peers from rejoining.
+    async fn sync_incarnations(&self) {
+        if let Some(log) = self.log.load_full() {
+            _ = tokio::time::timeout(self.host.config.election_timeout, log.sync()).await;
+        }
+    }
+
+    fn answer_poll(&self, source: NodeId) -> Result<PollResponse, Rejection> {
         let log = self
             .log
             .load_full()
@@ -94,6 +116,7 @@ impl Group {
                 phase
             },
             disk_health: self.services.get_disk_health(),
+            header: self.create_header(source),
         })
     }
 }

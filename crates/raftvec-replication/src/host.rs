@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use parking_lot::RwLock;
@@ -45,6 +45,15 @@ impl HostServices {
     }
 }
 
+impl Group {
+    pub fn get_unix_time(&self) -> Duration {
+        match self.host.config.simulated_start_time {
+            Some(start_time) => start_time + self.services.start_time.elapsed(),
+            None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        }
+    }
+}
+
 impl HostOptions {
     pub(crate) fn get_group_directory(&self, group_id: GroupId) -> PathBuf {
         self.snapshot_directory.join(format!("group-{group_id}"))
@@ -54,7 +63,7 @@ impl HostOptions {
 /// Opens, finds and removes the replicas of a node. Clones share their state.
 #[derive(Clone)]
 pub struct ReplicaHost {
-    options: Arc<HostOptions>,
+    pub(crate) options: Arc<HostOptions>,
     services: Arc<HostServices>,
     groups: GroupTable,
 }
@@ -216,7 +225,7 @@ impl ReplicaHost {
         self.services.fatal_error.wait().await.clone()
     }
 
-    fn get_group(&self, group_id: GroupId) -> Option<Arc<Group>> {
+    pub(crate) fn get_group(&self, group_id: GroupId) -> Option<Arc<Group>> {
         self.groups.read().get(&group_id).cloned()
     }
 

@@ -32,6 +32,7 @@ mod raft;
 mod read_gate;
 mod read_index;
 mod recovery;
+mod removal;
 mod replica;
 mod snapshot;
 mod stall;

@@ -101,6 +101,9 @@ impl Supervisor {
             _ = wait_for_value(&group.reported_commit, Option::is_some) => {
                 Err(Failure::Recoverable("a damaged peer reported a later commit position".to_owned()))
             }
+            _ = wait_for_value(&group.is_replaced, |&is_replaced| is_replaced) => {
+                Err(Failure::Recoverable("a peer knows a later incarnation".to_owned()))
+            }
             failure = instance.run_until_failure() => Err(failure),
             result = recover_and_serve => result,
         }
@@ -148,6 +151,10 @@ impl Supervisor {
         group.wait_for_blocking_work().await;
         if let Some(log) = group.log.swap(None) {
             self.corrupt_index = log.get_corrupt_index();
+            // The instance may have confirmed the disk concurrently with the first revocation.
+            if *group.is_replaced.borrow() {
+                _ = log.revoke_confirmation();
+            }
             // Raft treats everything that it finds at its start as durable. If the store is closed,
             // the next instance reports that.
             group.stop_token.run_until_cancelled(log.sync()).await;

@@ -86,6 +86,15 @@ impl Instance {
 
     /// Each step checks that its predecessor still holds, since changes can run concurrently.
     async fn replace_voters(&self, voters: &BTreeSet<NodeId>) -> Result<()> {
+        // Without a majority of `voters`, the joint configuration could be neither committed nor undone.
+        let target = Membership::from_voters(voters.clone());
+        if !self.log.get_effective_members().voter_sets.contains(voters)
+            && !self.has_serving_quorum(&target, None).await
+        {
+            return Err(ReplicationError::Unavailable(format!(
+                "no majority of voters {voters:?} serves"
+            )));
+        }
         self.edit_members(|members| {
             members.learners.extend(voters & &members.read_replicas);
             members.read_replicas = &members.read_replicas - voters;
@@ -108,6 +117,25 @@ impl Instance {
             }
         })
         .await
+    }
+
+    /// Returns whether this node and the serving voters other than `excluded_voter` are a quorum.
+    pub async fn has_serving_quorum(
+        &self,
+        members: &Members,
+        excluded_voter: Option<NodeId>,
+    ) -> bool {
+        let mut serving = vec![self.group.host.node_id];
+        let mut peers = members.list_voters();
+        peers.retain(|&node_id| node_id != serving[0] && Some(node_id) != excluded_voter);
+        let mut responses = self.group.poll_peers(peers);
+        while !members.has_quorum(&serving) {
+            let Some((node_id, response)) = responses.next().await else {
+                return false;
+            };
+            serving.extend((response.phase == ReplicaPhase::Serving).then_some(node_id));
+        }
+        true
     }
 
     /// Commits the result of `edit` on the committed membership, unless it changes nothing.

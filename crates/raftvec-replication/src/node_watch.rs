@@ -1,6 +1,7 @@
 //! One long poll for each peer node, in place of the heartbeats of all quiescent groups.
 //!
-//! A node's *generation* counts its Raft instances that have stopped. While a peer answers every
+//! A node's *generation* counts its Raft instances that have stopped, and its quiescent leaders
+//! that have lost their majority. While a peer answers every
 //! poll with the same generation, each of its replicas is therefore still running.
 
 use std::collections::BTreeMap;
@@ -99,9 +100,9 @@ impl NodeWatch {
         let mut known = None;
         loop {
             let start_time = Instant::now();
-            let call = self
-                .host
-                .call_peer(0, node_id, Request::WatchNode(known), poll_timeout);
+            let call =
+                self.host
+                    .call_peer(0, node_id, Request::WatchNode(known), None, poll_timeout);
             // After a pause of this process, a buffered response says nothing about the present.
             known = call
                 .await

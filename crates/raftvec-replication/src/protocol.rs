@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
-use raftvec_rejoin::ReplicaReport;
+use raftvec_rejoin::{IncarnationHeader, ReplicaReport};
 use raftvec_transport::{Service, TransportError, decode_message, encode_versioned_message};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub(crate) struct Envelope {
     pub source: NodeId,
     pub target: NodeId,
     pub request: Request,
+    /// Releases before 0.3.0 neither send nor read it.
+    #[serde(deserialize_with = "deserialize_header")]
+    pub header: Option<IncarnationHeader>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -149,6 +152,15 @@ pub(crate) struct PollResponse {
     pub report: ReplicaReport<LogPosition>,
     pub phase: ReplicaPhase,
     pub disk_health: DiskHealth,
+    /// Releases before 0.3.0 neither send nor read it.
+    #[serde(deserialize_with = "deserialize_header")]
+    pub header: Option<IncarnationHeader>,
+}
+
+fn deserialize_header<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<IncarnationHeader>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 impl HostOptions {
@@ -157,6 +169,7 @@ impl HostOptions {
         group_id: GroupId,
         target: NodeId,
         request: Request,
+        header: Option<IncarnationHeader>,
         timeout: Duration,
     ) -> Result<Response, TransportError> {
         let address = self
@@ -174,6 +187,7 @@ impl HostOptions {
                 source: self.node_id,
                 target,
                 request,
+                header,
             },
         );
         decode_message(
@@ -192,14 +206,23 @@ impl Group {
         request: impl Into<Request>,
         timeout: Duration,
     ) -> Result<Response, TransportError> {
+        let (request, header) = (request.into(), self.create_header(target));
+        // The header already has the next incarnation, which the stopping instance must not use.
+        if matches!(request, Request::Raft(_)) && *self.is_replaced.borrow() {
+            return Err(TransportError::Rejected(
+                "the sending replica was replaced".to_owned(),
+            ));
+        }
         self.host
-            .call_peer(self.group_id, target, request.into(), timeout)
+            .call_peer(self.group_id, target, request, header, timeout)
             .await
     }
 
     pub async fn poll_peer(&self, target: NodeId) -> Option<PollResponse> {
         let timeout = self.host.config.get_request_timeout();
-        self.call_peer(target, Request::Poll, timeout).await.ok()
+        let response: PollResponse = self.call_peer(target, Request::Poll, timeout).await.ok()?;
+        self.merge_header(target, response.header).ok()?;
+        Some(response)
     }
 
     /// Polls `targets` concurrently and yields the responses as they arrive.

@@ -116,9 +116,15 @@ impl Instance {
             let peers = changes.borrow_and_update().clone();
             tokio::select! {
                 biased;
-                _ = changes.changed() => continue,
+                _ = changes.changed() => {
+                    if peers.is_some() && !self.is_quiescent() {
+                        self.resume_followers().await;
+                    }
+                    continue;
+                }
                 () = wait_for_peer_change(peers.clone().unwrap_or_default()) => {
                     self.resume();
+                    self.resume_followers().await;
                     continue;
                 }
                 () = self.wait_for_next_attempt(), if peers.is_none() => {}
@@ -126,6 +132,20 @@ impl Instance {
             if self.raft.is_leader() && self.quiesce_group().await.is_none() {
                 self.resume();
             }
+        }
+    }
+
+    /// A leader whose outgoing connections have failed can resume its followers only through the
+    /// polls that they send.
+    async fn resume_followers(&self) {
+        let quorum_timeout = self.group.host.config.election_timeout;
+        if self.raft.is_leader()
+            && !matches!(
+                timeout(quorum_timeout, self.confirm_read_index()).await,
+                Ok(Ok(_))
+            )
+        {
+            self.group.services.node_watch.advance_generation();
         }
     }
 

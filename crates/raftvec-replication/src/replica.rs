@@ -214,6 +214,16 @@ impl Replica {
         };
     }
 
+    /// Returns a number that increases with each override of the group, and is 0 before the first.
+    pub fn get_override_epoch(&self) -> u64 {
+        self.group.get_override_epoch()
+    }
+
+    /// Names nodes that have a replica, so that [`Self::force_rejoin`] keeps what they hold.
+    pub fn add_replica_holders(&self, node_ids: impl IntoIterator<Item = NodeId>) {
+        self.group.replica_holders.lock().extend(node_ids);
+    }
+
     /// The operator override: continues the recovery with the peers that answer. Acknowledged
     /// writes that only the other replicas hold are lost. Returns whether the replica was waiting.
     pub fn force_rejoin(&self) -> bool {

@@ -67,7 +67,7 @@ pub struct ReplicaStatus {
     pub is_quiescent: bool,
     /// Whether it is stalled by the rejoin rule, so that a majority of running voters is not enough.
     pub is_blocked_by_rejoin_rule: bool,
-    /// Whether the log is empty or is known to lack acknowledged entries.
+    /// Whether the log is empty, is known to lack acknowledged entries, or cannot finish a catch-up.
     pub has_lost_data: bool,
     /// Whether the disk is known to hold everything that this replica has acknowledged.
     pub is_confirmed: bool,
@@ -132,8 +132,9 @@ impl Group {
             let summary = log.get_summary();
             let membership = summary.get_effective_membership();
             let report = self.create_report(&log);
-            status.has_lost_data =
-                report.disk_state == DiskState::DataLost || report.last_log_id.is_none();
+            status.has_lost_data = report.disk_state == DiskState::DataLost
+                || report.last_log_id.is_none()
+                || diagnostics.is_below_stored_floor;
             status.term = summary.get_term();
             status.voters = membership.voter_ids().collect();
             status.learners = membership.membership().learners.clone();

@@ -22,6 +22,11 @@ impl DemotionArbiter for SimulatedArbiter {
         self.environment.has_arbiter
     }
 
+    /// The voters that a node is started with are current.
+    fn is_verified_single_voter(&self, _: GroupId) -> bool {
+        true
+    }
+
     fn get_known_epoch(&self, _group_id: GroupId) -> u64 {
         self.local_placement.lock().demotion_epoch
     }

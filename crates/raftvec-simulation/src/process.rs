@@ -67,6 +67,7 @@ impl Process {
             executor: environment.executor,
             config: ReplicationConfig {
                 random_seed: seed,
+                simulated_start_time: Some(Duration::from_millis(environment.get_time_ms())),
                 ..environment.config.clone()
             },
         });

@@ -73,7 +73,7 @@ pub enum ClusterCommand {
         #[command(flatten)]
         client: AdminClient,
         /// Confirm that no running node's disk was restored, replaced or rolled back since its
-        /// shards last served; then no acknowledged write is lost
+        /// replicas last served; then no acknowledged write is lost
         #[arg(long)]
         no_disk_restored: bool,
     },
@@ -160,7 +160,8 @@ pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> 
                 .send_request(Method::POST, &["cluster", "force-rejoin"], Some(body))
                 .await?;
             format!(
-                "Replicas that stopped waiting: {}.",
+                "Replicas that stopped waiting: {}. A group resumes only if a majority of its voters \
+                 runs; check `raftvec cluster status`.",
                 result["replica_count"]
             )
         }

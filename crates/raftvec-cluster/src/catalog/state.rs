@@ -91,11 +91,16 @@ impl CatalogState {
         self.version == INITIAL_VERSION
     }
 
+    /// Returns whether [`Self::skip_lost_versions`] has yet to be applied for `override_epoch`.
+    pub fn precedes_override(&self, override_epoch: u64) -> bool {
+        self.version < override_epoch * OVERRIDE_GAP
+    }
+
     /// Returns the state from which the catalog continues after an operator override. It
     /// supersedes every version that the override may lose, and reuses none of their ids.
-    pub fn skip_lost_versions(&self) -> Self {
+    pub fn skip_lost_versions(&self, override_epoch: u64) -> Self {
         Self {
-            version: self.version + OVERRIDE_GAP,
+            version: override_epoch * OVERRIDE_GAP,
             next_node_id: self.next_node_id + OVERRIDE_GAP,
             next_group_id: self.next_group_id + OVERRIDE_GAP,
             ..self.clone()

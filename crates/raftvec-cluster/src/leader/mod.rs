@@ -177,21 +177,35 @@ impl CatalogLeader {
 
     /// Reads the catalog. The node's own copy is newer than the log only in a new cluster or
     /// after the log has lost entries, and then the copy is imported first.
+    ///
+    /// The first read after an override commits the skip of the versions that it may have lost. An
+    /// override that forms no quorum therefore changes no copy.
     async fn read_state(&self, consistency: ReadConsistency) -> Result<Arc<CatalogState>> {
         let own_copy = self.context.get_state()?;
+        let override_epoch = self.catalog.replica.get_override_epoch();
+        let consistency = if own_copy.precedes_override(override_epoch) {
+            ReadConsistency::Linearizable
+        } else {
+            consistency
+        };
         let read = self
             .catalog
             .replica
             .wait_for_read(consistency, READ_TIMEOUT)
             .await;
         read.map_err(|error| Error::unavailable(format!("catalog: {error}")))?;
-        match self.catalog.machine.get_state() {
-            Some(state) if state.version >= own_copy.version => {
-                self.context.install_state(&state);
-                Ok(state)
-            }
-            _ => self.commit_command(&Command::Import(own_copy)).await,
+        let logged_state = self.catalog.machine.get_state();
+        let logged_state = logged_state.filter(|state| state.version >= own_copy.version);
+        let newest = logged_state.as_ref().unwrap_or(&own_copy);
+        if newest.precedes_override(override_epoch) {
+            let state = Arc::new(newest.skip_lost_versions(override_epoch));
+            return self.commit_command(&Command::Import(state)).await;
         }
+        let Some(state) = logged_state else {
+            return self.commit_command(&Command::Import(own_copy)).await;
+        };
+        self.context.install_state(&state);
+        Ok(state)
     }
 
     /// Keeps refused commands and repetitions out of the log. `state` must be current.
@@ -208,6 +222,15 @@ impl CatalogLeader {
 
     async fn commit_command(&self, command: &Command) -> Result<Arc<CatalogState>> {
         command.check_cluster_version(self.context.cluster_version.get())?;
+        let override_epoch = self.catalog.replica.get_override_epoch();
+        if !matches!(command, Command::Import(_))
+            && self.context.get_state()?.precedes_override(override_epoch)
+        {
+            // The pending import would undo the command.
+            return Err(Error::unavailable(
+                "the catalog is resuming after an override",
+            ));
+        }
         let proposal = self
             .catalog
             .replica

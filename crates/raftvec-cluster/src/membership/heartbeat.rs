@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftvec_api::{Error, Result};
 use raftvec_replication::AddressResolver;
 use tokio::sync::Notify;
@@ -131,9 +132,30 @@ impl<S: ShardMachine> Member<S> {
                 round.check_cluster_id(state.cluster_id)?;
             }
             context.raise_freshness(Freshness::ComparedWithPeers);
+            if state.catalog_group.voters == [self.node_id]
+                && context.get_freshness() < Freshness::ComparedWithAllPeers
+                && self.probe_all_peers(&state).await
+            {
+                context.raise_freshness(Freshness::ComparedWithAllPeers);
+            }
             round_index += 1;
             sleep(self.get_probe_interval(&state)).await;
         }
+    }
+
+    /// Returns whether every join address and every node of `state` has answered, and none of them
+    /// has a newer copy.
+    async fn probe_all_peers(&self, state: &CatalogState) -> bool {
+        let context = &self.context;
+        let mut addresses = BTreeSet::from_iter(context.config.join_addresses.iter().cloned());
+        let node_ids = state.nodes.keys();
+        addresses.extend(node_ids.filter_map(|&node_id| context.find_address(state, node_id)));
+        addresses.remove(&context.config.peer_address);
+        let responses = join_all(addresses.iter().map(|address| context.send_probe(address))).await;
+        responses.iter().all(Option::is_some)
+            && context
+                .get_state()
+                .is_ok_and(|newest| newest.version == state.version)
     }
 
     /// An election, or a peer's contact with a new address, may depend on this node's probes.

@@ -223,7 +223,9 @@ impl ProbeRound {
         if other_ids.len() > self.join_responses.len() / 2 {
             return Err(Error::failed_precondition(format!(
                 "the data directory belongs to cluster {cluster_id}, but the join addresses belong \
-                 to cluster {}; use this node's own directory or an empty one",
+                 to cluster {}; keep the directory, which may hold the only copy of \
+                 its data, and check --data-dir, --join, and whether `cluster init` was run on a \
+                 join address that had lost its disk",
                 other_ids[0]
             )));
         }

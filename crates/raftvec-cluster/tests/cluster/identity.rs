@@ -141,6 +141,7 @@ async fn disk_of_another_node_or_cluster_is_refused() {
         message.contains("the data directory belongs to cluster"),
         "{message}"
     );
+    assert!(message.contains("keep the directory"), "{message}");
     assert_eq!(cluster.nodes[0].count_shard_logs(), 2);
 
     cluster.kill_nodes([1]).await;

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use crate::test_cluster::TestCluster;
 use crate::test_node::DiskImage;
 
-fn get_placement(cluster: &TestCluster) -> ShardPlacement {
+pub fn get_placement(cluster: &TestCluster) -> ShardPlacement {
     cluster
         .get_any_process()
         .get_topology()
@@ -27,7 +27,7 @@ fn create_request(voter_count: u32, read_replica_count: u32) -> ConfigurePlaceme
     }
 }
 
-async fn set_replica_counts(cluster: &TestCluster, voter_count: u32, read_replica_count: u32) {
+pub async fn set_replica_counts(cluster: &TestCluster, voter_count: u32, read_replica_count: u32) {
     let request = create_request(voter_count, read_replica_count);
     cluster
         .get_any_process()

@@ -71,7 +71,7 @@ fn create_config(voters: &[NodeId], may_initialize: bool) -> RejoinConfig {
         known_voters: voters.iter().copied().collect(),
         may_initialize,
         may_skip_members: true,
-        are_disks_vouched_for: false,
+        ..RejoinConfig::default()
     }
 }
 

@@ -5,5 +5,6 @@ mod demotion_checks;
 mod encoding;
 mod model;
 mod model_checks;
+mod operator_checks;
 mod quorum_checks;
 mod scenarios;

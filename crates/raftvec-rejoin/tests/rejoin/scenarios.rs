@@ -24,6 +24,9 @@ pub fn create_static_scenario() -> Scenario {
         has_repair: false,
         has_snapshots: false,
         has_delayed_append: false,
+        has_statement: false,
+        has_machine_return: false,
+        has_placement_read: false,
         weakening: None,
     }
 }

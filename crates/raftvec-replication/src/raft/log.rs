@@ -377,7 +377,7 @@ impl RaftLog {
     }
 }
 
-fn read_value<T: DeserializeOwned + Default>(store: &GroupLog, key: &str) -> Result<T> {
+pub(crate) fn read_value<T: DeserializeOwned + Default>(store: &GroupLog, key: &str) -> Result<T> {
     Ok(store
         .get_value(key)
         .map(|bytes| decode_value(&bytes))

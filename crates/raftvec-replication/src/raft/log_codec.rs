@@ -34,7 +34,7 @@ enum EntryKind {
     Membership(Membership),
 }
 
-pub(super) fn encode_value(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
     let encoded = postcard::to_extend(value, vec![FORMAT_VERSION]);
     encoded
         .expect("Raft's types are serializable with postcard")

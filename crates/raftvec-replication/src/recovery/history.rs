@@ -1,24 +1,37 @@
 //! Detection of a second history, and the terms that mark the operator override.
 //!
-//! The override continues without replicas whose terms it does not know. It therefore moves to the
-//! next *override epoch*, the upper half of the term. A returning replica can then neither win an
+//! The override continues without replicas whose terms it does not know. It therefore moves to a
+//! later *override epoch*, the upper half of the term. A returning replica can then neither win an
 //! election nor hold other entries under the new history's log ids.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use crate::group::Group;
 use crate::handler::Rejection;
 use crate::instance::Instance;
 use crate::raft::LogId;
 
 const TERMS_PER_OVERRIDE_EPOCH: u64 = 1 << 32;
+/// Leaves epochs for later overrides, however far a clock is ahead.
+const MAX_CLOCK_EPOCH: u64 = 4_000_000_000;
 
 fn get_override_epoch(term: u64) -> u64 {
     term / TERMS_PER_OVERRIDE_EPOCH
 }
 
-/// Returns the first term of the override epoch after that of `term`.
-pub(super) fn get_override_term(term: u64) -> u64 {
-    (get_override_epoch(term) + 1) * TERMS_PER_OVERRIDE_EPOCH
+/// Returns the first term of an override epoch after that of `term`. The epoch is at least the Unix
+/// time in seconds, so it also follows an earlier override that only unreachable replicas know.
+pub(super) fn get_override_term(term: u64, unix_time: Duration) -> u64 {
+    let clock_epoch = unix_time.as_secs().min(MAX_CLOCK_EPOCH);
+    clock_epoch.max(get_override_epoch(term) + 1) * TERMS_PER_OVERRIDE_EPOCH
+}
+
+impl Group {
+    pub fn get_override_epoch(&self) -> u64 {
+        let vote = self.log.load().as_ref().and_then(|log| log.get_vote());
+        vote.map_or(0, |vote| get_override_epoch(vote.leader_id.term))
+    }
 }
 
 impl Instance {

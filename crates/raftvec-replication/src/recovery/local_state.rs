@@ -9,6 +9,7 @@ use raftvec_rejoin::DiskState;
 use raftvec_snapshot::Repository;
 use tokio_util::sync::CancellationToken;
 
+use super::RejoinRecord;
 use crate::error::Failure;
 use crate::group::Group;
 use crate::raft::{Applier, RaftLog, SnapshotMeta};
@@ -33,6 +34,9 @@ impl LocalState {
             node_id: group.host.node_id,
             group_id: group.group_id,
         })?;
+        if group.rejoin_record.get().is_none() {
+            _ = group.rejoin_record.set(RejoinRecord::load(store.clone())?);
+        }
         let log = Arc::new(
             RaftLog::open(store, instance_token.clone(), |damage| {
                 group.record_damage(damage)

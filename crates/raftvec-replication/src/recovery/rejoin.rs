@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use raftvec_mutation::Mutation;
-use raftvec_rejoin::{Rejoin, RejoinConfig, ReplicaReport, Step};
+use raftvec_rejoin::{Rejoin, RejoinConfig, ReplicaReport, Step, WaitReason};
 
 use super::LocalState;
 use super::history::get_override_term;
@@ -32,22 +32,26 @@ pub(crate) async fn wait_for_rejoin_start(
     local_state: &LocalState,
 ) -> Result<SharedRejoin, Failure> {
     let LocalState { group, log, .. } = local_state;
-    let rejoin = Mutex::new(Rejoin::new(create_config(group), &group.create_report(log)));
+    let record = group.get_rejoin_record();
+    group.is_replaced.send_replace(false);
+    let rejoin = Rejoin::new(create_config(group), &group.create_report(log));
+    let rejoin = Mutex::new(rejoin.with_stored_floor(record.read_floor()?));
     if rejoin.lock().is_confirmed() {
         return Ok(rejoin);
     }
     group.enter_recovery_phase(ReplicaPhase::PollingPeers);
+    record.start_incarnation(group.get_unix_time())?;
     loop {
-        if group.is_rejoin_forced.load(Ordering::Relaxed) {
+        if group.is_rejoin_forced.swap(false, Ordering::Relaxed) {
             rejoin.lock().force();
         }
         let config = create_config(group);
         match run_poll_round(group, log, &rejoin, config.clone()).await {
             Step::PollAgain => {}
             Step::Wait => {
-                // The operator's statement does not cover a disk that returns later.
-                if config.are_disks_vouched_for {
-                    group.are_disks_vouched_for.store(false, Ordering::Relaxed);
+                let wait_reason = rejoin.lock().get_wait_reason();
+                if let Some(WaitReason::NonVoterLog(donor, position)) = wait_reason {
+                    local_state.copy_peer_state(donor, position).await?;
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -56,7 +60,12 @@ pub(crate) async fn wait_for_rejoin_start(
                 should_initialize,
             } => {
                 if rejoin.lock().is_forced() {
-                    term = get_override_term(term);
+                    term = get_override_term(term, group.get_unix_time());
+                }
+                let floor = rejoin.lock().get_floor();
+                if floor > group.create_report(log).last_log_id {
+                    record.write_floor(floor)?;
+                    log.sync().await?;
                 }
                 log.adopt_term(term, config.node_id).await?;
                 if should_initialize {
@@ -74,8 +83,13 @@ fn create_config(group: &Group) -> RejoinConfig {
         known_voters,
         may_initialize,
     } = group.placement.lock().clone();
+    let arbiter = group.host.demotion_arbiter.as_ref();
     RejoinConfig {
         node_id: group.host.node_id,
+        is_single_voter_unverified: known_voters.iter().eq([&group.host.node_id])
+            && arbiter.is_some_and(|arbiter| !arbiter.is_verified_single_voter(group.group_id)),
+        replica_holders: group.replica_holders.lock().clone(),
+        contacting_leader: *group.contacting_leader.lock(),
         known_voters,
         may_initialize: may_initialize || group.seed.lock().is_some(),
         may_skip_members: group.supports_roles(),
@@ -89,6 +103,7 @@ async fn run_poll_round(
     rejoin: &SharedRejoin,
     config: RejoinConfig,
 ) -> Step {
+    let are_disks_vouched_for = config.are_disks_vouched_for;
     rejoin.lock().set_config(config);
     let targets = rejoin.lock().get_poll_targets(&group.create_report(log));
     let mut responses = group.poll_peers(targets);
@@ -111,7 +126,13 @@ async fn run_poll_round(
         }
     }
     let mut rejoin = rejoin.lock();
-    let step = rejoin.finish_round(&group.create_report(log), reports);
+    let local = group.create_report(log);
+    let step = rejoin.finish_round(&local, reports);
+    // The operator's statement does not cover a disk that returns later.
+    if are_disks_vouched_for && step != Step::PollAgain {
+        group.are_disks_vouched_for.store(false, Ordering::Relaxed);
+    }
+    group.diagnostics.lock().is_below_stored_floor = rejoin.is_below_stored_floor(&local);
     let wait_reason = rejoin.get_wait_reason();
     group.set_overridable_wait(
         wait_reason.map(|reason| reason.describe(|ids| group.format_nodes(ids))),
@@ -151,10 +172,12 @@ impl Instance {
                 () = self.wait_for_floor() => {}
                 result = self.lower_floor() => result?,
             }
+            self.group.get_rejoin_record().write_floor(None)?;
             self.log.confirm_disk().await?;
             self.rejoin.lock().mark_confirmed();
         }
         self.group.set_overridable_wait(None);
+        self.group.diagnostics.lock().is_below_stored_floor = false;
         self.group.is_rejoin_forced.store(false, Ordering::Relaxed);
         self.group
             .are_disks_vouched_for
@@ -215,7 +238,6 @@ impl Instance {
 
     /// Repeats the poll, because the floor's entry may be uncommitted and disappear.
     async fn lower_floor(&self) -> Result<(), Failure> {
-        let has_override_term = self.rejoin.lock().is_forced();
         while !self.is_floor_reached() {
             tokio::time::sleep(POLL_INTERVAL).await;
             run_poll_round(
@@ -226,7 +248,7 @@ impl Instance {
             )
             .await;
             // The term can be raised only while Raft is stopped.
-            if !has_override_term && self.group.is_rejoin_forced.load(Ordering::Relaxed) {
+            if self.group.is_rejoin_forced.load(Ordering::Relaxed) {
                 return Err(Failure::Recoverable(
                     "the operator override requires a new term".to_owned(),
                 ));

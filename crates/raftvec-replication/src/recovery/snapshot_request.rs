@@ -8,12 +8,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
+use openraft::vote::leader_id_std::CommittedLeaderId;
 
 use super::LocalState;
 use crate::error::Failure;
 use crate::instance::Instance;
 use crate::protocol::RaftRequest;
-use crate::raft::{LogId, RaftLog};
+use crate::raft::{Applier, LogId, LogPosition, RaftLog};
+use crate::{NodeId, ReplicaPhase};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -27,6 +29,36 @@ impl LocalState {
             self.group.call_peer::<()>(peer, request, REQUEST_TIMEOUT)
         });
         join_all(requests).await;
+    }
+
+    /// Under the override, tries to replace the local state by that of `donor`, whose last entry at
+    /// `position` is the greatest of any reachable replica. That entry then counts as committed.
+    pub(super) async fn copy_peer_state(
+        &self,
+        donor: NodeId,
+        position: LogPosition,
+    ) -> Result<(), Failure> {
+        let (group, applier) = (&self.group, &self.applier);
+        let log_id = LogId::new(CommittedLeaderId::new(position.0), position.1);
+        let request = RaftRequest::RequestSnapshot(log_id);
+        if (group.call_peer::<()>(donor, request, REQUEST_TIMEOUT).await).is_err() {
+            return Ok(());
+        }
+        group.enter_recovery_phase(ReplicaPhase::FetchingSnapshot);
+        let fetch = group.fetch_snapshot(&applier.repository, [donor].into(), log_id.index, false);
+        if let Some(download) = fetch.await
+            && Applier::decode_position(&download)?.last_log_id >= Some(log_id)
+        {
+            let end_index = download.manifest().last_applied_index + 1;
+            applier.remove_snapshots(end_index..u64::MAX).await?;
+            // A snapshot without a vote counts as a lost log.
+            self.log.adopt_term(position.0, group.host.node_id).await?;
+            let snapshot = applier.publish_download(download).await?;
+            let meta = applier.replace_state(Some(snapshot)).await?;
+            self.prepare_log(&meta, None).await?;
+        }
+        group.enter_recovery_phase(ReplicaPhase::PollingPeers);
+        Ok(())
     }
 
     /// Stores the commit position for which the previous instance stopped.

@@ -26,6 +26,11 @@ impl DemotionArbiter for TestArbiter {
         true
     }
 
+    /// The voters that a node is started with are current.
+    fn is_verified_single_voter(&self, _: GroupId) -> bool {
+        true
+    }
+
     fn get_known_epoch(&self, _group_id: GroupId) -> u64 {
         self.epoch.load(SeqCst)
     }

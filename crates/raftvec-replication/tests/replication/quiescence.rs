@@ -1,8 +1,12 @@
 //! Groups without requests. All times are simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use raftvec_replication::{ReadConsistency, ReplicaPhase};
+use async_trait::async_trait;
+use bytes::Bytes;
+use raftvec_replication::{ClusterId, GroupId, NodeId, ReadConsistency, ReplicaPhase};
+use raftvec_transport::{Handler, Service, TransportError, decode_message};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
@@ -116,4 +120,38 @@ async fn wiped_follower_recovers_without_a_request() {
     cluster.start_node(follower);
     wait_until_quiescent(&cluster).await;
     cluster.assert_converged().await;
+}
+
+/// Drops the requests of `source`, but not the responses that it sends.
+struct EgressFilter {
+    handler: Arc<dyn Handler>,
+    source: NodeId,
+}
+
+#[async_trait]
+impl Handler for EgressFilter {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        let (_, _, source): (ClusterId, GroupId, NodeId) = decode_message(&request)?;
+        if source == self.source {
+            return std::future::pending().await;
+        }
+        self.handler.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_group_replaces_a_leader_whose_outgoing_connections_fail() {
+    let cluster = start_quiescent_cluster().await;
+    let [source, followers @ ..] = cluster.get_roles().await;
+    for node_id in followers {
+        let handler = cluster.get_host(node_id).get_raft_handler();
+        let filter = Arc::new(EgressFilter { handler, source });
+        (cluster.network).register_handler(&node_id.to_string(), Service::Raft, filter);
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert!(
+        followers
+            .iter()
+            .any(|&node_id| cluster.get_status(node_id).is_leader)
+    );
 }

@@ -37,6 +37,17 @@ pub enum Event {
     PollTwice {
         silent_peer: usize,
     },
+    /// `PollTwice` under the operator's statement that no disk is old.
+    Vouch {
+        silent_peer: usize,
+    },
+    /// `PollTwice` under the override. Only a prefix has it.
+    Force {
+        silent_peer: usize,
+    },
+    ReadPlacement,
+    /// Undoes the rollback, together with the marker.
+    ReturnMachine,
     ReadDemotionEpoch,
     RevokeDemotion,
     /// Installs the committed part of the donor's log.
@@ -106,8 +117,20 @@ impl GroupState {
             {
                 add_event(Event::ReceiveDelayedAppend);
             }
-            if node.recovery.is_some() || node.unsynced_count > 0 {
+            // Each restart of a rejoin has a new incarnation, so the search would not end.
+            if (node.recovery.is_some() && !scenario.has_incarnations()) || node.unsynced_count > 0
+            {
                 add_event(Event::KillProcess);
+            }
+            if scenario.has_statement && node.recovery.is_some() && !node.is_restored {
+                (0..self.nodes.len())
+                    .for_each(|silent_peer| add_event(Event::Vouch { silent_peer }));
+            }
+            if scenario.has_placement_read {
+                add_event(Event::ReadPlacement);
+            }
+            if node.replaced_machine.is_some() {
+                add_event(Event::ReturnMachine);
             }
             if node.recovery.is_some() && !scenario.has_atomic_polls {
                 add_event(Event::ReadDemotionEpoch);

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use raftvec_rejoin::{DiskState, Membership, NodeId, Rejoin, ReplicaReport, Step};
+use raftvec_rejoin::{
+    DiskState, Incarnations, Membership, NodeId, Rejoin, RejoinConfig, ReplicaReport, Step,
+};
 
 use super::{Scenario, Weakening};
 
@@ -63,6 +65,11 @@ pub struct Node {
     pub readmission_stage: Option<u8>,
     pub disk_state: DiskState,
     pub role: Role,
+    pub stored_floor: Option<LogId>,
+    /// Whether Raft has not started since a rollback, in scenarios with the operator's statement.
+    pub is_restored: bool,
+    pub incarnations: Incarnations,
+    pub replaced_machine: Option<Arc<Node>>,
     /// Absent once the rejoin logic has confirmed the replica.
     pub recovery: Option<Arc<Recovery>>,
 }
@@ -90,6 +97,10 @@ impl Node {
                 DiskState::Unconfirmed
             },
             role: Role::Stopped,
+            stored_floor: None,
+            is_restored: false,
+            incarnations: Incarnations::default(),
+            replaced_machine: None,
             recovery: None,
         }
     }
@@ -152,7 +163,11 @@ impl Node {
         let mut rejoin = Rejoin::new(
             scenario.create_rejoin_config(node_index, self.readmission_stage.unwrap_or(0)),
             &local,
-        );
+        )
+        .with_stored_floor(self.stored_floor);
+        if scenario.has_incarnations() && !rejoin.is_confirmed() {
+            self.incarnations.start_incarnation(0);
+        }
         self.role = if rejoin.is_confirmed() {
             Role::Follower
         } else {
@@ -198,6 +213,25 @@ impl Node {
             .filter(|node_id| !recovery.replies.contains_key(node_id))
             .map(|node_id| node_id as usize)
             .collect()
+    }
+
+    pub fn set_rejoin_config(&mut self, config: RejoinConfig) {
+        if let Some(recovery) = &mut self.recovery {
+            Arc::make_mut(recovery).rejoin.set_config(config);
+        }
+    }
+
+    pub fn force_rejoin(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            Arc::make_mut(recovery).rejoin.force();
+        }
+    }
+
+    pub fn read_placement(&mut self, scenario: &Scenario, node_index: usize) {
+        if scenario.has_placement_read {
+            let last_stage = scenario.stages.len() as u8 - 1;
+            self.set_rejoin_config(scenario.create_rejoin_config(node_index, last_stage));
+        }
     }
 
     /// Reads the epoch if the rejoin logic asks for it.
@@ -254,6 +288,9 @@ impl Node {
                 should_initialize,
             } = rejoin.finish_round(&local, replies)
             {
+                if scenario.has_statement && !scenario.is_weakened(Weakening::OmitStoredFloor) {
+                    self.stored_floor = rejoin.get_floor();
+                }
                 return self.start_raft(scenario, term as u8, should_initialize);
             }
         }
@@ -269,6 +306,7 @@ impl Node {
     }
 
     fn start_raft(&mut self, scenario: &Scenario, term: u8, should_initialize: bool) {
+        self.is_restored = false;
         self.role = Role::Follower;
         if term > self.term {
             (self.term, self.has_voted) = (term, true);
@@ -288,6 +326,7 @@ impl Node {
             .take_if(|recovery| recovery.rejoin.is_floor_reached(durable_log_id.as_ref()))
             .is_some()
         {
+            self.stored_floor = None;
             self.disk_state = DiskState::Confirmed;
         }
     }

@@ -30,6 +30,12 @@ pub enum Weakening {
     DemotedVoterCampaigns,
     /// A disk counts as current before its replica has applied an entry proposed after its start.
     OmitBarrierEntry,
+    OmitStoredFloor,
+    /// Every poll of a catch-up has the override anew.
+    RepeatOverride,
+    OmitIncarnations,
+    /// A single voter does not verify its placement.
+    TrustOldPlacement,
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +77,12 @@ pub struct Scenario {
     pub has_repair: bool,
     pub has_snapshots: bool,
     pub has_delayed_append: bool,
+    /// Whether an operator may vouch for a disk whose Raft has started since its last rollback.
+    pub has_statement: bool,
+    /// Whether a rollback is another machine, after which the first may return with its marker.
+    pub has_machine_return: bool,
+    /// Whether the catalog lists the voters of the last stage, which a node may read at any time.
+    pub has_placement_read: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -103,6 +115,10 @@ pub fn create_demotion_stage(
 impl Scenario {
     pub fn is_weakened(&self, weakening: Weakening) -> bool {
         self.weakening == Some(weakening)
+    }
+
+    pub fn has_incarnations(&self) -> bool {
+        self.has_machine_return && !self.is_weakened(Weakening::OmitIncarnations)
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -178,7 +194,10 @@ impl Scenario {
             known_voters: self.stages[usize::from(placement_stage)].voter_sets[0].clone(),
             may_initialize: self.is_bootstrap,
             may_skip_members: self.may_skip_members,
-            are_disks_vouched_for: false,
+            is_single_voter_unverified: self.has_placement_read
+                && self.is_quorum(placement_stage, |index| index == node_index)
+                && !self.is_weakened(Weakening::TrustOldPlacement),
+            ..RejoinConfig::default()
         }
     }
 }

@@ -1,11 +1,13 @@
 //! The state of the whole group and its transitions.
 
-use arrayvec::ArrayVec;
-use raftvec_rejoin::DiskState;
+use std::sync::Arc;
 
-use super::Scenario;
+use arrayvec::ArrayVec;
+use raftvec_rejoin::{DiskState, NodeId};
+
 use super::actions::{Action, Event};
 use super::node::{Entry, Log, MAX_NODES, Node, Role};
+use super::{Scenario, Weakening};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct GroupState {
@@ -45,6 +47,11 @@ impl GroupState {
     }
 
     pub fn apply_action(&mut self, scenario: &Scenario, (node_index, event): Action) {
+        if let Event::RequestVote { peer } | Event::Replicate { peer, .. } = event
+            && !self.deliver_header(scenario, node_index, peer)
+        {
+            return;
+        }
         let node = &mut self.nodes[node_index];
         match event {
             Event::Campaign => {
@@ -87,11 +94,27 @@ impl GroupState {
                 self.poll_peer(scenario, node_index, peer, &silent_nodes);
             }
             Event::PollTwice { silent_peer } => {
-                for _ in 0..2 {
-                    self.nodes[node_index].read_demotion_epoch(scenario, self.epoch);
-                    self.poll_round(scenario, node_index, silent_peer);
+                if scenario.is_weakened(Weakening::RepeatOverride) && node.role != Role::Stopped {
+                    node.force_rejoin();
                 }
-                self.nodes[node_index].finish_empty_round(scenario);
+                self.poll_twice(scenario, node_index, silent_peer);
+            }
+            Event::Force { silent_peer } => {
+                node.force_rejoin();
+                self.poll_twice(scenario, node_index, silent_peer);
+            }
+            Event::Vouch { silent_peer } => {
+                let config = scenario.create_rejoin_config(node_index, 0);
+                let mut vouched_config = config.clone();
+                vouched_config.are_disks_vouched_for = true;
+                node.set_rejoin_config(vouched_config);
+                self.poll_twice(scenario, node_index, silent_peer);
+                self.nodes[node_index].set_rejoin_config(config);
+            }
+            Event::ReadPlacement => node.read_placement(scenario, node_index),
+            Event::ReturnMachine => {
+                *node = Arc::unwrap_or_clone(node.replaced_machine.take().unwrap());
+                node.restart_process(scenario, node_index);
             }
             Event::ReadDemotionEpoch => node.read_demotion_epoch(scenario, self.epoch),
             Event::RevokeDemotion => self.epoch += 1,
@@ -112,6 +135,8 @@ impl GroupState {
                 self.reboot_count += 1;
             }
             Event::RollBack { length, disk_state } => {
+                node.replaced_machine = scenario.has_machine_return.then(|| Arc::new(node.clone()));
+                (node.stored_floor, node.is_restored) = (None, scenario.has_statement);
                 node.truncate_log(length);
                 node.term = node.log.last().map_or(0, |entry| entry.term);
                 // Accepting an entry stores its leader's vote first.
@@ -195,6 +220,31 @@ impl GroupState {
         }
     }
 
+    /// Returns whether Raft may get a request from `source` to `target`.
+    fn deliver_header(&mut self, scenario: &Scenario, source: usize, target: usize) -> bool {
+        if !scenario.has_incarnations() || source == target {
+            return true;
+        }
+        let header = self.nodes[source]
+            .incarnations
+            .create_header(target as NodeId);
+        let node = &mut self.nodes[target];
+        let check = node.incarnations.merge_header(source as NodeId, header);
+        if check.is_receiver_replaced && node.role != Role::Stopped {
+            node.disk_state = DiskState::DataLost;
+            node.restart_process(scenario, target);
+        }
+        !check.is_sender_replaced && !check.is_receiver_replaced
+    }
+
+    fn poll_twice(&mut self, scenario: &Scenario, node_index: usize, silent_peer: usize) {
+        for _ in 0..2 {
+            self.nodes[node_index].read_demotion_epoch(scenario, self.epoch);
+            self.poll_round(scenario, node_index, silent_peer);
+        }
+        self.nodes[node_index].finish_empty_round(scenario);
+    }
+
     fn poll_round(&mut self, scenario: &Scenario, node_index: usize, silent_peer: usize) {
         let silent_nodes = [
             &scenario.lost_nodes[..],
@@ -222,6 +272,8 @@ impl GroupState {
         peer: usize,
         silent_nodes: &[usize],
     ) {
+        self.deliver_header(scenario, node_index, peer);
+        self.deliver_header(scenario, peer, node_index);
         let report = self.nodes[peer].create_report(scenario);
         self.nodes[node_index].receive_reply(scenario, peer, report, silent_nodes);
     }

@@ -1,0 +1,136 @@
+//! The override destroys no intact replica.
+
+use std::time::Duration;
+
+use raftvec_api::{CollectionSpec, ErrorCode, ForceRejoinRequest, Result};
+use tokio::time::sleep;
+
+use crate::read_replicas::{get_placement, set_replica_counts};
+use crate::test_cluster::{TestCluster, create_spec};
+use crate::test_node::DiskImage;
+
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+
+async fn force_rejoin(cluster: &TestCluster, collection: &str) -> Result<u32> {
+    let request = ForceRejoinRequest {
+        collection: collection.to_owned(),
+        shard_index: None,
+        accept_data_loss: true,
+    };
+    let response = cluster.get_any_process().force_rejoin(request).await?;
+    Ok(response.replica_count)
+}
+
+async fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
+    cluster.kill_nodes(indexes.to_vec()).await;
+    for &index in indexes {
+        let disk = DiskImage::create_empty();
+        cluster.nodes[index].restart_with_disk(disk).await;
+    }
+}
+
+fn convert_to_indexes(node_ids: &[u64]) -> Vec<usize> {
+    node_ids.iter().map(|&id| id as usize - 1).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_override_without_a_quorum_deletes_no_collection() {
+    let mut cluster = TestCluster::start_initialized(4).await;
+    cluster.nodes[2].lose_power().await;
+    sleep(SETTLING_TIME).await;
+    let collection = cluster.create_collection("items", 1, 3).await;
+    cluster.kill_nodes(0..4).await;
+    cluster.nodes[2].start();
+    sleep(SETTLING_TIME).await;
+    let replica_count = force_rejoin(&cluster, "").await;
+    sleep(SETTLING_TIME).await;
+    cluster.start_nodes();
+    sleep(SETTLING_TIME).await;
+    cluster.wait_until_healthy().await;
+    assert_eq!(cluster.check_reads(&collection, 0).await, 3);
+    assert_eq!(replica_count, Ok(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_continues_from_a_read_replica_that_is_ahead_of_the_voters() {
+    for (voter_count, has_power_loss) in [(1, false), (2, false), (3, false), (3, true)] {
+        let mut cluster = TestCluster::start_initialized(7).await;
+        let collection = cluster.create_collection("items", 1, voter_count).await;
+        set_replica_counts(&cluster, voter_count, 1).await;
+        let placement = get_placement(&cluster);
+        let voters = convert_to_indexes(&placement.node_ids);
+        let (wiped, lagging) = voters.split_at(voters.len().min(2));
+        cluster.kill_nodes(lagging.to_vec()).await;
+        cluster.write_to_all_shards(&collection).await;
+        sleep(Duration::from_millis(20)).await;
+        wipe_nodes(&mut cluster, wiped).await;
+        if has_power_loss {
+            let index = convert_to_indexes(&placement.read_replica_node_ids)[0];
+            cluster.nodes[index].lose_power().await;
+        }
+        cluster.start_nodes();
+        sleep(SETTLING_TIME).await;
+        force_rejoin(&cluster, "items").await.unwrap();
+        cluster.write_to_all_shards(&collection).await;
+        cluster.wait_until_healthy().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_the_catalog_has_forgotten_keep_their_replicas_across_a_restart() {
+    for voter_count in [1, 2] {
+        let mut cluster = TestCluster::new(3 + 2 * voter_count, 3, 0);
+        for node in &mut cluster.nodes {
+            node.config.rack.clear();
+            node.config.replace_delay = Duration::from_hours(1);
+        }
+        cluster.initialize().await;
+        // The first collection occupies the catalog's nodes.
+        cluster.create_collection("other", 1, 3).await;
+        let collection = cluster
+            .create_collection("items", 1, voter_count as u32)
+            .await;
+        let sources = convert_to_indexes(&collection.shards[0].node_ids);
+        cluster.kill_nodes([2]).await;
+        for &source in &sources {
+            cluster.drain_node(source).await;
+        }
+        cluster.write_to_all_shards(&collection).await;
+        sleep(SETTLING_TIME).await;
+        let targets = convert_to_indexes(&get_placement(&cluster).node_ids);
+        assert!(sources.iter().chain(&targets).all(|&index| index >= 3));
+
+        cluster.kill_nodes(3..cluster.nodes.len()).await;
+        wipe_nodes(&mut cluster, &[0, 1]).await;
+        cluster.nodes[2].start();
+        sleep(SETTLING_TIME).await;
+        force_rejoin(&cluster, "").await.unwrap();
+        force_rejoin(&cluster, "other").await.unwrap();
+        sleep(SETTLING_TIME).await;
+        cluster.start_nodes();
+        sleep(SETTLING_TIME).await;
+        cluster.wait_until_healthy().await;
+        assert_eq!(get_placement(&cluster), collection.shards[0]);
+        let is_deleted = |&index: &usize| cluster.nodes[index].count_shard_logs() == 0;
+        let are_deleted = async || targets.iter().all(is_deleted);
+        cluster
+            .wait_until("the former voters are deleted", are_deleted)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_is_refused_during_a_restore() {
+    let cluster = TestCluster::start_initialized(3).await;
+    let spec = CollectionSpec {
+        backup_id: "20270108T071500.000Z".to_owned(),
+        ..create_spec("items", 1, 3)
+    };
+    let process = cluster.get_any_process();
+    process.create_collection(spec).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    let error = force_rejoin(&cluster, "items").await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(process.get_topology().unwrap().collections, []);
+}

@@ -1,0 +1,94 @@
+//! The state of the rejoin rule that survives a restart: the floor and the incarnations.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftvec_log::GroupLog;
+use raftvec_rejoin::{DiskState, IncarnationCheck, IncarnationHeader, Incarnations};
+
+use crate::NodeId;
+use crate::error::Failure;
+use crate::group::Group;
+use crate::raft::{LogPosition, encode_value, read_value};
+
+const FLOOR_KEY: &str = "floor";
+const INCARNATIONS_KEY: &str = "incarnations";
+
+pub(crate) struct RejoinRecord {
+    store: GroupLog,
+    incarnations: Mutex<Incarnations>,
+}
+
+impl RejoinRecord {
+    pub fn load(store: GroupLog) -> Result<Self, Failure> {
+        Ok(Self {
+            incarnations: Mutex::new(read_value(&store, INCARNATIONS_KEY)?),
+            store,
+        })
+    }
+
+    /// Returns the floor of an earlier rejoin that has not finished.
+    pub fn read_floor(&self) -> Result<Option<LogPosition>, Failure> {
+        read_value(&self.store, FLOOR_KEY)
+    }
+
+    pub fn write_floor(&self, floor: Option<LogPosition>) -> Result<(), Failure> {
+        Ok(self.store.put_value(FLOOR_KEY, encode_value(&floor))?)
+    }
+
+    pub fn start_incarnation(&self, unix_time: Duration) -> Result<(), Failure> {
+        let mut incarnations = self.incarnations.lock();
+        incarnations.start_incarnation(unix_time.as_nanos() as u64);
+        self.write_incarnations(&incarnations)
+    }
+
+    fn write_incarnations(&self, incarnations: &Incarnations) -> Result<(), Failure> {
+        let value = encode_value(incarnations);
+        Ok(self.store.put_value(INCARNATIONS_KEY, value)?)
+    }
+}
+
+impl Group {
+    /// Requires that the log has been opened.
+    pub(super) fn get_rejoin_record(&self) -> &RejoinRecord {
+        self.rejoin_record.get().expect("the log has been opened")
+    }
+
+    pub fn create_header(&self, peer: NodeId) -> Option<IncarnationHeader> {
+        let incarnations = self.rejoin_record.get()?.incarnations.lock();
+        Some(incarnations.create_header(peer))
+    }
+
+    /// Records the header of a message from `peer`. If it shows that this replica was replaced, the
+    /// replica stops trusting its disk, and its instance restarts.
+    pub fn merge_header(
+        &self,
+        peer: NodeId,
+        header: Option<IncarnationHeader>,
+    ) -> Result<IncarnationCheck, Failure> {
+        let Some(header) = header else {
+            return Ok(IncarnationCheck::default());
+        };
+        let log = self.log.load();
+        let log = log.as_ref().ok_or_else(Failure::from_stopped_instance)?;
+        let record = self.get_rejoin_record();
+        let mut incarnations = record.incarnations.lock();
+        let check = incarnations.merge_header(peer, header);
+        if check.is_receiver_replaced {
+            // Any other replica has yet to finish its poll.
+            let report = self.create_report(log);
+            if self.instance.load().is_some()
+                || (report.disk_state == DiskState::Confirmed && report.last_log_id.is_some())
+            {
+                log.revoke_confirmation()?;
+                self.is_replaced.send_replace(true);
+                self.gate.close();
+                self.record_damage("the node has since run with another disk or host".to_owned());
+            }
+        }
+        if check.is_sender_new || check.is_receiver_replaced {
+            record.write_incarnations(&incarnations)?;
+        }
+        Ok(check)
+    }
+}

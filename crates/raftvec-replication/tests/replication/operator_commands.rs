@@ -1,0 +1,168 @@
+//! What an operator does to a group: the override, the statement about disks, a replacement, a shrink.
+
+use std::time::Duration;
+
+use raftvec_replication::{NodeId, ReplicaPhase};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, REQUEST_TIMEOUT};
+
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// Returns the leader, a stopped follower that has lost its disk, and a stopped follower that
+/// lacks the last writes.
+async fn leave_writes_only_on_leader(cluster: &mut Cluster) -> [NodeId; 3] {
+    let [leader, wiped, lagging] = cluster.get_roles().await;
+    cluster.kill_node(lagging).await;
+    cluster.write_commands(10).await;
+    cluster.wipe_node(wiped).await;
+    [leader, wiped, lagging]
+}
+
+/// A follower without free disk space answers polls and heartbeats, but refuses commands.
+fn set_catch_up_blocked(cluster: &Cluster, node_id: NodeId, is_blocked: bool) {
+    let capacity_bytes = if is_blocked { 0 } else { u64::MAX };
+    let file_system = &cluster.nodes[&node_id].file_system;
+    file_system.set_capacity(capacity_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_does_not_skip_a_replica_that_fails_during_the_catch_up() {
+    let mut cluster = Cluster::start().await;
+    let [leader, wiped, lagging] = leave_writes_only_on_leader(&mut cluster).await;
+    set_catch_up_blocked(&cluster, wiped, true);
+    cluster.start_node(wiped);
+    sleep(SETTLING_TIME).await;
+    assert!(cluster.get_replica(wiped).force_rejoin());
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.get_status(wiped).phase, ReplicaPhase::CatchingUp);
+
+    cluster.kill_node(leader).await;
+    set_catch_up_blocked(&cluster, wiped, false);
+    cluster.start_node(lagging);
+    cluster.assert_unavailable().await;
+    cluster.start_node(leader);
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_without_a_quorum_has_no_later_effect() {
+    let mut cluster = Cluster::start().await;
+    let old_disk = cluster.copy_disk(cluster.get_roles().await[1]);
+    let [leader, restored, lagging] = leave_writes_only_on_leader(&mut cluster).await;
+    cluster.kill_node(leader).await;
+    cluster.restore_disk(restored, old_disk);
+    cluster.start_node(restored);
+    sleep(SETTLING_TIME).await;
+    assert!(cluster.get_replica(restored).force_rejoin());
+    sleep(SETTLING_TIME).await;
+
+    cluster.start_node(lagging);
+    cluster.assert_unavailable().await;
+    cluster.start_node(leader);
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn operator_statement_does_not_cover_a_disk_that_was_catching_up() {
+    let mut cluster = Cluster::start().await;
+    let old_disk = cluster.copy_disk(cluster.get_roles().await[1]);
+    let [leader, restored, lagging] = leave_writes_only_on_leader(&mut cluster).await;
+    cluster.restore_disk(restored, old_disk);
+    cluster.nodes[&restored].log_disk.lose_power();
+    for node_id in [restored, lagging] {
+        set_catch_up_blocked(&cluster, node_id, true);
+        cluster.start_node(node_id);
+    }
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.get_status(restored).phase, ReplicaPhase::CatchingUp);
+
+    cluster.cut_power(leader).await;
+    for node_id in [restored, lagging] {
+        cluster.cut_power(node_id).await;
+        set_catch_up_blocked(&cluster, node_id, false);
+        cluster.start_node(node_id);
+    }
+    sleep(SETTLING_TIME).await;
+    for node_id in [restored, lagging] {
+        assert!(cluster.get_replica(node_id).vouch_for_disks());
+    }
+    cluster.assert_unavailable().await;
+    assert!(cluster.get_status(restored).has_lost_data);
+    cluster.start_node(leader);
+    cluster.assert_converged().await;
+    assert!(!cluster.get_status(restored).has_lost_data);
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_override_supersedes_one_that_it_does_not_know() {
+    let mut cluster = Cluster::start().await;
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+    for (kept, missing, election_count) in [(2, 3, 5), (3, 2, 1)] {
+        cluster.kill_node(missing).await;
+        cluster.wipe_node(1).await;
+        cluster.start_node(1);
+        if cluster.nodes[&kept].host.is_none() {
+            cluster.start_node(kept);
+        }
+        sleep(SETTLING_TIME).await;
+        // Override epochs follow the system clock, which the test does not pause.
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(cluster.get_replica(1).force_rejoin());
+        sleep(SETTLING_TIME).await;
+        cluster.acknowledged.truncate(1);
+        for index in 0..election_count {
+            let leader = cluster.wait_for_leader().await;
+            cluster.restart_node(leader).await;
+            cluster.assert_converged().await;
+            let command = format!("command {index} with node {kept}");
+            cluster.write_command(command.into()).await;
+        }
+        cluster.assert_converged().await;
+    }
+    cluster.start_node(2);
+    cluster.restart_node(3).await;
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_machine_returns_with_its_marker_and_does_not_vote() {
+    for is_replacement_empty in [true, false] {
+        let mut cluster = Cluster::start().await;
+        let [leader, replaced, lagging] = cluster.get_roles().await;
+        cluster.write_commands(1).await;
+        cluster.kill_node(replaced).await;
+        let first_machine = cluster.copy_machine(replaced);
+        cluster.nodes[&replaced].log_disk.lose_power();
+        if is_replacement_empty {
+            cluster.nodes.remove(&replaced);
+        }
+        cluster.start_node(replaced);
+        cluster.assert_converged().await;
+        cluster.kill_node(lagging).await;
+        cluster.write_commands(5).await;
+
+        cluster.kill_node(leader).await;
+        cluster.kill_node(replaced).await;
+        cluster.restore_machine(replaced, first_machine);
+        cluster.start_node(replaced);
+        cluster.start_node(lagging);
+        cluster.assert_unavailable().await;
+        assert!(cluster.get_status(replaced).has_lost_data);
+        cluster.start_node(leader);
+        cluster.assert_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_to_voters_without_a_running_majority_is_refused() {
+    let mut cluster = Cluster::start().await;
+    let [leader, dead, _] = cluster.get_roles().await;
+    cluster.kill_node(dead).await;
+    let replica = cluster.get_replica(leader);
+    let change = replica.change_members([leader, dead].into(), [].into(), REQUEST_TIMEOUT);
+    assert!(change.await.is_err());
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}
