@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use imbl::OrdSet;
 use raftvec_api::{
-    CLUSTER_VERSION_1, CLUSTER_VERSION_2, Error, Filter, FilterSubject, GenerationSpec, ItemId,
-    Predicate, Result, SessionToken, Vector,
+    CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, Filter, FilterSubject,
+    GenerationSpec, ItemId, Predicate, Result, SessionToken, Vector,
 };
 use raftvec_resources::Deadline;
 use xxhash_rust::xxh3::xxh3_64;
@@ -77,30 +77,60 @@ impl View {
         view
     }
 
-    pub fn push_generation(&mut self, mut spec: GenerationSpec, is_active: bool) {
+    pub fn push_generation(&mut self, spec: GenerationSpec, is_active: bool) {
+        self.reserve_live_generation_ids();
+        let (generation_index, id) = (self.generations.len(), self.get_next_generation_id());
+        self.insert_generation(generation_index, id, spec, is_active);
+    }
+
+    pub fn insert_generation(
+        &mut self,
+        generation_index: usize,
+        id: u64,
+        mut spec: GenerationSpec,
+        is_active: bool,
+    ) {
         // A replica of release 0.1.0 does not see the field.
         spec.on_disk &= self.format_version >= CLUSTER_VERSION_2;
         let metadata = GenerationMetadata {
-            id: self.get_next_generation_id(),
+            id,
             spec,
             is_active_by_default: is_active,
         };
         let vectors = Table::new(self.config.segment_bytes);
-        self.generations
-            .push(Generation::new(metadata, vectors, &self.items));
+        self.generations.insert(
+            generation_index,
+            Generation::new(metadata, vectors, &self.items),
+        );
         let coverage = Coverage {
             is_active,
             vector_count: 0,
         };
         self.tenants
-            .update_all(|tenant| tenant.coverages.push(coverage));
+            .update_all(|tenant| tenant.coverages.insert(generation_index, coverage));
     }
 
     pub fn get_next_generation_id(&self) -> u64 {
         (self.generations.len() + self.dropped_generations.len()) as u64
     }
 
+    /// Raises the next id to `next_id`, by recording names that no generation can have as dropped.
+    pub fn reserve_generation_ids(&mut self, next_id: u64) {
+        for id in self.get_next_generation_id()..next_id {
+            self.dropped_generations.insert(format!("\0{id}"));
+        }
+    }
+
+    /// On a shard that was added after a restore by release 0.2.0, the next id can be in use.
+    fn reserve_live_generation_ids(&mut self) {
+        if self.format_version >= CLUSTER_VERSION_3 {
+            let next_ids = self.generations.iter().map(|known| known.metadata.id + 1);
+            self.reserve_generation_ids(next_ids.max().unwrap_or(0));
+        }
+    }
+
     pub fn remove_generation(&mut self, generation_index: usize) {
+        self.reserve_live_generation_ids();
         let generation = self.generations.remove(generation_index);
         self.dropped_generations
             .insert(generation.get_name().to_owned());

@@ -91,12 +91,18 @@ fn repair_schema(view: &mut View, repair: &ShardRepair) {
         name.clone_into(&mut view.generations[index].metadata.spec.name);
     }
     for spec in &repair.added_generations {
-        if view.dropped_generations.remove(&spec.name).is_some() {
-            // The size of the set determines the next id. No generation can have this name.
-            let placeholder = format!("\0{}", view.get_next_generation_id());
-            view.dropped_generations.insert(placeholder);
+        let next_id = view.get_next_generation_id();
+        let was_dropped = view.dropped_generations.remove(&spec.name).is_some();
+        if was_dropped
+            && repair.first_generation.as_ref() == Some(&spec.name)
+            && view.find_generation_by_id(0).is_none()
+        {
+            // The unnamed alias and the comparison of schemas depend on this id and index.
+            view.insert_generation(0, 0, spec.clone(), false);
+        } else {
+            view.reserve_generation_ids(next_id);
+            view.push_generation(spec.clone(), false);
         }
-        view.push_generation(spec.clone(), false);
     }
     for name in &repair.dropped_generations {
         match view.find_generation(name) {

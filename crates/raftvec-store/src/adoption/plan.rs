@@ -57,6 +57,7 @@ pub fn plan_repairs(
     undo_tenant_restrictions(spec, &shards, &mut repairs);
     finish_rename(&mut shards, &mut repairs);
     let generations = select_generations(&shards);
+    let first_name = find_first_generation(&shards);
     let dropped_names: BTreeSet<_> = shards
         .iter()
         .flat_map(|shard| &shard.dropped_generations)
@@ -66,6 +67,8 @@ pub fn plan_repairs(
         let specs = generations.values().copied();
         let absent_specs = specs.filter(|spec| shard.find_generation(&spec.name).is_none());
         repair.added_generations = absent_specs.cloned().collect();
+        let mut added_names = repair.added_generations.iter().map(|spec| &spec.name);
+        repair.first_generation = added_names.find(|&name| Some(name) == first_name).cloned();
         let names = dropped_names.iter().copied();
         let undropped_names = names.filter(|name| !shard.dropped_generations.contains(*name));
         repair.dropped_generations = undropped_names.cloned().collect();
@@ -130,13 +133,18 @@ fn undo_tenant_restrictions(
     }
 }
 
+/// Returns the name of the generation with id 0, if a shard has it and has named it.
+fn find_first_generation(shards: &[ShardMetadata]) -> Option<&String> {
+    let mut generations = shards.iter().flat_map(|shard| &shard.generations);
+    let first = generations.find(|metadata| metadata.id == 0 && !metadata.spec.name.is_empty());
+    first.map(|metadata| &metadata.spec.name)
+}
+
 fn finish_rename(shards: &mut [ShardMetadata], repairs: &mut [ShardRepair]) {
     // An unnamed generation has id 0. A shard that lacks that id has renamed and dropped it.
-    let mut generations = shards.iter().flat_map(|shard| &shard.generations);
-    let renamed = generations.find(|metadata| metadata.id == 0 && !metadata.spec.name.is_empty());
     let is_absent = |name: &&String| shards.iter().all(|s| s.find_generation(name).is_none());
     let mut dropped_names = shards.iter().flat_map(|shard| &shard.dropped_generations);
-    let name = renamed.map(|metadata| &metadata.spec.name);
+    let name = find_first_generation(shards);
     let Some(name) = name.or_else(|| dropped_names.find(is_absent)).cloned() else {
         return;
     };

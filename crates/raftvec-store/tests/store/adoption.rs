@@ -153,3 +153,87 @@ fn tenant_policy_and_deletion_mark_in_progress_are_undone() {
         }
     }
 }
+
+/// Returns the schema that a move compares. The step freezes [`TENANT`].
+fn freeze_and_get_schema(shard: &mut Replica) -> ShardSchema {
+    let step = Write::MoveStep(MoveStep {
+        layout_version: 1,
+        kind: Some(move_step::Kind::Freeze(true)),
+    });
+    let response = shard.select_tenant(TENANT).try_write_with_id(step, None);
+    response.unwrap().partition.unwrap().schema.unwrap()
+}
+
+#[test]
+fn renamed_generation_that_a_restore_adds_back_has_its_alias_and_the_same_schema() {
+    let mut shards = create_shards(&[""], true);
+    for change in [
+        Change::Rename("v1".into()),
+        Change::Add(create_spec("v2")),
+        Change::Deactivate("v1".into()),
+    ] {
+        for shard in &mut shards {
+            shard.write(change_generation(change.clone()));
+        }
+    }
+    shards[0]
+        .select_tenant(TENANT)
+        .write(upsert_ids(0..10, &["v1", "v2"]));
+    shards[0]
+        .select_tenant("")
+        .write(change_generation(Change::Drop("v1".into())));
+    shards[1]
+        .select_tenant(TENANT)
+        .write(upsert_ids([1], &[""]));
+    let mut restored = restore_shards(&shards, true);
+    restored[0]
+        .select_tenant(TENANT)
+        .write(upsert_ids([10], &[""]));
+    let items = restored[0].save_and_restore().get_items([9, 10]).unwrap();
+    assert_eq!(items[0].vectors, [create_vector("v2", 9)]);
+    assert_eq!(items[1].vectors[0].generation, "v1");
+    let [first, second] = restored.each_mut().map(freeze_and_get_schema);
+    assert_eq!(first, second);
+}
+
+#[test]
+fn shard_that_adopted_a_schema_without_its_first_generation_reuses_no_id() {
+    let mut shard = Replica::from_config(ShardConfig {
+        shard_index: 1,
+        ..create_config(&[""])
+    });
+    let layout_version = sharding::MIN_MOVED_LAYOUT_VERSION;
+    for kind in [
+        move_step::Kind::Stage(ShardSchema {
+            generations: vec![create_spec("v1"), create_spec("v2")],
+            ..ShardSchema::default()
+        }),
+        move_step::Kind::Freeze(true),
+        move_step::Kind::Switch(Cutover {
+            layout: Some(TenantLayout {
+                version: layout_version,
+                shard_indexes: vec![1],
+                ..TenantLayout::default()
+            }),
+            ..Cutover::default()
+        }),
+        move_step::Kind::Release(ShardPositions::default()),
+    ] {
+        let kind = Some(kind);
+        shard.write(Write::MoveStep(MoveStep {
+            layout_version,
+            kind,
+        }));
+    }
+    shard
+        .select_tenant("")
+        .write(change_generation(Change::Add(create_spec("v3"))));
+    shard
+        .select_route(TENANT, layout_version)
+        .write(upsert_ids(0..20_000, &["v2", "v3"]));
+    shard.finish_maintenance();
+    let mut restored = shard.save_and_restore();
+    restored
+        .select_route(TENANT, layout_version)
+        .assert_recall("v3");
+}
