@@ -4,12 +4,12 @@
 //! in the other generations would match the old content. Both operations therefore replace all of
 //! an item's vectors or none, and a replacement has a new version, which stops a running backfill.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::{
-    BackfillVector, CLUSTER_VERSION_2, Error, Result, UpdateVectors, Vector, WritePlan,
-    require_field,
+    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, Result, UpdateVectors, Vector,
+    WritePlan, require_field,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 
@@ -32,6 +32,7 @@ impl ItemWriter<'_> {
             PlannedFilter::for_apply(self.view, &self.tenant, update.condition.as_ref(), plan)?;
         // Repetitions of an id are merged, because each replacement copies the item.
         let mut selected = BTreeMap::<_, NewVectors>::new();
+        let mut replaced_items = BTreeSet::new();
         for entry in &update.items {
             let id = Id::from_message(entry.id.as_ref())?;
             let location = match self.find_item(id) {
@@ -40,15 +41,26 @@ impl ItemWriter<'_> {
             };
             (self.view.check_alias_unambiguous(&entry.vectors))
                 .map_err(|error| add_id_context(error, id))?;
+            let mut entry_vectors = NewVectors::new();
             for vector in &entry.vectors {
                 let generation_index = self.view.check_written_vector(vector);
                 let generation_index =
                     generation_index.map_err(|error| add_id_context(error, id))?;
-                if let Some(location) = location {
-                    let vectors = selected.entry(location).or_default();
-                    vectors.insert(generation_index, vector);
-                }
+                entry_vectors.insert(generation_index, vector);
             }
+            let Some(item) = location.filter(|_| !entry_vectors.is_empty()) else {
+                continue;
+            };
+            let vectors = selected.entry(item).or_default();
+            if self.discards_superseded_vectors()
+                && (has_conflict(vectors, &entry_vectors)
+                    || !replaced_items.contains(&item)
+                        && self.has_different_vector(item, &entry_vectors))
+            {
+                vectors.clear();
+                replaced_items.insert(item);
+            }
+            vectors.extend(entry_vectors);
         }
         if self.keeps_other_generations() {
             for (&item, vectors) in &selected {
@@ -58,7 +70,8 @@ impl ItemWriter<'_> {
         }
         let mut changes = Vec::with_capacity(selected.len());
         for (&item, vectors) in &selected {
-            let is_replacement = self.has_different_vector(item, vectors);
+            let is_replacement =
+                replaced_items.contains(&item) || self.has_different_vector(item, vectors);
             if is_replacement {
                 self.check_active_generations(item, vectors)?;
             }
@@ -104,6 +117,11 @@ impl ItemWriter<'_> {
         let mut selected = BTreeMap::<_, (NewVectors, usize)>::new();
         for (_, item, generation_index, vector) in current_entries {
             let (vectors, entry_count) = selected.entry(item).or_default();
+            if self.discards_superseded_vectors()
+                && has_conflict(vectors, &[(generation_index, vector)].into())
+            {
+                vectors.clear();
+            }
             vectors.insert(generation_index, vector);
             *entry_count += 1;
         }
@@ -144,6 +162,11 @@ impl ItemWriter<'_> {
     /// Returns whether the entry has the semantics of release 0.1.0.
     fn keeps_other_generations(&self) -> bool {
         self.view.format_version < CLUSTER_VERSION_2 || is_enabled(Mutation::KeepStaleVectors)
+    }
+
+    /// Returns whether a different vector also supersedes those that precede it in the same request.
+    fn discards_superseded_vectors(&self) -> bool {
+        self.view.format_version >= CLUSTER_VERSION_3
     }
 
     fn has_vector(&self, item: Location, generation_index: usize) -> bool {
@@ -209,4 +232,11 @@ impl ItemWriter<'_> {
             self.attach_vector(item, generation_index, vector);
         }
     }
+}
+
+/// Returns whether the two have different vectors for one generation.
+fn has_conflict(earlier: &NewVectors, later: &NewVectors) -> bool {
+    later.iter().any(|(generation_index, vector)| {
+        (earlier.get(generation_index)).is_some_and(|known| known.values != vector.values)
+    })
 }

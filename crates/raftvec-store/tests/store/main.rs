@@ -17,6 +17,7 @@ mod model;
 mod moves;
 mod payload_index_files;
 mod purge;
+mod repeated_ids;
 mod search;
 mod snapshots;
 mod state_deltas;

@@ -1,6 +1,6 @@
 //! The expected effects of writes on one tenant's items. Each returns the affected count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Map, Value};
 
@@ -26,6 +26,7 @@ impl ModelTenant {
         log_index: u64,
     ) -> usize {
         let mut vectors_by_id = VectorsById::new();
+        let mut current_ids = Vec::new();
         for entry in &backfill.vectors {
             let id = entry.id.clone().unwrap();
             if self
@@ -33,20 +34,23 @@ impl ModelTenant {
                 .get(&id)
                 .is_some_and(|item| item.version == entry.version)
             {
-                vectors_by_id
-                    .entry(id)
-                    .or_default()
-                    .extend(entry.vector.clone());
+                let vectors = vectors_by_id.entry(id.clone()).or_default();
+                if is_replacement(vectors, entry.vector.as_slice()) {
+                    vectors.clear();
+                }
+                vectors.extend(entry.vector.clone());
+                current_ids.push(id);
             }
         }
         vectors_by_id.retain(|id, vectors| {
             let item = &self.items[id];
             let mut stored = item.vectors.iter();
-            !is_replacement(item, vectors)
+            !is_replacement(&item.vectors, vectors)
                 || stored.all(|old| has_generation(vectors, &old.generation))
         });
         self.store_vectors(&vectors_by_id, generations, log_index);
-        vectors_by_id.values().map(Vec::len).sum()
+        current_ids.retain(|id| vectors_by_id.contains_key(id));
+        current_ids.len()
     }
 
     pub fn select_items(&self, upsert: &ConditionalUpsert) -> Vec<Item> {
@@ -74,26 +78,25 @@ impl ModelTenant {
         log_index: u64,
     ) -> Option<usize> {
         let ids = self.list_matching_ids(update.condition.as_ref());
-        let mut vectors_by_id = VectorsById::new();
+        let original_items = self.items.clone();
+        let mut updated_ids = BTreeSet::new();
         for entry in &update.items {
             let id = entry.id.clone().unwrap();
             if ids.contains(&id) {
-                vectors_by_id
-                    .entry(id)
-                    .or_default()
-                    .extend(entry.vectors.clone());
+                let vectors_by_id = [(id.clone(), entry.vectors.clone())].into();
+                self.store_vectors(&vectors_by_id, generations, log_index);
+                updated_ids.insert(id);
             }
         }
-        for (id, vectors) in &vectors_by_id {
-            let mut active = self.active_generations.iter();
-            if is_replacement(&self.items[id], vectors)
-                && !active.all(|name| has_generation(vectors, name))
-            {
-                return None;
-            }
+        let is_invalid = |id| {
+            let (item, mut active): (&Item, _) = (&self.items[id], self.active_generations.iter());
+            item.version == log_index && !active.all(|name| has_generation(&item.vectors, name))
+        };
+        if updated_ids.iter().any(is_invalid) {
+            self.items = original_items;
+            return None;
         }
-        self.store_vectors(&vectors_by_id, generations, log_index);
-        Some(vectors_by_id.len())
+        Some(updated_ids.len())
     }
 
     fn store_vectors(
@@ -104,7 +107,7 @@ impl ModelTenant {
     ) {
         for (id, vectors) in vectors_by_id {
             let item = self.items.get_mut(id).unwrap();
-            if is_replacement(item, vectors) {
+            if is_replacement(&item.vectors, vectors) {
                 item.vectors.clear();
                 item.version = log_index;
             }
@@ -132,8 +135,8 @@ fn has_generation(vectors: &[Vector], name: &str) -> bool {
     vectors.iter().any(|vector| vector.generation == name)
 }
 
-fn is_replacement(item: &Item, vectors: &[Vector]) -> bool {
-    item.vectors.iter().any(|old| {
+fn is_replacement(old_vectors: &[Vector], vectors: &[Vector]) -> bool {
+    old_vectors.iter().any(|old| {
         let new = vectors.iter().rfind(|new| new.generation == old.generation);
         new.is_some_and(|new| new != old)
     })
