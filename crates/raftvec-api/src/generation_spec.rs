@@ -79,6 +79,7 @@ impl CollectionSpec {
     /// Like [`GenerationSpec::is_equivalent`].
     pub fn is_equivalent(&self, other: &Self) -> bool {
         let mut adjusted = self.clone();
+        adjusted.item_version_offset = other.item_version_offset;
         for (spec, other_spec) in adjusted.generations.iter_mut().zip(&other.generations) {
             spec.on_disk = other_spec.on_disk;
         }

@@ -157,7 +157,9 @@ impl View {
         scope: Scope,
         item_version: u64,
     ) -> WriteResponse {
-        let has_version = scope == Scope::Items && self.placements.contains_key(tenant_name);
+        let has_version = scope == Scope::Items
+            && (self.placements.contains_key(tenant_name)
+                || self.config.spec.item_version_offset > 0);
         WriteResponse {
             token: Some(self.create_scoped_token(tenant_name, scope)),
             item_versions: has_version
@@ -189,7 +191,8 @@ impl View {
     pub fn get_item_version(&self, tenant_name: &str) -> u64 {
         let placement = self.placements.get(tenant_name);
         let offset = placement.map_or(0, |placement| placement.version_offset);
-        self.applied_index.saturating_add(offset)
+        self.applied_index
+            .saturating_add(offset.max(self.config.spec.item_version_offset))
     }
 
     fn find_declaration(&self, tenant_name: &str) -> Option<&Declaration> {

@@ -1,10 +1,10 @@
 //! Creates and deletes collections.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use raftvec_api::limits::{DEFAULT_TARGET_SHARD_ITEM_COUNT, MAX_SHARD_COUNT};
-use raftvec_api::{CLUSTER_VERSION_2, CollectionSpec, Error, Result};
+use raftvec_api::{CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec, Error, Result};
 use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
 
@@ -172,7 +172,10 @@ impl CatalogLeader {
         let command = Command::CreateCollection {
             uuid: Uuid::new_v4(),
             shard_voters: self.select_shard_voters(&state, &placed_spec)?,
-            spec: Protobuf(spec),
+            spec: Protobuf(CollectionSpec {
+                item_version_offset: select_version_offset(&spec, &state),
+                ..spec
+            }),
         };
         self.commit_command(&command).await.map(drop)
     }
@@ -207,6 +210,22 @@ impl CatalogLeader {
                 ))
             })
     }
+}
+
+/// Clients may hold versions of a deleted collection that had the same name. No log grows by one
+/// entry each microsecond, so the Unix time in microseconds exceeds them. The catalog keeps no
+/// deleted names, but each deletion leaves a gap in the group ids. A restore starts its logs at
+/// that time instead.
+fn select_version_offset(spec: &CollectionSpec, state: &CatalogState) -> u64 {
+    let assigned_id_count = state.next_group_id - state.catalog_group.id;
+    if state.extension.cluster_version < CLUSTER_VERSION_3
+        || !spec.backup_id.is_empty()
+        || state.list_groups().count() as u64 == assigned_id_count
+    {
+        return 0;
+    }
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix_time.as_micros() as u64
 }
 
 fn fill_defaults(

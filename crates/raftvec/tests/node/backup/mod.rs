@@ -3,6 +3,7 @@ mod connector;
 mod consistency;
 mod items;
 mod retention;
+mod versions;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -40,13 +41,7 @@ impl Fixture {
 
     async fn start_with_generation(shard_count: u32, generation: &str) -> Result<Self> {
         let cluster = start_cluster().await?;
-        let spec = CollectionSpec {
-            name: "passages".into(),
-            shard_count,
-            multi_tenant: true,
-            generations: vec![create_generation(generation)],
-            ..CollectionSpec::default()
-        };
+        let spec = create_collection_spec(shard_count, generation);
         cluster.connect()?.create_collection(spec).await?;
         Ok(Self {
             cluster,
@@ -95,6 +90,16 @@ impl Fixture {
 
 async fn start_cluster() -> Result<LocalCluster> {
     LocalCluster::start(ClusterOptions::new(BINARY, 3)).await
+}
+
+fn create_collection_spec(shard_count: u32, generation: &str) -> CollectionSpec {
+    CollectionSpec {
+        name: "passages".into(),
+        shard_count,
+        multi_tenant: true,
+        generations: vec![create_generation(generation)],
+        ..CollectionSpec::default()
+    }
 }
 
 fn create_generation(name: &str) -> GenerationSpec {
