@@ -72,6 +72,10 @@ pub async fn restore_backup(
             topology.get_cluster_version(),
         )?;
     }
+    let item_versions = metadata
+        .iter()
+        .map(|shard| shard.get_max_item_version(&source));
+    let max_item_version = item_versions.max().unwrap_or(0);
     let repairs = plan_repairs(&source, metadata, record.is_point_in_time);
     let spec = CollectionSpec {
         name: options.collection.unwrap_or_else(|| source.name.clone()),
@@ -89,6 +93,7 @@ pub async fn restore_backup(
         progress,
         record,
         repairs,
+        max_item_version,
         collection: connection.client.create_collection(spec.clone()).await?,
         skipped_file_count: AtomicU64::new(0),
     };
@@ -131,6 +136,7 @@ struct Restore<'a> {
     progress: &'a ProgressBar,
     record: BackupRecord,
     repairs: Vec<ShardRepair>,
+    max_item_version: u64,
     collection: Collection,
     skipped_file_count: AtomicU64,
 }
@@ -184,6 +190,7 @@ impl Restore<'_> {
                     route: Some(replica.route.clone()),
                     repair: Some(self.repairs[shard_index as usize].clone()),
                     keeps_write_ids,
+                    max_item_version: self.max_item_version,
                     ..encode_snapshot(&self.record.collection_uuid, manifest)
                 },
                 replica,

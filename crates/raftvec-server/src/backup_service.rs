@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -23,11 +23,15 @@ use raftvec_store::{Adoption, ShardConfig, adopt_snapshot, estimate_resident_byt
 use tokio::sync::oneshot;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Streaming};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admin_service::GrpcResult;
 use crate::backup_capture::{BackupCapture, get_repository};
 use crate::memory::check_restore_memory;
 use crate::{ClusterNode, ShardReplica};
+
+/// Exceeds the entries that a log gains after a backup. As a time, it is about 13 days.
+const MIN_VERSION_GAP: u64 = 1 << 40;
 
 type ChunkStream = BoxStream<'static, tonic::Result<FileChunk>>;
 type Interceptor = fn(Request<()>) -> tonic::Result<Request<()>>;
@@ -219,7 +223,11 @@ async fn create_seed(shard: &ShardReplica, snapshot: ShardSnapshot) -> Result<Se
     let manifest = decode_manifest(&snapshot)?;
     let spec = shard.collection.spec.clone().unwrap_or_default();
     let config = ShardConfig::new(&shard.collection.uuid, spec, shard.shard_index);
-    let log_index = select_first_log_index(&manifest);
+    let log_index = select_first_log_index(
+        snapshot.max_item_version.max(manifest.last_applied_index),
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        &shard.collection.uuid,
+    );
     let adoption = Adoption {
         source_uuid: snapshot.source_collection_uuid,
         log_index,
@@ -240,7 +248,27 @@ async fn create_seed(shard: &ShardReplica, snapshot: ShardSnapshot) -> Result<Se
 /// Versions are log indexes, and clients may hold versions that the source assigned after the
 /// backup. No log grows by one entry each microsecond, so the Unix time in microseconds exceeds
 /// those and the versions of every earlier restore. JSON parsers read it exactly until 2255.
-fn select_first_log_index(manifest: &Manifest) -> u64 {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    (unix_time.as_micros() as u64).max(manifest.last_applied_index.saturating_add(1))
+///
+/// If a clock has been ahead, the backup's versions exceed `unix_time`. A gap then skips the source's
+/// later versions, and depends on the new collection's `uuid` so that two restores differ.
+fn select_first_log_index(max_item_version: u64, unix_time: Duration, uuid: &str) -> u64 {
+    let time_us = unix_time.as_micros() as u64;
+    if time_us > max_item_version {
+        return time_us;
+    }
+    max_item_version.saturating_add(MIN_VERSION_GAP + xxh3_64(uuid.as_bytes()) % MIN_VERSION_GAP)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restores_of_a_backup_from_the_future_skip_the_versions_of_the_source_and_of_each_other() {
+        let select_index =
+            |time_us, uuid| select_first_log_index(2_000, Duration::from_micros(time_us), uuid);
+        assert_eq!(select_index(3_000, "a"), 3_000);
+        let [first, second] = ["a", "b"].map(|uuid| select_index(1_000, uuid));
+        assert!(first.min(second) > 1 << 32 && first.abs_diff(second) > 1 << 32);
+    }
 }

@@ -44,7 +44,7 @@ pub fn adopt_snapshot(
         ..config.clone()
     });
     let mut state = restore_state(&source_config, repository, manifest)?;
-    state.view.applied_index = adoption.log_index;
+    advance_log_index(&mut state.view, adoption.log_index);
     for tenant in &adoption.repair.removed_tenants {
         remove_tenant(&mut state, tenant).map_err(|error| Error::Damaged {
             path: format!("snapshot of collection {}", adoption.source_uuid).into(),
@@ -62,6 +62,18 @@ pub fn adopt_snapshot(
     CapturedSnapshot::new(&state, &Default::default())
         .assign_config(config)
         .write(repository)
+}
+
+/// Subtracts the skipped indexes from the tenants' offsets, so that restores do not accumulate in
+/// their versions.
+fn advance_log_index(view: &mut View, log_index: u64) {
+    let skipped_count = log_index.saturating_sub(view.applied_index);
+    for (name, mut placement) in view.placements.clone() {
+        let offset = &mut Arc::make_mut(&mut placement).version_offset;
+        *offset = offset.saturating_sub(skipped_count);
+        view.placements.insert(name, placement);
+    }
+    view.applied_index = log_index;
 }
 
 /// Deletes the items and the record of a tenant whose home is another shard.

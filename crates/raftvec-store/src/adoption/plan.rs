@@ -25,6 +25,7 @@ use crate::view::IndexedKeys;
 pub struct ShardMetadata {
     /// The cluster version that the snapshot requires.
     pub format_version: u32,
+    pub(crate) applied_index: u64,
     pub(crate) has_explicit_tenants: bool,
     pub(crate) generations: Vec<GenerationMetadata>,
     pub(crate) dropped_generations: OrdSet<String>,
@@ -241,6 +242,15 @@ fn list_spanning_tenants<'a>(
 }
 
 impl ShardMetadata {
+    /// Returns an upper bound of the versions that this shard of the collection `spec` had assigned.
+    pub fn get_max_item_version(&self, spec: &CollectionSpec) -> u64 {
+        let offsets = self
+            .placements
+            .values()
+            .map(|placement| placement.version_offset);
+        (self.applied_index).saturating_add(offsets.fold(spec.item_version_offset, u64::max))
+    }
+
     /// Returns how many shards the collection must have for this shard's moves to be valid.
     pub fn get_min_shard_count(&self) -> usize {
         get_min_shard_count(&self.placements)

@@ -14,6 +14,7 @@ impl ShardMetadata {
         let generations = state.generations.into_iter();
         Ok(Self {
             format_version: state.extension.format_version,
+            applied_index: state.applied_index,
             has_explicit_tenants: state.extension.has_explicit_tenants,
             generations: generations.map(|(metadata, _)| metadata).collect(),
             dropped_generations: state.dropped_generations,

@@ -44,3 +44,37 @@ async fn recreated_collection_skips_a_backfill_with_any_earlier_version() -> Res
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn versions_stay_below_the_current_time_across_restores_and_moves() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let mut previous_version = 0;
+    for shard_index in 1..=3 {
+        let tenant = fixture.open_session("passages")?.with_tenant("acme");
+        tenant.upsert(create_items(0..1)).await?;
+        let version = read_version(&tenant).await?;
+        let time_us = std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64;
+        assert!(
+            (previous_version + 1..time_us).contains(&version),
+            "{version}"
+        );
+        previous_version = version;
+        for command in [
+            format!(
+                "reshard add-shards passages --shard-count {}",
+                shard_index + 1
+            ),
+            format!("reshard move passages --tenant acme --shards {shard_index}"),
+        ] {
+            fixture.run_client_command(&command).await?;
+        }
+        fixture.run_command("backup passages").await?;
+        fixture
+            .cluster
+            .connect()?
+            .delete_collection("passages")
+            .await?;
+        fixture.run_command("restore").await?;
+    }
+    Ok(())
+}
