@@ -43,7 +43,8 @@ pub fn plan_repairs(
     let mut repairs = vec![ShardRepair::default(); shards.len()];
     // An added shard without a tenant adopts a schema later. It must not affect the others.
     let unused_indexes = Vec::from_iter(
-        (spec.shard_count.max(1) as usize..shards.len()).filter(|&index| shards[index].is_unused()),
+        (spec.shard_count.max(1) as usize..shards.len())
+            .filter(|&index| shards[index].is_unused(&shards)),
     );
     for &index in &unused_indexes {
         shards[index] = ShardMetadata {
@@ -266,9 +267,14 @@ impl ShardMetadata {
             })
     }
 
-    fn is_unused(&self) -> bool {
-        (self.placements.values()).all(|placement| {
-            placement.layout.is_none() && !placement.blocks_all_tenants(Access::Write)
+    /// A frozen shard will switch only if the home shard, one of `shards`, has committed the attempt.
+    fn is_unused(&self, shards: &[Self]) -> bool {
+        self.placements.iter().all(|(name, placement)| {
+            let mut moves = (shards.iter())
+                .filter_map(|shard| shard.placements.get(name)?.tenant_move.as_ref());
+            let will_switch = placement.blocks_all_tenants(Access::Write)
+                && moves.any(|known| known.state() == TenantMoveState::Committed);
+            placement.layout.is_none() && !will_switch
         })
     }
 

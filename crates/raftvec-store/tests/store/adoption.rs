@@ -18,7 +18,7 @@ fn create_shards(generations: &[&str], is_multi_tenant: bool) -> [Replica; 2] {
     })
 }
 
-fn restore_shards(shards: &[Replica; 2], is_point_in_time: bool) -> [Replica; 2] {
+pub fn restore_shards(shards: &[Replica; 2], is_point_in_time: bool) -> [Replica; 2] {
     let snapshots = shards.each_ref().map(|shard| {
         let repository = create_repository();
         (shard.try_save(&repository).unwrap(), repository)

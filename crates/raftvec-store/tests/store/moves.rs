@@ -283,3 +283,22 @@ fn activation_of_a_declared_tenant_leaves_its_home_shard_with_it() {
         .select_tenant("")
         .write(change_generation(Change::Drop("b".into())));
 }
+
+#[test]
+fn restore_keeps_the_changes_that_a_frozen_added_shard_has_ignored() {
+    let mut collection = Collection::new();
+    let mut coordinator = collection.request_move(&[1]).unwrap();
+    while coordinator.get_action() != (Action::CopyRows { is_final: false }) {
+        collection.run_action(&mut coordinator).unwrap();
+    }
+    for shard in &mut collection.shards {
+        shard.select_tenant("").write(create_payload_index("group"));
+        shard.write(Write::SetTenantPolicy(TenantPolicy { is_explicit: true }));
+    }
+    // The attempt stops after the freeze, because the schemas differ.
+    collection.run_attempt(coordinator).unwrap_err();
+    let [home, _] = crate::adoption::restore_shards(&collection.shards, true);
+    let description = home.get_description();
+    assert!(description.has_explicit_tenants);
+    assert_eq!(description.payload_indexes.len(), 1);
+}
