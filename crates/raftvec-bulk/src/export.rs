@@ -59,6 +59,8 @@ pub async fn export_rows(
         .with_timeout(REQUEST_TIMEOUT)
         .with_tenant(&selected_tenant);
     let description = session.describe(Describe { list_tenants: true }).await?;
+    let get_uuid = || session.get_token().map(|token| token.collection_uuid);
+    let uuid = get_uuid();
     if let Some(tenant) = &options.tenant {
         description.check_tenant_listed(tenant)?;
     }
@@ -66,8 +68,8 @@ pub async fn export_rows(
     progress.set_length(description.item_count);
     let mut tenants: Vec<_> = description
         .tenants
-        .into_iter()
-        .map(|tenant| tenant.name)
+        .iter()
+        .map(|tenant| tenant.name.clone())
         .collect();
     if tenants.is_empty() && description.item_count > 0 {
         tenants.push(selected_tenant);
@@ -84,6 +86,19 @@ pub async fn export_rows(
         }
     }
     output.write_items(group)?;
+    // UUIDs and generation names are never reused, so equal ones were valid for every page.
+    let current = session.describe(Describe::default()).await?;
+    ensure!(
+        get_uuid() == uuid,
+        "the collection was deleted and created again during the export; repeat the export"
+    );
+    let current_specs = current.generations.iter().flat_map(|status| &status.spec);
+    for GenerationSpec { name, .. } in select_generations(options, &description)? {
+        ensure!(
+            current_specs.clone().any(|spec| spec.name == *name),
+            "generation {name:?} was dropped or renamed during the export; repeat the export"
+        );
+    }
     output.finish()
 }
 

@@ -1,6 +1,7 @@
 mod added_shards;
 mod connector;
 mod consistency;
+mod exports;
 mod items;
 mod retention;
 mod versions;
