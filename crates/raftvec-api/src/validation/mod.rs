@@ -46,7 +46,10 @@ impl WriteRequest {
             }
             Operation::EditPayload(edit) => edit.validate(),
             Operation::ChangePayloadIndex(change) => change.validate(&target.tenant),
-            Operation::DeclareTenant(declaration) => declaration.validate(),
+            Operation::DeclareTenant(declaration) => {
+                check_name("tenant", &target.tenant, 1)?;
+                declaration.validate()
+            }
             Operation::DeleteTenant(deletion) => check_filter(deletion.remainder.as_ref()),
             Operation::MoveTenant(request) => request.validate(),
             Operation::MoveStep(step) => step.validate(target),

@@ -274,3 +274,11 @@ async fn collection_spreads_to_an_added_node_unless_resharding_is_paused() -> an
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn declaration_without_a_tenant_is_refused_after_a_move() {
+    let fixture = Fixture::start(build_spec(3)).await;
+    move_tenant(&fixture, "", &[1, 2]).await;
+    let declaration = fixture.open_new_session().declare_tenant(1).await;
+    assert_error(declaration, ErrorCode::InvalidArgument);
+}
