@@ -2,10 +2,13 @@
 
 use half::f16;
 use half::slice::HalfFloatSliceExt;
-use raftvec_api::{Datatype, GenerationSpec, Vector};
+use raftvec_api::{Datatype, GenerationSpec, Metric, Vector};
 
 use crate::generation::decode_vector;
 use crate::rows::hash_row_data;
+
+/// Rounding to float16 changes a unit norm by at most 2^-11, plus the errors of subnormal values.
+const MAX_FLOAT16_NORM_ERROR: f64 = 5e-4;
 
 /// A vector as a generation stores it.
 pub(crate) struct StoredVector {
@@ -20,6 +23,25 @@ pub(crate) struct StoredVector {
 impl StoredVector {
     pub fn new(vector: &Vector, spec: &GenerationSpec) -> Self {
         Self::from_values(decode_vector(vector, spec.metric()), spec.datatype())
+    }
+
+    /// Returns `vector` unchanged if it can be a row of the float16 cosine generation `spec`.
+    /// Normalizing such a row again could change its values.
+    pub fn from_rounded_unit_vector(vector: &Vector, spec: &GenerationSpec) -> Option<Self> {
+        if (spec.datatype(), spec.metric()) != (Datatype::Float16, Metric::Cosine) {
+            return None;
+        }
+        let values = vector.to_floats();
+        let square_if_rounded = |&value: &f32| {
+            (f16::from_f32(value).to_f32() == value).then(|| f64::from(value) * f64::from(value))
+        };
+        let norm = values
+            .iter()
+            .map(square_if_rounded)
+            .sum::<Option<f64>>()?
+            .sqrt();
+        ((norm - 1.0).abs() <= MAX_FLOAT16_NORM_ERROR)
+            .then(|| Self::from_values(values, Datatype::Float16))
     }
 
     /// Rounding is to the nearest even value on every CPU, and does not change rounded values.

@@ -1,6 +1,6 @@
 //! Upserts and deletes.
 
-use raftvec_api::{Error, Filter, Item, ItemId, Result, Vector, WritePlan};
+use raftvec_api::{CLUSTER_VERSION_3, Error, Filter, Item, ItemId, Result, Vector, WritePlan};
 
 use super::{PreparedVectors, State};
 use crate::id_map::IdMap;
@@ -174,8 +174,11 @@ impl ItemWriter<'_> {
 
     pub fn attach_vector(&mut self, item: Location, generation_index: usize, vector: &Vector) {
         let spec = &self.view.generations[generation_index].metadata.spec;
-        let vector = self.prepared_vectors.take_vector(vector, spec);
-        self.attach_stored_vector(item, generation_index, vector);
+        let mut stored = self.prepared_vectors.take_vector(vector, spec);
+        if self.view.format_version >= CLUSTER_VERSION_3 {
+            stored = StoredVector::from_rounded_unit_vector(vector, spec).unwrap_or(stored);
+        }
+        self.attach_stored_vector(item, generation_index, stored);
     }
 
     pub fn attach_stored_vector(

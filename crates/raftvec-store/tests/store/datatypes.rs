@@ -73,3 +73,22 @@ fn on_disk_generation_leaves_memory_once_it_is_saved() {
         assert_eq!(replica.list_items(), items);
     }
 }
+
+#[test]
+fn float16_cosine_vectors_that_are_stored_again_keep_their_bits_from_cluster_version_3() {
+    for format_version in [CLUSTER_VERSION_2, CLUSTER_VERSION_3] {
+        let mut config = create_config(&["a"]);
+        config.spec.generations[0].set_metric(Metric::Cosine);
+        config.spec.generations[0].set_datatype(Datatype::Float16);
+        let mut shard = Replica::from_config(config);
+        shard.format_version = format_version;
+        shard.write(upsert_ids(0..3_000, &["a"]));
+        let items = shard.list_items();
+        shard.write(upsert_items(items.clone()));
+        let mut pairs = std::iter::zip(items, shard.list_items());
+        assert_eq!(
+            pairs.all(|(first, second)| first.vectors == second.vectors),
+            format_version == CLUSTER_VERSION_3
+        );
+    }
+}
