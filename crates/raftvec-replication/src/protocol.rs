@@ -32,7 +32,7 @@ pub(crate) struct Envelope {
     pub target: NodeId,
     pub request: Request,
     /// Releases before 0.3.0 neither send nor read it.
-    #[serde(deserialize_with = "deserialize_header")]
+    #[serde(deserialize_with = "deserialize_or_default")]
     pub header: Option<IncarnationHeader>,
 }
 
@@ -153,14 +153,19 @@ pub(crate) struct PollResponse {
     pub phase: ReplicaPhase,
     pub disk_health: DiskHealth,
     /// Releases before 0.3.0 neither send nor read it.
-    #[serde(deserialize_with = "deserialize_header")]
+    #[serde(deserialize_with = "deserialize_or_default")]
     pub header: Option<IncarnationHeader>,
 }
 
-fn deserialize_header<'de, D: serde::Deserializer<'de>>(
+/// Decodes a trailing field that an older release omits.
+pub(crate) fn deserialize_or_default<
+    'de,
+    T: Deserialize<'de> + Default,
+    D: serde::Deserializer<'de>,
+>(
     deserializer: D,
-) -> Result<Option<IncarnationHeader>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl HostOptions {

@@ -145,3 +145,18 @@ async fn later_nodes_register_and_the_catalog_grows() {
     cluster.kill_nodes([0, 1]).await;
     cluster.create_collection("items", 2, 3).await;
 }
+
+/// A known bug: the node is in the same state as that of a new one-node cluster.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "init created a second cluster")]
+async fn init_on_the_only_join_address_creates_no_second_cluster() {
+    let mut cluster = TestCluster::new(3, 1, 0);
+    cluster.initialize().await;
+    cluster.kill_nodes(0..3).await;
+    cluster.nodes[0]
+        .restart_with_disk(DiskImage::create_empty())
+        .await;
+    let response = cluster.get_process(0).init_cluster().await;
+    let is_created = response.is_ok_and(|response| !response.already_initialized);
+    assert!(!is_created, "init created a second cluster");
+}

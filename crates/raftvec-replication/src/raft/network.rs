@@ -309,6 +309,12 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         let offer = SnapshotOffer {
             vote,
             meta: snapshot.meta,
+            term_starts: self
+                .network
+                .group
+                .get_rejoin_record()
+                .read_term_starts()
+                .unwrap_or_default(),
         };
         let installation = async {
             loop {

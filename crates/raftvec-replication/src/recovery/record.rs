@@ -1,4 +1,4 @@
-//! The state of the rejoin rule that survives a restart: the floor and the incarnations.
+//! What recovery stores beside the log: the floor, the incarnations and the starts of recent terms.
 
 use std::time::Duration;
 
@@ -9,10 +9,13 @@ use raftvec_rejoin::{DiskState, IncarnationCheck, IncarnationHeader, Incarnation
 use crate::NodeId;
 use crate::error::Failure;
 use crate::group::Group;
-use crate::raft::{LogPosition, encode_value, read_value};
+use crate::raft::{LogId, LogPosition, encode_value, read_value};
 
 const FLOOR_KEY: &str = "floor";
 const INCARNATIONS_KEY: &str = "incarnations";
+const TERM_STARTS_KEY: &str = "terms";
+/// Every log batch repeats the stored values.
+const MAX_TERM_START_COUNT: usize = 8;
 
 pub(crate) struct RejoinRecord {
     store: GroupLog,
@@ -36,6 +39,23 @@ impl RejoinRecord {
         Ok(self.store.put_value(FLOOR_KEY, encode_value(&floor))?)
     }
 
+    /// Returns the first applied log id of each recent term, in ascending order, trimmed or not.
+    pub fn read_term_starts(&self) -> Result<Vec<LogId>, Failure> {
+        read_value(&self.store, TERM_STARTS_KEY)
+    }
+
+    pub fn add_term_start(&self, log_id: LogId) -> Result<(), Failure> {
+        let mut log_ids = self.read_term_starts()?;
+        if log_ids.last() >= Some(&log_id) {
+            return Ok(());
+        }
+        log_ids.push(log_id);
+        let recent_ids = &log_ids[log_ids.len().saturating_sub(MAX_TERM_START_COUNT)..];
+        Ok(self
+            .store
+            .put_value(TERM_STARTS_KEY, encode_value(&recent_ids))?)
+    }
+
     pub fn start_incarnation(&self, unix_time: Duration) -> Result<(), Failure> {
         let mut incarnations = self.incarnations.lock();
         incarnations.start_incarnation(unix_time.as_nanos() as u64);
@@ -50,7 +70,7 @@ impl RejoinRecord {
 
 impl Group {
     /// Requires that the log has been opened.
-    pub(super) fn get_rejoin_record(&self) -> &RejoinRecord {
+    pub fn get_rejoin_record(&self) -> &RejoinRecord {
         self.rejoin_record.get().expect("the log has been opened")
     }
 

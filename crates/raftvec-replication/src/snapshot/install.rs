@@ -14,8 +14,8 @@ use crate::ReplicaPhase;
 use crate::group::wait_for_value;
 use crate::handler::Rejection;
 use crate::instance::Instance;
-use crate::protocol::LONG_POLL_DURATION;
-use crate::raft::{Applier, RaftSnapshot, SnapshotMeta, TypeConfig, Vote};
+use crate::protocol::{LONG_POLL_DURATION, deserialize_or_default};
+use crate::raft::{Applier, LogId, RaftSnapshot, SnapshotMeta, TypeConfig, Vote};
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -24,6 +24,10 @@ const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
 pub(crate) struct SnapshotOffer {
     pub vote: Vote,
     pub meta: SnapshotMeta,
+    /// Log ids of the leader's history, which a follower compares with its own before it replaces
+    /// that. Releases before 0.3.0 neither send nor read them.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub term_starts: Vec<LogId>,
 }
 
 impl SnapshotOffer {
@@ -41,6 +45,7 @@ impl Instance {
         if let Some(higher_vote) = self.log.get_vote().filter(|vote| *vote > offer.vote) {
             return Ok(Some(SnapshotResponse::new(higher_vote)));
         }
+        self.check_history(offer.vote.leader_id.term, offer.term_starts.iter().copied())?;
         let gate = &self.group.gate;
         if gate.get_applied_index() < offer.get_index() {
             self.snapshot_offer.send_replace(Some(offer.clone()));

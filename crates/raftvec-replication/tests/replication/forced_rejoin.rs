@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftvec_replication::NodeId;
+use raftvec_replication::{NodeId, ReplicationConfig};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -117,4 +117,20 @@ async fn contradicted_replica_keeps_the_only_copy_until_the_override() {
     }
     assert!(cluster.get_replica(intact).force_rejoin());
     cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn contradicted_replica_installs_no_snapshot_of_the_other_history() {
+    let config = ReplicationConfig {
+        log_pin_timeout: CONVERGENCE_DELAY,
+        ..ReplicationConfig::default()
+    };
+    let mut cluster = Cluster::start_with(3, config).await;
+    let intact = fork_history_without_override(&mut cluster).await;
+    cluster.write_until_trimmed().await;
+    cluster.start_node(intact);
+    sleep(CONVERGENCE_DELAY).await;
+    let status = cluster.get_status(intact);
+    assert_eq!(status.snapshots_installed, 0);
+    assert!(status.waiting_for.unwrap().contains("only copy"));
 }

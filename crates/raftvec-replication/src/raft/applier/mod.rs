@@ -148,7 +148,13 @@ impl Applier {
                 .into_iter()
                 .take_while(|entry| entry.log_id.index < end_index)
             {
-                position.last_log_id = Some(entry.log_id);
+                let previous_id = position.last_log_id.replace(entry.log_id);
+                if previous_id.is_some_and(|log_id| log_id.leader_id != entry.log_id.leader_id) {
+                    applier
+                        .group
+                        .get_rejoin_record()
+                        .add_term_start(entry.log_id)?;
+                }
                 if let EntryPayload::Membership(membership) = entry.payload {
                     position.last_membership =
                         StoredMembership::new(position.last_log_id, membership);
