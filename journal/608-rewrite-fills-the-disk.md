@@ -12,7 +12,7 @@ raft-engine copies the live entries of all old files before it deletes one.
 
 ## Fix
 
-With less free space than twice the live entries, the store copies and deletes one file at a time.
+With less free space than twice the live entries, the store copies and deletes one file at a time. That alone still ended with a full disk at 270 MiB of log, of which 119 were live: nothing was freed below half garbage. On such a disk, one file of garbage now suffices. Cost: live entries are then copied earlier.
 
 ## Tests
 

@@ -11,6 +11,8 @@ use crate::PayloadValue;
 pub(crate) struct JsonScanner<'a> {
     text: &'a [u8],
     position: usize,
+    /// If false, an array at the end of the path is reported as an object, unless it is empty.
+    flattens_values: bool,
 }
 
 /// A string with its quotes.
@@ -31,8 +33,12 @@ impl StringLiteral<'_> {
 }
 
 impl<'a> JsonScanner<'a> {
-    pub fn new(text: &'a [u8]) -> Self {
-        Self { text, position: 0 }
+    pub fn new(text: &'a [u8], flattens_values: bool) -> Self {
+        Self {
+            text,
+            position: 0,
+            flattens_values,
+        }
     }
 
     /// Consumes the next value, and calls `visit` with the values at the path `fields` in it. A
@@ -45,6 +51,14 @@ impl<'a> JsonScanner<'a> {
         let mut array_depth = 0_usize;
         loop {
             match (self.read_token_start()?, fields) {
+                (b'[', []) if !self.flattens_values => {
+                    let start = self.position;
+                    if self.read_token_start()? != b']' {
+                        self.position = start;
+                        self.skip_value(b'[')?;
+                        visit(Some(PayloadValue::Object));
+                    }
+                }
                 (b'[', _) => array_depth += 1,
                 (b']', _) => array_depth = array_depth.checked_sub(1)?,
                 (b'{', [field, rest @ ..]) => self.visit_object(field, rest, visit)?,

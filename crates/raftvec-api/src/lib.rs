@@ -28,6 +28,7 @@ mod refusal_counts;
 pub mod sharding;
 mod tenant_move;
 mod token;
+mod unique_keys;
 mod validation;
 mod version;
 
@@ -44,6 +45,7 @@ pub use payload_editor::PayloadEditor;
 pub use predicate::{Condition, FilterSubject, Predicate, ValueTest};
 pub use refusal_counts::{HTTP_REFUSALS, REPLICA_REFUSALS, RefusalCounts};
 pub use token::advance_positions;
+pub use unique_keys::{check_payload_keys, check_unique_keys};
 pub use validation::require_field;
 pub use version::{
     CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, ClusterVersion, MAX_CLUSTER_VERSION,

@@ -47,6 +47,8 @@ pub enum Conversion {
     Datetime,
     /// Each null becomes `true`. Other values are omitted.
     Null,
+    /// Each value other than null and `[]` becomes `true`. An array counts as one value.
+    Presence,
 }
 
 impl Conversion {
@@ -55,6 +57,7 @@ impl Conversion {
         match self {
             Self::Datetime => "[datetime]",
             Self::Null => "[null]",
+            Self::Presence => "[presence]",
         }
     }
 }
@@ -90,7 +93,7 @@ impl PayloadPath {
 
     /// Parses the key of a saved index, which may name a conversion.
     pub fn from_index_key(key: &str) -> Result<Self> {
-        for conversion in [Conversion::Datetime, Conversion::Null] {
+        for conversion in [Conversion::Datetime, Conversion::Null, Conversion::Presence] {
             if let Some(key) = key.strip_suffix(conversion.get_suffix()) {
                 return Ok(Self::parse(key)?.with_conversion(conversion));
             }
@@ -100,13 +103,14 @@ impl PayloadPath {
 
     /// Calls `visit` with each value at this path in `payload`, which is valid JSON or empty.
     pub fn visit_values(&self, payload: &[u8], mut visit: impl FnMut(PayloadValue<&str>)) {
+        let flattens_values = self.conversion != Some(Conversion::Presence);
+        let mut scanner = JsonScanner::new(payload, flattens_values);
         // Payloads are validated before they enter the log, so there is no error to report.
-        JsonScanner::new(payload).visit_value(&self.fields, &mut |value| match (
-            self.conversion,
-            value,
-        ) {
+        scanner.visit_value(&self.fields, &mut |value| match (self.conversion, value) {
             (None, Some(value)) => visit(value),
-            (Some(Conversion::Null), None) => visit(PayloadValue::Boolean(true)),
+            (Some(Conversion::Null), None) | (Some(Conversion::Presence), Some(_)) => {
+                visit(PayloadValue::Boolean(true))
+            }
             (Some(Conversion::Datetime), Some(PayloadValue::Text(text))) => {
                 if let Some(time_us) = parse_datetime(text) {
                     visit(PayloadValue::Number(i128::from(time_us).into()));

@@ -9,8 +9,9 @@ use crate::filter::Kind;
 use crate::limits::{MAX_FILTER_CONDITION_COUNT, MAX_FILTER_DEPTH};
 use crate::validation::require_field;
 use crate::{
-    Alternatives, Conversion, DatetimeRangeCondition, Error, Filter, ItemId, MatchValue, Number,
-    PayloadPath, PayloadValue, RangeCondition, Result, match_value, number,
+    Alternatives, CLUSTER_VERSION_3, Conversion, DatetimeRangeCondition, Error, Filter, ItemId,
+    MAX_CLUSTER_VERSION, MatchValue, Number, PayloadPath, PayloadValue, RangeCondition, Result,
+    match_value, number,
 };
 
 /// The parts of an item that a filter can test. Only those that it does test are requested.
@@ -34,7 +35,15 @@ pub struct Predicate {
 impl Predicate {
     /// Checks `filter` against the limits and prepares it for evaluation.
     pub fn compile(filter: &Filter) -> Result<Self> {
-        let mut compiler = Compiler::default();
+        Self::compile_for_version(filter, MAX_CLUSTER_VERSION)
+    }
+
+    /// Like [`Self::compile`], with the meaning that `filter` has in a log of `format_version`.
+    pub fn compile_for_version(filter: &Filter, format_version: u32) -> Result<Self> {
+        let mut compiler = Compiler {
+            format_version,
+            ..Compiler::default()
+        };
         let root = compiler.compile_filter(filter, 1)?;
         Ok(Self {
             root,
@@ -184,6 +193,7 @@ fn compile_values(values: &[MatchValue]) -> Result<Vec<PayloadValue<String>>> {
 
 #[derive(Default)]
 struct Compiler {
+    format_version: u32,
     condition_count: usize,
     generations: BTreeSet<String>,
 }
@@ -219,7 +229,15 @@ impl Compiler {
                     test_key(&range.key, ValueTest::Range(compile_range(range)?))?
                 }
                 Kind::IsEmpty(key) => {
-                    Condition::Not(Box::new(test_key(key, ValueTest::NotIn(Vec::new()))?))
+                    let mut path = PayloadPath::parse(key)?;
+                    // In earlier versions, an array of nulls or of empty arrays is empty too.
+                    if self.format_version >= CLUSTER_VERSION_3 {
+                        path = path.with_conversion(Conversion::Presence);
+                    }
+                    Condition::Not(Box::new(Condition::AnyValue(
+                        path,
+                        ValueTest::NotIn(Vec::new()),
+                    )))
                 }
                 Kind::IsNull(key) => Condition::AnyValue(
                     PayloadPath::parse(key)?.with_conversion(Conversion::Null),

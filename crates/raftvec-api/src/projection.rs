@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::limits::MAX_SELECTED_KEY_COUNT;
+use crate::limits::{MAX_KEY_BYTES, MAX_SELECTED_KEY_COUNT};
 use crate::validation::check_range;
-use crate::{Projection, Result};
+use crate::{Error, Projection, Result};
 
 impl Projection {
     /// Returns a projection with the whole payload or none, and with all vectors or none.
@@ -51,12 +51,41 @@ impl Projection {
             key_count,
             0..=MAX_SELECTED_KEY_COUNT,
         )?;
+        let mut keys = self
+            .payload_keys
+            .iter()
+            .flat_map(|selection| &selection.keys);
+        keys.try_for_each(|key| check_selector(key))?;
         check_range(
             "number of generations",
             self.generations.len(),
             0..=MAX_SELECTED_KEY_COUNT,
         )
     }
+}
+
+/// Splits a path after its first field name, which may be quoted, and any `[]` that follow it.
+fn split_first_field(path: &str) -> Option<(&str, &str)> {
+    let (field, suffix) = match path.strip_prefix('"') {
+        Some(quoted) => quoted.split_once('"')?,
+        None => Some(path.split_at(path.find(['.', '[', ']', '"']).unwrap_or(path.len())))
+            .filter(|(field, _)| !field.is_empty())?,
+    };
+    Some((field, suffix.trim_start_matches("[]")))
+}
+
+fn check_selector(key: &str) -> Result<()> {
+    let mut path = Some(key);
+    while let Some((_, suffix)) = path.and_then(split_first_field) {
+        if suffix.is_empty() {
+            return Ok(());
+        }
+        path = suffix.strip_prefix('.');
+    }
+    let key = &key[..key.floor_char_boundary(MAX_KEY_BYTES)];
+    Err(Error::invalid_argument(format!(
+        "payload key {key:?} must be plain or quoted field names joined by dots, without array indexes"
+    )))
 }
 
 /// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `value` is an
@@ -74,8 +103,8 @@ fn prune_value(value: &RawValue, paths: &[&str], keeps_listed_keys: bool) -> Opt
     let fields = fields.into_iter().filter_map(|(name, field)| {
         let suffixes = paths
             .iter()
-            .filter_map(|path| path.strip_prefix(name.as_str()))
-            .map(|suffix| suffix.trim_start_matches("[]"));
+            .filter_map(|path| split_first_field(path))
+            .filter_map(|(first_field, suffix)| (first_field == name).then_some(suffix));
         if suffixes.clone().any(str::is_empty) {
             return keeps_listed_keys.then_some((name, Cow::Borrowed(field)));
         }

@@ -249,6 +249,7 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         tenants: tenants.collect(),
         declared_item_counts,
         has_explicit_tenants: parts.iter().all(|part| part.has_explicit_tenants),
+        has_dropped_generations: parts.iter().any(|part| part.has_dropped_generations),
         placements,
         lacks_schema: false,
     }

@@ -140,6 +140,15 @@ impl Context {
         }
     }
 
+    /// Refuses a request that names a tenant, because it would `action` for all tenants.
+    pub fn check_no_tenant(&self, action: &str) -> Result<()> {
+        self.header_tenant.as_ref().map_or(Ok(()), |tenant| {
+            Err(Error::invalid_argument(format!(
+                "{TENANT_HEADER} is {tenant:?}, but this request would {action} for all tenants"
+            )))
+        })
+    }
+
     /// Returns the session for the request's reads. Writes go through [`Self::write`].
     pub fn get_session(&self, shard_key: Option<ShardKey>) -> Result<Session> {
         let tenant = self.resolve_tenant(shard_key)?;

@@ -76,7 +76,7 @@ impl Grouping {
         loop {
             let RankedHits { hits, metric } = source.find_hits(count, condition.as_ref()).await?;
             for hit in &hits {
-                if !self.add_hit(hit)? {
+                if !self.add_hit(hit) {
                     let id = hit.get_id().cloned().unwrap_or_default();
                     source.excluded_ids.push((hit.tenant_index, id));
                 }
@@ -120,15 +120,15 @@ impl Grouping {
 
     /// Returns false if the hit has a value that cannot be a group's id. As in Qdrant, it then
     /// joins no group.
-    fn add_hit(&mut self, hit: &TenantHit) -> Result<bool> {
+    fn add_hit(&mut self, hit: &TenantHit) -> bool {
         let payload = hit.hit.item.as_ref().map_or(&[][..], |item| &item.payload);
         let mut ids = Vec::new();
         self.path
             .visit_values(payload, |value| ids.push(convert_value(value)));
-        let Some(ids) = ids.into_iter().collect::<Option<Result<Vec<_>>>>() else {
-            return Ok(false);
+        let Some(ids) = ids.into_iter().collect::<Option<Vec<_>>>() else {
+            return false;
         };
-        for id in ids? {
+        for id in ids {
             if self.groups.len() < self.group_count && !self.indexes_by_id.contains_key(&id) {
                 self.indexes_by_id.insert(id.clone(), self.groups.len());
                 self.groups.push(Group {
@@ -147,7 +147,7 @@ impl Grouping {
                 hits.push(hit.clone());
             }
         }
-        Ok(true)
+        true
     }
 
     /// Returns the condition on the hits that can still change the result, unless it is complete.
@@ -180,17 +180,12 @@ impl Grouping {
     }
 }
 
-/// Returns `None` for a value that is neither a string nor an integer.
-fn convert_value(value: PayloadValue<&str>) -> Option<Result<GroupId>> {
-    let integer = match value {
-        PayloadValue::Text(text) => return Some(Ok(GroupId::Text(text.to_owned()))),
-        PayloadValue::Number(number) => number.to_integer()?,
-        _ => return None,
-    };
-    // A match condition cannot name a greater one.
-    Some(i64::try_from(integer).map(GroupId::Integer).map_err(|_| {
-        Error::invalid_argument(format!(
-            "group_by: a hit has the value {integer}; an integer must fit in 64 signed bits"
-        ))
-    }))
+/// Returns `None` for a value that is neither a string nor a signed 64-bit integer.
+fn convert_value(value: PayloadValue<&str>) -> Option<GroupId> {
+    match value {
+        PayloadValue::Text(text) => Some(GroupId::Text(text.to_owned())),
+        // A match condition cannot name a greater one.
+        PayloadValue::Number(number) => number.to_integer()?.try_into().ok().map(GroupId::Integer),
+        _ => None,
+    }
 }

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::{Error, Filter, Hit, ItemId, Metric, Projection, Query, Result, Scroll, Vector};
 use raftvec_client::Session;
 
+use crate::full_page::read_full_page;
 use crate::tenant_session::TenantSession;
 
 const SCORE_WITHOUT_QUERY: f32 = 1.0;
@@ -184,25 +185,16 @@ impl HitSource {
         count: u32,
         filter: Option<Filter>,
     ) -> Result<Vec<Hit>> {
-        let mut hits = Vec::new();
-        let mut start_id = None;
-        // A page may end before its limit.
-        loop {
-            let scroll = Scroll {
-                start_id,
-                limit: count - hits.len() as u32,
-                filter: filter.clone(),
-                projection: Some(self.projection.clone()),
-            };
-            let page = session.scroll(scroll).await?;
-            hits.extend(page.items.into_iter().map(|item| Hit {
-                item: Some(item),
-                score: SCORE_WITHOUT_QUERY,
-            }));
-            if page.next_id.is_none() || hits.len() == count as usize {
-                return Ok(hits);
-            }
-            start_id = page.next_id;
-        }
+        let scroll = Scroll {
+            start_id: None,
+            limit: count,
+            filter,
+            projection: Some(self.projection.clone()),
+        };
+        let items = read_full_page(session, scroll).await?.items;
+        Ok(Vec::from_iter(items.into_iter().map(|item| Hit {
+            item: Some(item),
+            score: SCORE_WITHOUT_QUERY,
+        })))
     }
 }

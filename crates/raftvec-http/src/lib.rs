@@ -5,6 +5,7 @@
 mod assets;
 mod context;
 mod error;
+mod full_page;
 mod groups;
 mod hit_source;
 mod json;

@@ -31,6 +31,7 @@ impl DataService {
     ) -> Result<WriteResponse> {
         caller.authorize_write(&mut request)?;
         if !has_route(&request.target) {
+            (request.operation.iter()).try_for_each(|operation| operation.check_payload_keys())?;
             // The router's future is many times the size of the other branch's.
             return Box::pin(self.router.write(request, RequestOptions::default())).await;
         }

@@ -27,6 +27,7 @@ impl View {
             generations: self.describe_generations(&named_tenant),
             payload_indexes: self.list_payload_indexes(),
             has_explicit_tenants: self.has_explicit_tenants,
+            has_dropped_generations: !self.dropped_generations.is_empty(),
             ..Description::default()
         };
         let mut size = ResponseSize::default();

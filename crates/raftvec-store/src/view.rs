@@ -246,7 +246,10 @@ impl View {
 
     /// Checks `filter` against the generations. Without one, the predicate matches every item.
     pub fn compile_filter(&self, filter: Option<&Filter>) -> Result<Predicate> {
-        let predicate = Predicate::compile(filter.unwrap_or(&Filter::and([])))?;
+        let predicate = Predicate::compile_for_version(
+            filter.unwrap_or(&Filter::and([])),
+            self.format_version,
+        )?;
         for name in predicate.list_generations() {
             self.resolve_generation(name)
                 .map_err(|error| error.add_context("filter"))?;

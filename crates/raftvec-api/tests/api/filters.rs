@@ -174,6 +174,15 @@ fn collect_values<'a>(value: &'a Value, fields: &[&str]) -> Vec<&'a Value> {
     }
 }
 
+fn is_empty(value: &Value, fields: &[&str]) -> bool {
+    match (value, fields) {
+        (Value::Array(elements), []) => elements.is_empty(),
+        (Value::Array(elements), _) => elements.iter().all(|element| is_empty(element, fields)),
+        (_, []) => value.is_null(),
+        (_, [field, rest @ ..]) => is_empty(&value[field], rest),
+    }
+}
+
 /// Evaluates the filters of [`generate_filter`] on a parsed document.
 fn evaluate_reference(filter: &Filter, payload: &Value) -> bool {
     use filter::Kind;
@@ -206,7 +215,7 @@ fn evaluate_reference(filter: &Filter, payload: &Value) -> bool {
         }
         Kind::Range(range) => list_values(&range.key)
             .any(|value| (get_float(range.gte)..get_float(range.lt)).contains(&value.as_f64())),
-        Kind::IsEmpty(key) => list_values(key).len() == 0,
+        Kind::IsEmpty(key) => is_empty(payload, &Vec::from_iter(key.split('.'))),
         _ => unreachable!("generate_filter has no other condition"),
     }
 }

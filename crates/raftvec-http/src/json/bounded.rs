@@ -4,12 +4,13 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use raftvec_api::check_unique_keys;
 use raftvec_api::limits::MAX_BATCH_ITEM_COUNT;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-/// A value whose text has at most `MAX_BYTES`.
+/// A value whose text has at most `MAX_BYTES`, and repeats no key.
 pub struct Bounded<T, const MAX_BYTES: usize = { 16 << 10 }>(pub T);
 
 impl<'de, T: Deserialize<'de>, const MAX_BYTES: usize> Deserialize<'de> for Bounded<T, MAX_BYTES> {
@@ -21,6 +22,7 @@ impl<'de, T: Deserialize<'de>, const MAX_BYTES: usize> Deserialize<'de> for Boun
                 text.len()
             )));
         }
+        check_unique_keys(text.as_bytes()).map_err(D::Error::custom)?;
         serde_json::from_str(text)
             .map(Self)
             .map_err(D::Error::custom)

@@ -32,6 +32,7 @@ impl Point<'_> {
             payload: self
                 .payload
                 .map(|json| copy_payload(body, json))
+                .transpose()?
                 .unwrap_or_default(),
             version: 0,
         })
@@ -39,8 +40,10 @@ impl Point<'_> {
 }
 
 /// The validation of the write checks the payload's syntax.
-pub fn copy_payload(body: &JsonBody, json: &RawValue) -> Bytes {
-    Bytes::copy_from_slice(body.expand(json))
+pub fn copy_payload(body: &JsonBody, json: &RawValue) -> Result<Bytes> {
+    let payload = body.expand(json);
+    raftvec_api::check_payload_keys(payload)?;
+    Ok(Bytes::copy_from_slice(payload))
 }
 
 #[derive(Deserialize)]
@@ -100,6 +103,7 @@ impl PointBatch<'_> {
             for (item, payload) in items.iter_mut().zip(payloads) {
                 item.payload = payload
                     .map(|json| copy_payload(body, json))
+                    .transpose()?
                     .unwrap_or_default();
             }
         }

@@ -86,10 +86,9 @@ pub async fn create_collection(context: Context) -> HttpResult {
 }
 
 pub async fn delete_collection(context: Context) -> HttpResult {
-    let existed = context
-        .get_client(Action::Administer)?
-        .delete_collection(&context.path.collection)
-        .await?;
+    let client = context.get_client(Action::Administer)?;
+    context.check_no_tenant("delete the collection")?;
+    let existed = client.delete_collection(&context.path.collection).await?;
     Ok(context.build_response(existed))
 }
 
@@ -149,11 +148,16 @@ fn format_config(spec: &CollectionSpec, description: &Description) -> Value {
     let vectors = match generations[..] {
         [generation] if generation.name.is_empty() => format_parameters(generation),
         // LangChain refuses a collection that lacks its vector's name. LlamaIndex prefers a listed
-        // empty name to its configured one, so the alias is not listed beside another model.
-        [generation] if description.generations[0].has_unnamed_alias => ["", &generation.name]
-            .into_iter()
-            .map(|name| (name, format_parameters(generation)))
-            .collect(),
+        // empty name to its configured one, so the alias is not listed once another model has existed.
+        [generation]
+            if description.generations[0].has_unnamed_alias
+                && !description.has_dropped_generations =>
+        {
+            ["", &generation.name]
+                .into_iter()
+                .map(|name| (name, format_parameters(generation)))
+                .collect()
+        }
         _ => generations
             .iter()
             .map(|generation| (&generation.name, format_parameters(generation)))

@@ -40,7 +40,9 @@ fn parse_edit(
     let body: EditBody = context.parse_body()?;
     let selection = parse_selection(body.points, body.filter)?;
     let fields = (
-        body.payload.map(|json| copy_payload(&context.body, json)),
+        body.payload
+            .map(|json| copy_payload(&context.body, json))
+            .transpose()?,
         body.key,
         body.keys.map(|keys| keys.0),
     );

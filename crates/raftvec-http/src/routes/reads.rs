@@ -8,6 +8,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::full_page::read_full_page;
 use crate::json::bounded::{Bounded, BoundedList};
 use crate::json::filter::JsonFilter;
 use crate::json::record::{Selection, VectorSelector, WithPayload, WithVector, measure_records};
@@ -54,9 +55,11 @@ pub async fn retrieve_points(context: Context) -> HttpResult {
 
 pub async fn get_point(context: Context) -> HttpResult {
     let text = context.path.name.as_str();
-    let id = text
+    let number = text
         .parse::<u64>()
-        .map_or_else(|_| text.into(), ItemId::from);
+        .ok()
+        .filter(|number| number.to_string() == text);
+    let id = number.map_or_else(|| text.into(), ItemId::from);
     let selection = Selection::new(None, Some(Bounded(VectorSelector::All(true))), true);
     let tenant = TenantSession::open_one(&context, None)?;
     let mut items = tenant
@@ -94,7 +97,7 @@ pub async fn scroll_points(context: Context) -> HttpResult {
         filter: body.filter.map(Into::into),
         projection: Some(selection.to_projection()),
     };
-    let page = tenant.session.scroll(scroll).await?;
+    let page = read_full_page(&tenant.session, scroll).await?;
     let page = selection.format_page(page, &tenant);
     context
         .build_large_response(measure_records(&page.points), page)

@@ -65,26 +65,26 @@ impl<F: FileSystem> Rewriter<'_, F> {
 
     /// Frees files once at least half of the sealed bytes are garbage. raft-engine copies the live
     /// entries out of old files after ten calls, so calling it unconditionally would write every
-    /// entry that lives that long twice.
+    /// entry that lives that long twice. On a nearly full disk, one file of garbage suffices.
     pub fn purge_files(&self, file_bytes: u64) -> io::Result<()> {
         let live_bytes = self.estimate_live_bytes();
         // Each of the engine's two queues has one unsealed file.
-        let has_excess = || self.engine.get_used_size() as u64 > 2 * (live_bytes + file_bytes);
-        if !has_excess() {
-            return Ok(());
-        }
-        self.check_known_damage()?;
+        let has_garbage = |byte_count| {
+            self.engine.get_used_size() as u64 > live_bytes + 2 * file_bytes + byte_count
+        };
         // raft-engine copies out of all old files before it deletes one.
         let (oldest_file, active_file) = self.engine.file_span(LogQueue::Append);
         for _ in oldest_file..active_file {
-            if !has_excess() || self.check_space(2 * live_bytes + file_bytes).is_ok() {
+            if !has_garbage(file_bytes) || self.check_space(2 * live_bytes + file_bytes).is_ok() {
                 break;
             }
+            self.check_known_damage()?;
             self.replace_oldest_append_file()?;
         }
-        if !has_excess() {
+        if !has_garbage(live_bytes) {
             return Ok(());
         }
+        self.check_known_damage()?;
         self.check_space(live_bytes)?;
         self.run_rewrite(|| (self.engine.purge_expired_files().map(drop)).map_err(io::Error::other))
     }

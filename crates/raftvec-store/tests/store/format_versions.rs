@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use raftvec_api::shard_command::Kind;
+use raftvec_api::write_request::Operation as Write;
 use raftvec_api::{ApplyErrorKind, ErrorCode, MAX_CLUSTER_VERSION};
 
-use crate::support::{Replica, create_repository, encode_versioned_command, list_files};
+use crate::support::{
+    Replica, create_item, create_repository, encode_versioned_command, list_files, upsert_items,
+};
 
 fn encode_noop(format_version: u32) -> Bytes {
     encode_versioned_command(format_version, Kind::ExpireClientsThroughIndex(0))
@@ -58,5 +61,18 @@ fn snapshot_keeps_the_format_of_the_first_release_until_a_newer_command_applies(
             .try_restore(&repository, snapshot.manifest())
             .unwrap();
         assert_eq!(restored.shard.get_format_version(), shard_version);
+    }
+}
+
+#[test]
+fn array_of_nulls_is_empty_only_before_format_version_3() {
+    let mut replica = Replica::new(&["a"]);
+    for (format_version, expected_ids) in [(2, vec![]), (3, vec![1])] {
+        replica.format_version = format_version;
+        let mut item = create_item(1, 1, &["a"]);
+        item.payload = r#"{"tags": [null]}"#.into();
+        replica.select_tenant("t").write(upsert_items([item]));
+        replica.write(Write::DeleteByFilter(raftvec_api::Filter::is_empty("tags")));
+        assert_eq!(replica.list_ids(), expected_ids);
     }
 }

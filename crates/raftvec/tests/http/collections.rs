@@ -113,3 +113,39 @@ async fn shard_keys_are_tenants() {
         .await;
     assert_eq!(list_ids(&result["points"]), json!([5, 6, 7]));
 }
+
+#[tokio::test]
+async fn request_for_one_tenant_cannot_delete_the_collection() {
+    let configuration =
+        json!({"vectors": {"size": 2, "distance": "Dot"}, "sharding_method": "custom"});
+    let api = Api::start_with_collection(configuration).await;
+    let request = api.build_request(0, "DELETE /collections/c", "");
+    let reply = send_request(request.header("x-raftvec-tenant", "acme")).await;
+    reply.assert_error(400, &["x-raftvec-tenant", "acme"]);
+    assert_eq!(
+        api.call("GET /collections/c/exists", "").await["exists"],
+        true
+    );
+}
+
+#[tokio::test]
+async fn unnamed_alias_is_not_listed_again_after_a_rollback() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let list_vector_names = async || {
+        let info = api.call("GET /collections/c", "").await;
+        let vectors = info["config"]["params"]["vectors"].as_object().unwrap();
+        Vec::from_iter(vectors.keys().cloned())
+    };
+    api.call(
+        "POST /raftvec/collections/c/rename-generation",
+        json!({"name": "v1"}),
+    )
+    .await;
+    assert_eq!(list_vector_names().await, ["", "v1"]);
+    let parameters = json!({"size": 2, "distance": "Dot"});
+    api.call("PUT /raftvec/collections/c/generations/v2", parameters)
+        .await;
+    api.call("DELETE /raftvec/collections/c/generations/v2", "")
+        .await;
+    assert_eq!(list_vector_names().await, ["v1"]);
+}

@@ -37,3 +37,18 @@ async fn selection_of_keys_is_not_limited_by_the_size_of_whole_payloads() {
         }
     }
 }
+
+#[tokio::test]
+async fn scroll_page_is_full_or_refused() {
+    let api = Api::start_with_collection(json!({"vectors": {"size": 2, "distance": "Dot"}})).await;
+    let payload = json!({"body": "x".repeat(1_000_000)});
+    for id in 0..70 {
+        let body = json!({"points": [{"id": id, "vector": [0, 0], "payload": payload}]});
+        api.call("PUT /collections/c/points", body).await;
+    }
+    let route = "POST /collections/c/points/scroll";
+    let page = api.call(route, json!({"limit": 20})).await;
+    assert_eq!(list_ids(&page["points"]), json!(Vec::from_iter(0..20)));
+    assert_eq!(page["next_page_offset"], 20);
+    (api.send(route, json!({"limit": 70})).await).assert_error(400, &["limit=70"]);
+}

@@ -10,5 +10,6 @@ mod large_items;
 mod load_generator;
 mod paging;
 mod points;
+mod selection;
 mod tenants;
 mod vector_updates;

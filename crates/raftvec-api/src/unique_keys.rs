@@ -1,0 +1,96 @@
+//! Refuses JSON that repeats a key. Parsers keep the last value, whereas a filter tests each.
+//!
+//! Stored payloads may have such keys, so only new requests are checked.
+
+use std::collections::HashSet;
+use std::fmt;
+
+use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+
+use crate::limits::MAX_PAYLOAD_BYTES;
+use crate::payload_edit::Change;
+use crate::write_request::Operation;
+use crate::{Error, Result};
+
+/// Fails if an object in `json` repeats a key. Other defects are left to the caller's parser.
+pub fn check_unique_keys(json: &[u8]) -> serde_json::Result<()> {
+    match serde_json::from_slice::<UniqueKeys>(json) {
+        Err(error) if error.is_data() => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Like [`check_unique_keys`], for a payload of a request, whose size is validated later.
+pub fn check_payload_keys(payload: &[u8]) -> Result<()> {
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        return Ok(());
+    }
+    check_unique_keys(payload).map_err(|error| Error::invalid_argument(format!("payload: {error}")))
+}
+
+impl Operation {
+    /// Applies [`check_payload_keys`] to every payload that the operation stores.
+    pub fn check_payload_keys(&self) -> Result<()> {
+        match self {
+            Self::Upsert(upsert) => {
+                (upsert.items.iter()).try_for_each(|item| check_payload_keys(&item.payload))
+            }
+            Self::EditPayload(edit) => match &edit.change {
+                Some(Change::Set(set)) => check_payload_keys(&set.payload),
+                Some(Change::Overwrite(payload)) => check_payload_keys(payload),
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+}
+
+struct UniqueKeys;
+
+impl<'de> Deserialize<'de> for UniqueKeys {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
+
+macro_rules! accept_scalars {
+    ($($method:ident($($type:ty)?)),*) => {
+        $(fn $method<E>(self $(, _: $type)?) -> Result<Self, E> {
+            Ok(self)
+        })*
+    };
+}
+
+impl<'de> Visitor<'de> for UniqueKeys {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    accept_scalars!(
+        visit_unit(),
+        visit_bool(bool),
+        visit_i64(i64),
+        visit_u64(u64),
+        visit_f64(f64),
+        visit_str(&str)
+    );
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self, A::Error> {
+        while sequence.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
+        let mut keys = HashSet::new();
+        while let Some((key, Self)) = map.next_entry::<String, Self>()? {
+            if let Some(key) = keys.replace(key) {
+                let key = key.escape_debug().to_string();
+                return Err(de::Error::custom(format!("duplicate key \"{key:.100}\"")));
+            }
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,106 @@
+//! Filters, ids and payload selectors select exactly what they name.
+
+use serde_json::json;
+
+use crate::api::*;
+
+const SCROLL: &str = "POST /collections/c/points/scroll";
+const DELETE: &str = "POST /collections/c/points/delete";
+
+async fn start_with_payloads(payloads: serde_json::Value) -> Api {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let payloads = payloads.as_array().unwrap().iter().enumerate();
+    let points =
+        payloads.map(|(id, payload)| json!({"id": id, "vector": [id, 0], "payload": payload}));
+    let body = json!({"points": Vec::from_iter(points)});
+    api.call("PUT /collections/c/points", body).await;
+    api
+}
+
+#[tokio::test]
+async fn is_empty_spares_an_array_with_any_element() {
+    let payloads =
+        json!([{}, {"a": null}, {"a": []}, {"a": [null]}, {"a": [[]]}, {"a": [1]}, {"a": {}}]);
+    let api = start_with_payloads(payloads).await;
+    let body = json!({"filter": {"must": {"is_empty": {"key": "a"}}}});
+    assert_eq!(
+        list_ids(&api.call(SCROLL, &body).await["points"]),
+        json!([0, 1, 2])
+    );
+    api.call(DELETE, &body).await;
+    assert_eq!(
+        list_ids(&api.call(SCROLL, "").await["points"]),
+        json!([3, 4, 5, 6])
+    );
+}
+
+#[tokio::test]
+async fn repeated_json_key_is_refused_and_changes_nothing() {
+    let api = start_with_payloads(json!([{"a": 1}, {"a": 2}])).await;
+    let expected = api.call(SCROLL, "").await;
+    for (route, body, key) in [
+        (
+            DELETE,
+            r#"{"filter": {"must": [{"has_id": [0]}], "must": []}}"#,
+            "must",
+        ),
+        (
+            "PUT /collections/c/points",
+            r#"{"points": [{"id": 0, "vector": [0, 0], "payload": {"a": 1, "\u0061": 2}}]}"#,
+            "a",
+        ),
+        (
+            "POST /collections/c/points/payload",
+            r#"{"points": [0], "payload": {"a": [{"b": 1, "b": 2}]}}"#,
+            "b",
+        ),
+    ] {
+        let reply = api.send(route, body).await;
+        reply.assert_error(400, &[&format!("duplicate key {key:?}")]);
+    }
+    assert_eq!(api.call(SCROLL, "").await, expected);
+}
+
+#[tokio::test]
+async fn payload_selector_follows_quotes_and_dots() {
+    let api = start_with_payloads(json!([{"a b": 1, "k.x": 2, "k": {"x": 3}}])).await;
+    for (selector, expected) in [
+        (json!({"exclude": ["\"a b\"", "k"]}), json!({"k.x": 2})),
+        (json!(["\"k.x\""]), json!({"k.x": 2})),
+        (json!(["k.x"]), json!({"k": {"x": 3}})),
+        (
+            json!(["\"k\".\"x\"", "a b"]),
+            json!({"a b": 1, "k": {"x": 3}}),
+        ),
+    ] {
+        let page = api.call(SCROLL, json!({"with_payload": selector})).await;
+        assert_eq!(page["points"][0]["payload"], expected, "{selector}");
+    }
+    for key in ["k[0]", "", "k.", "\"k", "\"k\"x"] {
+        let body = json!({"with_payload": {"exclude": [key]}});
+        (api.send(SCROLL, body).await).assert_error(400, &[&format!("{key:?}")]);
+    }
+}
+
+#[tokio::test]
+async fn id_in_a_path_is_a_number_only_as_a_number_is_printed() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let ids = [json!(7), json!("007"), json!("+7")];
+    let points = ids.clone().map(|id| json!({"id": id, "vector": [0, 0]}));
+    api.call("PUT /collections/c/points", json!({"points": points}))
+        .await;
+    for (text, expected) in ["7", "007", "+7"].into_iter().zip(ids) {
+        let route = format!("GET /collections/c/points/{text}");
+        assert_eq!(api.call(&route, "").await["id"], expected);
+    }
+}
+
+#[tokio::test]
+async fn item_with_an_unsigned_64_bit_value_is_in_no_group() {
+    let api = start_with_payloads(json!([{"a": 1}, {"a": 2}, {"a": u64::MAX}])).await;
+    let query = json!({"query": [1, 0], "group_by": "a"});
+    let result = api
+        .call("POST /collections/c/points/query/groups", query)
+        .await;
+    assert_eq!(list_ids(&result["groups"]), json!([2, 1]));
+}
