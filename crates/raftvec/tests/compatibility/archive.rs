@@ -18,11 +18,12 @@ const EXPECTED_FILE: &str = "expected.json";
 /// `directory` must contain `data/`.
 pub fn pack_archive(path: &Path, directory: &Path, expected: &Contents) -> Result<()> {
     fs::write(directory.join(EXPECTED_FILE), serde_json::to_vec(expected)?)?;
-    run_tar(
-        path,
-        directory,
-        &["--create", "--owner=0", "--group=0", "data", EXPECTED_FILE],
-    )
+    pack_files(path, directory, &["data", EXPECTED_FILE])
+}
+
+pub fn pack_files(path: &Path, directory: &Path, names: &[&str]) -> Result<()> {
+    let arguments = [&["--create", "--owner=0", "--group=0"], names].concat();
+    run_tar(path, directory, &arguments)
 }
 
 pub fn unpack_archive(path: &Path) -> Result<(TempDir, Contents)> {

@@ -24,6 +24,11 @@ pub struct Contents {
     spec: Vec<u8>,
     /// Each shard's log position. It is a lower bound, because an election appends an entry.
     pub positions: BTreeMap<u32, u64>,
+    /// 0 in the archive of release 0.1.0.
+    #[serde(default)]
+    pub cluster_version: u32,
+    /// Each shard's digest after the release's own replay of the archive. Since release 0.2.0.
+    pub digests: Option<Vec<u64>>,
     generations: Value,
     payload_indexes: BTreeMap<String, i32>,
     tenants: BTreeMap<String, TenantContents>,
@@ -52,6 +57,8 @@ impl Contents {
             collection_uuid: collection.uuid,
             spec: collection.spec.unwrap().encode_to_vec(),
             positions: session.get_token().unwrap().positions.into_iter().collect(),
+            cluster_version: topology.get_cluster_version(),
+            digests: None,
             generations: format_generations(&description.generations),
             payload_indexes: indexes.map(|index| (index.key, index.field_type)).collect(),
             tenants,

@@ -7,8 +7,12 @@ mod archive;
 mod backups;
 mod checked_client;
 mod contents;
+mod releases;
+mod replay;
 mod snapshots;
 mod upgrade;
+mod version_2;
+mod versioned_writes;
 mod writer;
 
 use std::fs;
@@ -17,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use raftvec_api::generation_change::Kind;
-use raftvec_api::{ErrorCode, Query};
+use raftvec_api::{CLUSTER_VERSION_2, ErrorCode, Query};
 use raftvec_client::Session;
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode};
 
@@ -63,6 +67,11 @@ async fn check_archive(path: &Path) -> Result<()> {
     eprintln!("opening {path:?}");
     let (directory, expected) = unpack_archive(path)?;
     snapshots::check_snapshots(&directory.path().join("data"), &expected)?;
+    let has_version_2 = expected.cluster_version >= CLUSTER_VERSION_2;
+    assert_eq!(
+        version_2::contains_purged_tenant(&directory.path().join("data")),
+        has_version_2
+    );
 
     let (directory, expected) = unpack_archive(path)?;
     let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 1))?;
@@ -72,6 +81,16 @@ async fn check_archive(path: &Path) -> Result<()> {
     let session = open_session(&cluster)?;
     // Its item was deleted later, and would reappear if the deduplication table were lost.
     send_identified_write(&session).await?;
+    if has_version_2 {
+        version_2::send_keyed_write(&cluster).await?;
+        version_2::check_unnamed_alias(&cluster).await?;
+        version_2::wait_until_purged(&cluster).await?;
+        assert!(!version_2::contains_purged_tenant(
+            &cluster.nodes[0].data_directory
+        ));
+        let digests = snapshots::compute_digests(&cluster, 0, &expected).await?;
+        assert_eq!(Some(digests), expected.digests);
+    }
     Contents::read(&cluster).await?.assert_matches(&expected);
     check_recall(&session.with_tenant(GRAPH_TENANT)).await?;
     let reuse = session.change_generation(Kind::Add(build_generation(DROPPED_GENERATION)));
@@ -79,7 +98,7 @@ async fn check_archive(path: &Path) -> Result<()> {
         reuse.await.unwrap_err().code(),
         ErrorCode::FailedPrecondition
     );
-    check_nothing_repaired(&cluster.nodes[0]).await?;
+    check_nothing_repaired(&cluster.nodes[0], expected.positions.len()).await?;
 
     // The next snapshot combines the old files with new ones.
     session
@@ -91,7 +110,7 @@ async fn check_archive(path: &Path) -> Result<()> {
     cluster.nodes[0].restart()?;
     cluster.wait_until_ready().await?;
     Contents::read(&cluster).await?.assert_matches(&expected);
-    check_nothing_repaired(&cluster.nodes[0]).await
+    check_nothing_repaired(&cluster.nodes[0], expected.positions.len()).await
 }
 
 async fn check_recall(session: &Session) -> Result<()> {
@@ -115,7 +134,7 @@ async fn check_recall(session: &Session) -> Result<()> {
 }
 
 /// A node warns whenever it discards a file or rebuilds an index.
-async fn check_nothing_repaired(node: &LocalNode) -> Result<()> {
+async fn check_nothing_repaired(node: &LocalNode, shard_count: usize) -> Result<()> {
     let log = fs::read_to_string(&node.log_path)?;
     let is_expected = |line: &str| EXPECTED_WARNINGS.iter().any(|text| line.contains(text));
     let is_problem =
@@ -131,9 +150,6 @@ async fn check_nothing_repaired(node: &LocalNode) -> Result<()> {
         .lines()
         .filter(|line| line.starts_with("raftvec_replica_repairs"))
         .filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
-    assert_eq!(
-        Vec::from_iter(repair_counts),
-        [0.0; writer::SHARD_COUNT as usize]
-    );
+    assert_eq!(Vec::from_iter(repair_counts), vec![0.0; shard_count]);
     Ok(())
 }

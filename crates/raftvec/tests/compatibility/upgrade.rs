@@ -1,10 +1,10 @@
-//! Upgrades a cluster of the previous release one node at a time, under writes.
+//! Upgrades a cluster of each earlier release one node at a time, under writes.
 //!
-//! `scripts/test` builds that release and sets `RAFTVEC_PREVIOUS_BINARY`.
+//! `scripts/test` builds those releases and sets `RAFTVEC_RELEASE_DIRECTORY`.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{env, fs, future};
+use std::{fs, future};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -14,6 +14,9 @@ use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use crate::backups::run_directory_command;
 use crate::checked_client::CheckedClient;
 use crate::contents::Contents;
+use crate::releases::{RELEASE_0_1, RELEASE_0_2, Release, find_release_binary};
+use crate::snapshots::compute_digests;
+use crate::versioned_writes::send_versioned_writes;
 use crate::writer::{GRAPH_TENANT, build_spec, check_indexed, load_tenants};
 use crate::{BINARY, COLLECTION, TIMEOUT, check_recall, open_session};
 
@@ -30,10 +33,12 @@ enum Disk {
 struct Upgrade {
     cluster: LocalCluster,
     clients: Vec<CheckedClient>,
+    previous_version: u32,
+    restart_count: u64,
 }
 
 impl Upgrade {
-    async fn start(previous_binary: &Path) -> Result<Self> {
+    async fn start(previous_binary: &Path, previous_version: u32) -> Result<Self> {
         let cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
         cluster
             .connect()?
@@ -50,7 +55,12 @@ impl Upgrade {
         let clients = (0..CLIENT_COUNT)
             .map(create_client)
             .collect::<Result<_>>()?;
-        let mut upgrade = Self { cluster, clients };
+        let mut upgrade = Self {
+            cluster,
+            clients,
+            previous_version,
+            restart_count: 0,
+        };
         upgrade.check_cluster().await?;
         Ok(upgrade)
     }
@@ -63,6 +73,8 @@ impl Upgrade {
         }
         let mut urls = self.list_urls();
         urls.remove(node_index);
+        let session = open_session(&self.cluster)?;
+        self.restart_count += 1;
         let (node, is_finished) = (&mut self.cluster.nodes[node_index], AtomicBool::new(false));
         let restart_node = async {
             ensure!(node.terminate().await?.success());
@@ -78,6 +90,7 @@ impl Upgrade {
         let may_continue = |_| !is_finished.load(Ordering::Relaxed);
         tokio::try_join!(
             restart_node,
+            send_versioned_writes(&session, self.previous_version, self.restart_count),
             run_clients(&mut self.clients, &urls, may_continue)
         )?;
         if disk == Disk::Empty {
@@ -116,20 +129,7 @@ impl Upgrade {
             }
             check_recall(&session.with_tenant(GRAPH_TENANT)).await?;
         }
-        for node in &self.cluster.nodes {
-            let log = fs::read_to_string(&node.log_path)?;
-            let is_problem = |line: &&str| {
-                [
-                    "repairing the replica",
-                    "is not a valid command",
-                    "cannot apply",
-                ]
-                .iter()
-                .any(|text| line.contains(text))
-            };
-            assert_eq!(log.lines().find(is_problem), None, "node {}", node.name);
-        }
-        Ok(())
+        check_node_logs(&self.cluster)
     }
 
     fn list_urls(&self) -> Vec<String> {
@@ -162,6 +162,34 @@ impl Upgrade {
         ensure!(result.await.is_err(), "a datetime index was accepted");
         Ok(())
     }
+}
+
+fn check_node_logs(cluster: &LocalCluster) -> Result<()> {
+    for node in &cluster.nodes {
+        let log = fs::read_to_string(&node.log_path)?;
+        let is_problem = |line: &&str| {
+            [
+                "repairing the replica",
+                "is not a valid command",
+                "cannot apply",
+            ]
+            .iter()
+            .any(|text| line.contains(text))
+        };
+        assert_eq!(log.lines().find(is_problem), None, "node {}", node.name);
+    }
+    Ok(())
+}
+
+/// Also fails if the replicas agree only because one was repaired.
+pub async fn check_equal_digests(cluster: &LocalCluster, node_indexes: &[usize]) -> Result<()> {
+    let contents = Contents::read(cluster).await?;
+    let expected = compute_digests(cluster, node_indexes[0], &contents).await?;
+    for &node_index in &node_indexes[1..] {
+        let digests = compute_digests(cluster, node_index, &contents).await?;
+        assert_eq!(digests, expected, "node_index={node_index}");
+    }
+    check_node_logs(cluster)
 }
 
 async fn run_clients(
@@ -216,12 +244,15 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
         (1, current, Disk::Kept),
     ] {
         upgrade.replace_node(node_index, binary, disk).await?;
-        upgrade.check_cluster_version(CLUSTER_VERSION_1).await?;
+        upgrade
+            .check_cluster_version(upgrade.previous_version)
+            .await?;
     }
     upgrade.cluster.nodes[2].kill()?;
     let old_disk = upgrade.cluster.nodes[2].copy_disk()?;
     upgrade.cluster.nodes[2].start()?;
     upgrade.cluster.wait_until_ready().await?;
+    check_equal_digests(&upgrade.cluster, &[0, 1, 2]).await?;
     upgrade.replace_node(2, current, Disk::Kept).await?;
     wait_until(TIMEOUT, || {
         upgrade.check_cluster_version(MAX_CLUSTER_VERSION)
@@ -232,15 +263,21 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     let node = &mut upgrade.cluster.nodes[2];
     node.terminate().await?;
     node.binary = previous.to_owned();
-    check_start_is_refused(node, "version=2, supported_version=1").await?;
+    let file_error = format!(
+        "version={MAX_CLUSTER_VERSION}, supported_version={}",
+        upgrade.previous_version
+    );
+    let peer_error = format!("the cluster has version {MAX_CLUSTER_VERSION}");
+    check_start_is_refused(node, &file_error).await?;
     node.wipe_disk()?;
-    check_start_is_refused(node, "the cluster has version 2").await?;
+    check_start_is_refused(node, &peer_error).await?;
     node.restore_disk(&old_disk)?;
-    check_start_is_refused(node, "the cluster has version 2").await?;
+    check_start_is_refused(node, &peer_error).await?;
     node.binary = current.to_owned();
     node.start()?;
     node.wait_until_ready().await?;
     upgrade.check_cluster().await?;
+    check_equal_digests(&upgrade.cluster, &[0, 1, 2]).await?;
 
     upgrade
         .cluster
@@ -255,11 +292,20 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_PREVIOUS_BINARY; scripts/test runs it"]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
 async fn rolling_upgrade_keeps_every_answer_and_then_refuses_the_previous_release() -> Result<()> {
-    let previous = env::var_os("RAFTVEC_PREVIOUS_BINARY").map(PathBuf::from);
-    let previous = previous.context("RAFTVEC_PREVIOUS_BINARY is not set")?;
-    let mut upgrade = Upgrade::start(&previous).await?;
+    check_upgrade(RELEASE_0_2).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn rolling_upgrade_can_skip_a_release() -> Result<()> {
+    check_upgrade(RELEASE_0_1).await
+}
+
+async fn check_upgrade(release: Release) -> Result<()> {
+    let previous = find_release_binary(release.name)?;
+    let mut upgrade = Upgrade::start(&previous, release.cluster_version).await?;
     // A panic prints the nodes' logs.
     run_upgrade(&mut upgrade, &previous).await.unwrap();
     let write_counts = upgrade.clients.iter().map(|client| client.write_count);

@@ -1,9 +1,9 @@
-//! Writes the archive of the current version.
+//! Writes the archives of a release: a data directory and its backup.
 
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::*;
@@ -12,9 +12,14 @@ use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
 use rand::prelude::*;
 use serde_json::json;
 
-use crate::archive::{ARCHIVE_DIRECTORY, pack_archive};
+use crate::archive::{ARCHIVE_DIRECTORY, extract_archive, pack_archive, pack_files};
+use crate::backups::write_backup;
 use crate::contents::{Contents, build_indexed_filter};
-use crate::{BINARY, COLLECTION, TIMEOUT, check_archive, open_session};
+use crate::releases::find_release_binary;
+use crate::snapshots::compute_digests;
+use crate::version_2::{self, MOVED_TENANT, SPLIT_TENANT};
+use crate::versioned_writes::send_versioned_writes;
+use crate::{COLLECTION, TIMEOUT, check_archive, open_session};
 
 pub const SHARD_COUNT: u32 = 3;
 pub const GRAPH_TENANT: &str = "graph";
@@ -24,42 +29,82 @@ const STRING_ID_TENANT: &str = "string-ids";
 /// Just enough for a graph.
 const GRAPH_ITEM_COUNT: u64 = 2_800;
 pub const DIMENSION: usize = 8;
+pub const MANUAL_SNAPSHOTS_ARGUMENT: &str = "--recovery-budget-ms=86400000";
 
 #[tokio::test]
-#[ignore = "adds an archive to the repository; run it once for each release"]
+#[ignore = "adds archives to the repository; run it once for each release"]
 async fn write_data_directory() -> Result<()> {
-    let path = Path::new(ARCHIVE_DIRECTORY).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    let release = std::env::var("RAFTVEC_RELEASE").context("RAFTVEC_RELEASE is not set")?;
+    let file_name = format!("{release}.tar.gz");
+    let path = Path::new(ARCHIVE_DIRECTORY).join(&file_name);
     ensure!(!path.exists(), "{path:?} exists, and must not change");
-    let directory = tempfile::tempdir()?;
-    let mut cluster = start_cluster(&directory.path().join("data")).await?;
-    let session = open_session(&cluster)?;
+    let (binary, directory) = (find_release_binary(&release)?, tempfile::tempdir()?);
+    let mut cluster = start_cluster(&binary, &directory.path().join("data")).await?;
+    write_collection(&cluster).await?;
 
-    // The second snapshot has delta files, and lets the log be trimmed to the first.
-    load_tenants(&session).await?;
-    wait_until(TIMEOUT, || check_indexed(&cluster)).await?;
-    save_snapshots(&cluster).await?;
-    send_every_operation(&session, 1).await?;
-    wait_until(TIMEOUT, || check_indexed(&cluster)).await?;
-    wait_until(TIMEOUT, || save_payload_indexes(&cluster)).await?;
-    wait_until(TIMEOUT, || check_trimmed(&cluster)).await?;
-    send_every_operation(&session, 2).await?;
-
-    let expected = Contents::read(&cluster).await?;
+    let positions = Contents::read(&cluster).await?.positions;
+    version_2::start_purge(&cluster).await?;
     cluster.nodes[0].kill()?;
-    pack_archive(&path, directory.path(), &expected)?;
+    let copy_path = directory.path().join("data.tar.gz");
+    pack_files(&copy_path, directory.path(), &["data"])?;
+
+    // The remaining steps finish the purge and save snapshots, so they follow the copy.
+    cluster.start_nodes()?;
+    cluster.wait_until_ready().await?;
+    let mut expected = Contents::read(&cluster).await?;
+    expected.digests = Some(compute_digests(&cluster, 0, &expected).await?);
+    expected.positions = positions;
+    write_backup(&cluster, &file_name).await?;
+    cluster.nodes[0].kill()?;
+    pack_archive(&path, extract_archive(&copy_path)?.path(), &expected)?;
     check_archive(&path).await
 }
 
+async fn write_collection(cluster: &LocalCluster) -> Result<()> {
+    let session = open_session(cluster)?;
+    let cluster_version = cluster
+        .connect()?
+        .refresh_topology()
+        .await?
+        .get_cluster_version();
+    session.change_generation(Kind::Rename("v1".into())).await?;
+    load_tenants(&session).await?;
+    version_2::load_moved_tenants(cluster).await?;
+    let deleted = session.with_tenant("deleted");
+    deleted.declare_tenant(2_000_000).await?;
+    deleted.upsert(build_items(0..5, 0, &["v1"])).await?;
+    deleted.delete_tenant().await?;
+    version_2::wait_until_purged(cluster).await?;
+
+    // The second snapshot has delta files, and lets the log be trimmed to the first.
+    wait_until(TIMEOUT, || check_indexed(cluster)).await?;
+    save_snapshots(cluster).await?;
+    send_every_operation(&session, 1).await?;
+    send_versioned_writes(&session, cluster_version, 1).await?;
+    wait_until(TIMEOUT, || check_indexed(cluster)).await?;
+    wait_until(TIMEOUT, || save_payload_indexes(cluster)).await?;
+    wait_until(TIMEOUT, || check_trimmed(cluster)).await?;
+
+    // Only the source of this split purges, so its targets keep the entries in their logs.
+    version_2::move_tenant(cluster, SPLIT_TENANT, &[0, 1]).await?;
+    send_every_operation(&session, 2).await?;
+    send_versioned_writes(&session, cluster_version, 2).await?;
+    Ok(())
+}
+
 /// Starts a node whose catalog has a snapshot and later entries, and whose shards save only on request.
-async fn start_cluster(data_directory: &Path) -> Result<LocalCluster> {
-    let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 1))?;
+async fn start_cluster(binary: &Path, data_directory: &Path) -> Result<LocalCluster> {
+    let mut cluster = LocalCluster::create(ClusterOptions::new(binary, 1))?;
     cluster.nodes[0].data_directory = data_directory.to_owned();
     cluster.nodes[0].arguments = vec!["--recovery-budget-ms=1".to_owned()];
     cluster.start_nodes()?;
     cluster.initialize().await?;
     cluster
         .connect()?
-        .create_collection(build_spec(COLLECTION))
+        .create_collection(CollectionSpec {
+            generations: vec![build_generation("")],
+            ..build_spec(COLLECTION)
+        })
         .await?;
     // Only the recovery budget makes the catalog save a snapshot.
     let catalog_directory = data_directory.join("snapshots/group-0");
@@ -70,7 +115,7 @@ async fn start_cluster(data_directory: &Path) -> Result<LocalCluster> {
     {
         change_catalog(&cluster).await?;
     }
-    cluster.nodes[0].arguments = vec!["--recovery-budget-ms=86400000".to_owned()];
+    cluster.nodes[0].arguments = vec![MANUAL_SNAPSHOTS_ARGUMENT.to_owned()];
     cluster.nodes[0].restart()?;
     cluster.wait_until_ready().await?;
     change_catalog(&cluster).await?;
@@ -146,7 +191,7 @@ pub async fn send_identified_write(session: &Session) -> Result<()> {
 /// Each `revision` changes other ids, so the effects of all remain visible.
 async fn send_every_operation(session: &Session, revision: u64) -> Result<()> {
     let first_id = 30 * revision;
-    for tenant in [GRAPH_TENANT, SPANNING_TENANT] {
+    for tenant in [GRAPH_TENANT, SPANNING_TENANT, MOVED_TENANT, SPLIT_TENANT] {
         let session = session.with_tenant(tenant);
         for operation in list_item_operations(first_id, revision) {
             assert!(session.write(operation, None).await?.affected_count > 0);
@@ -169,12 +214,6 @@ async fn send_every_operation(session: &Session, revision: u64) -> Result<()> {
     string_ids.upsert(items).await?;
     string_ids
         .change_generation(Kind::Activate("v2".into()))
-        .await?;
-    let deleted = session.with_tenant(format!("deleted-{revision}"));
-    deleted.declare_tenant(2_000_000).await?;
-    deleted.upsert(build_items(0..5, revision, &["v1"])).await?;
-    deleted
-        .write(Operation::DeleteTenant(DeleteTenant::default()), None)
         .await?;
     session
         .create_payload_index(format!("key{revision}"), PayloadFieldType::Keyword)
@@ -235,15 +274,17 @@ async fn check_trimmed(cluster: &LocalCluster) -> Result<()> {
 /// Fails while the snapshots have no payload index, which background threads build.
 async fn save_payload_indexes(cluster: &LocalCluster) -> Result<()> {
     save_snapshots(cluster).await?;
-    let mut files = walkdir::WalkDir::new(&cluster.nodes[0].data_directory)
-        .into_iter()
-        .flatten()
-        .flat_map(|entry| std::fs::read(entry.path()));
+    let mut files = read_files(&cluster.nodes[0].data_directory);
     ensure!(
         files.any(|bytes| bytes.starts_with(b"RVECPIDX")),
         "no payload index was saved"
     );
     Ok(())
+}
+
+pub fn read_files(directory: &Path) -> impl Iterator<Item = Vec<u8>> {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    entries.flat_map(|entry| std::fs::read(entry.path()))
 }
 
 pub async fn save_snapshots(cluster: &LocalCluster) -> Result<()> {
