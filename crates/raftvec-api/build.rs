@@ -38,6 +38,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "raftvec/v1/backup.proto",
         "raftvec/v1/log.proto",
     ];
+    let descriptors = protox::compile(files, ["proto"])?;
+    let output_directory = std::path::PathBuf::from(std::env::var("OUT_DIR")?);
+    let encoded_descriptors = protox::prost::Message::encode_to_vec(&descriptors);
+    std::fs::write(
+        output_directory.join("descriptors.bin"),
+        encoded_descriptors,
+    )?;
     let serde_attributes = "#[derive(serde::Serialize, serde::Deserialize)] #[serde(default)]";
     JSON_MESSAGES
         .iter()
@@ -55,6 +62,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".raftvec.v1.ShardCommand.kind.planned_write")
         .boxed(".raftvec.v1.Error.token")
         .type_attribute(".raftvec.v1.ItemId", "#[derive(PartialOrd, Ord)]")
-        .compile_fds(protox::compile(files, ["proto"])?)?;
+        .compile_fds(descriptors)?;
     Ok(())
 }

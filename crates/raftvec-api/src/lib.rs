@@ -54,3 +54,6 @@ pub use version::{
 
 /// gRPC metadata key and HTTP header that carry the API key.
 pub const API_KEY_HEADER: &str = "api-key";
+
+/// The encoded `FileDescriptorSet` of all messages and services.
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

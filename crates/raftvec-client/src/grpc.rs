@@ -17,20 +17,22 @@ use raftvec_api::data_client::DataClient;
 use raftvec_api::data_stream_client::DataStreamClient;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    API_KEY_HEADER, DataRequest, DataResponse, Error, ErrorCode, GetTopologyRequest, Node,
-    ReadRequest, ReadResponse, Result, Topology, WriteRequest, WriteResponse, data_request,
-    data_response,
+    API_KEY_HEADER, DataResponse, Error, ErrorCode, GetTopologyRequest, Node, ReadRequest,
+    ReadResponse, Result, Topology, WriteRequest, WriteResponse, data_request, data_response,
 };
 use raftvec_multiplex::{CallError, MAX_CALL_BYTES, Multiplexer};
 use tokio::time::Instant;
+use tonic::codegen::http;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, ConnectError, Request, Response, Status};
+use tower::util::MapResponse;
 
 use crate::NodeConnector;
 use crate::outcome::convert_to_refusal;
+use crate::response_memory::charge_response_body;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +42,7 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
-/// Leaves room for the tag and the length that [`DataRequest`] adds.
+/// Leaves room for the tag and the length that a `DataRequest` adds.
 const MAX_STREAMED_REQUEST_BYTES: usize = MAX_CALL_BYTES - 8;
 
 /// A channel that adds the API key to each request.
@@ -131,19 +133,49 @@ impl Connection {
         }
     }
 
-    fn get_data_client(&self) -> DataClient<GrpcChannel> {
-        DataClient::new(self.channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    async fn call_unary(
+        &self,
+        node: &Node,
+        kind: data_request::Kind,
+    ) -> Result<Option<data_response::Kind>> {
+        let channel = self.channel.clone();
+        Ok(Some(match kind {
+            data_request::Kind::Write(request) => {
+                let mut client =
+                    DataClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                data_response::Kind::Write(convert_response(node, client.write(*request).await)?)
+            }
+            data_request::Kind::Read(request) => {
+                let charge_response: fn(http::Response<_>) -> _ =
+                    |response| response.map(charge_response_body);
+                let mut client = DataClient::new(MapResponse::new(channel, charge_response))
+                    .max_decoding_message_size(MAX_MESSAGE_BYTES);
+                data_response::Kind::Read(convert_response(node, client.read(*request).await)?)
+            }
+        }))
     }
 
+    /// Makes a unary call instead if the node refuses a further stream.
     async fn call_on_stream(
         &self,
         node: &Node,
         kind: data_request::Kind,
         send_time: Option<Instant>,
     ) -> Result<Option<data_response::Kind>> {
-        let request = DataRequest { kind: Some(kind) }.encode_to_vec();
-        let response = self.multiplexer.call_at(request.into(), send_time).await;
-        let response = response.map_err(|error| convert_call_error(node, error))?;
+        // This is the encoding of a `DataRequest`, whose only field is `kind`.
+        let mut request = Vec::with_capacity(kind.encoded_len());
+        kind.encode(&mut request);
+        let response = match self.multiplexer.call_at(request.into(), send_time).await {
+            Err(CallError::NotStarted(status)) if status.code() == Code::ResourceExhausted => {
+                return Box::pin(self.call_unary(node, kind)).await;
+            }
+            Err(CallError::ResponseDiscarded(refusal))
+                if matches!(kind, data_request::Kind::Read(_)) =>
+            {
+                return Err(Error::overloaded(refusal.to_string()));
+            }
+            result => result.map_err(|error| convert_call_error(node, error))?,
+        };
         match DataResponse::decode(response).map(|response| response.kind) {
             Ok(Some(data_response::Kind::Error(error))) => Err(error),
             result => Ok(result.ok().flatten()),
@@ -227,14 +259,13 @@ impl GrpcConnector {
 impl NodeConnector for GrpcConnector {
     async fn write(&self, node: &Node, request: WriteRequest) -> Result<WriteResponse> {
         let connection = self.get_connection(node)?;
-        if self.needs_unary_call(&request) {
-            let call = Box::pin(async { connection.get_data_client().write(request).await });
-            return convert_response(node, call.await);
-        }
-        match connection
-            .call_on_stream(node, data_request::Kind::Write(request.into()), None)
-            .await?
-        {
+        let is_unary = self.needs_unary_call(&request);
+        let kind = data_request::Kind::Write(request.into());
+        let response = match is_unary {
+            true => Box::pin(connection.call_unary(node, kind)).await?,
+            false => connection.call_on_stream(node, kind, None).await?,
+        };
+        match response {
             Some(data_response::Kind::Write(response)) => Ok(response),
             _ => Err(build_malformed_response_error(node)),
         }
@@ -247,14 +278,13 @@ impl NodeConnector for GrpcConnector {
         send_time: Option<Instant>,
     ) -> Result<ReadResponse> {
         let connection = self.get_connection(node)?;
-        if self.needs_unary_call(&request) {
-            let call = Box::pin(async { connection.get_data_client().read(request).await });
-            return convert_response(node, call.await);
-        }
-        match connection
-            .call_on_stream(node, data_request::Kind::Read(request.into()), send_time)
-            .await?
-        {
+        let is_unary = self.needs_unary_call(&request);
+        let kind = data_request::Kind::Read(request.into());
+        let response = match is_unary {
+            true => Box::pin(connection.call_unary(node, kind)).await?,
+            false => connection.call_on_stream(node, kind, send_time).await?,
+        };
+        match response {
             Some(data_response::Kind::Read(response)) => Ok(response),
             _ => Err(build_malformed_response_error(node)),
         }
@@ -296,6 +326,7 @@ fn convert_status(node: &Node, status: Status) -> Error {
 fn convert_call_error(node: &Node, error: CallError) -> Error {
     match error {
         CallError::NotStarted(status) => convert_to_refusal(convert_status(node, status)),
+        CallError::ResponseDiscarded(refusal) => Error::outcome_unknown(refusal.to_string()),
         CallError::Interrupted(status) => {
             Error::outcome_unknown(convert_status(node, status).message)
         }

@@ -35,6 +35,7 @@ mod outcome;
 mod preconditions;
 mod read;
 mod replica;
+mod response_memory;
 mod retry;
 mod routing;
 mod selection;

@@ -22,6 +22,7 @@ use crate::json::ShardKey;
 use crate::json::body::JsonBody;
 use crate::json::output::write_json;
 use crate::offload::run_by_size;
+use crate::response_writer::ResponseWriter;
 use crate::session_header::{merge_request_tokens, register_session};
 
 const TENANT_HEADER: &str = "x-raftvec-tenant";
@@ -206,7 +207,7 @@ impl Context {
 
     /// Wraps `result` in Qdrant's envelope.
     pub fn build_response(&self, result: impl Serialize) -> Response {
-        format_envelope(result, self.start_time)
+        format_envelope(result, self.start_time, false)
     }
 
     /// Like [`Self::build_response`], for a read result with `byte_count` of payloads and vectors.
@@ -216,12 +217,14 @@ impl Context {
         result: impl Serialize + Send + 'static,
     ) -> HttpResult {
         let start_time = self.start_time;
-        let response = run_by_size(byte_count, move || Ok(format_envelope(result, start_time)));
+        let response = run_by_size(byte_count, move || {
+            Ok(format_envelope(result, start_time, true))
+        });
         Ok(response.await?)
     }
 }
 
-fn format_envelope(result: impl Serialize, start_time: Instant) -> Response {
+fn format_envelope(result: impl Serialize, start_time: Instant, is_read: bool) -> Response {
     #[derive(Serialize)]
     struct Envelope<T> {
         result: T,
@@ -233,9 +236,19 @@ fn format_envelope(result: impl Serialize, start_time: Instant) -> Response {
         status: "ok",
         time: start_time.elapsed().as_secs_f64(),
     };
-    let mut body = Vec::new();
-    match write_json(&mut body, &envelope) {
+    let mut body = ResponseWriter::default();
+    let result = write_json(&mut body, &envelope).map_err(std::io::Error::from);
+    match result.and_then(|()| {
+        if is_read {
+            body.reserve_chunk()
+        } else {
+            Ok(())
+        }
+    }) {
         Ok(()) => ([(header::CONTENT_TYPE, "application/json")], body).into_response(),
+        Err(error) if error.kind() == std::io::ErrorKind::OutOfMemory => {
+            HttpError(Error::overloaded(error.to_string())).into_response()
+        }
         Err(error) => HttpError(Error::outcome_unknown(format!(
             "cannot format the result: {error}"
         )))

@@ -11,6 +11,7 @@ mod hit_source;
 mod json;
 mod mmr;
 mod offload;
+mod response_writer;
 mod routes;
 mod search;
 mod session_header;

@@ -42,4 +42,6 @@ pub enum CallError {
     NotStarted(Status),
     /// The server may have received the request.
     Interrupted(Status),
+    /// The server has answered with several fragments, which exceed this process's memory budget.
+    ResponseDiscarded(raftvec_resources::MemoryRefusal),
 }

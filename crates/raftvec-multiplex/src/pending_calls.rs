@@ -7,6 +7,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use raftvec_api::{Call, CallBatch, Reply};
+use raftvec_resources::{MemoryRefusal, Reservation, attach_guard, get_memory_budget};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::Status;
@@ -21,6 +22,28 @@ pub type ResponseSender = oneshot::Sender<Result<Bytes, CallError>>;
 struct PendingCall {
     sender: ResponseSender,
     received_fragments: Vec<u8>,
+    /// For the capacity of `received_fragments`, if the response has several fragments.
+    reservation: Option<Reservation<'static>>,
+}
+
+impl PendingCall {
+    /// A server interleaves its responses, so all of them can be incomplete at the same time.
+    fn append_fragment(&mut self, reply: &Reply) -> Result<(), MemoryRefusal> {
+        let fragments = &mut self.received_fragments;
+        let length = fragments.len() + reply.fragment.len();
+        if length > fragments.capacity() && (reply.has_more || !fragments.is_empty()) {
+            let capacity = if reply.has_more {
+                length + length / 2
+            } else {
+                length
+            };
+            self.reservation = Some(get_memory_budget().reserve_response(capacity as u64)?);
+            fragments.reserve_exact(capacity - fragments.len());
+        }
+        // A copy, so that a payload that the caller keeps does not retain the whole batch.
+        fragments.extend_from_slice(&reply.fragment);
+        Ok(())
+    }
 }
 
 #[derive(Default)]
@@ -67,6 +90,7 @@ impl PendingCalls {
         let call = PendingCall {
             sender,
             received_fragments: Vec::new(),
+            reservation: None,
         };
         self.calls.insert(id, call);
         self.unsent_calls.push_back(Call { id, request });
@@ -109,11 +133,19 @@ impl PendingCalls {
         let Entry::Occupied(mut entry) = self.calls.entry(reply.call_id) else {
             return None;
         };
-        let fragments = &mut entry.get_mut().received_fragments;
-        // A copy, so that a payload that the caller keeps does not retain the whole batch.
-        fragments.extend_from_slice(&reply.fragment);
+        if let Err(refusal) = entry.get_mut().append_fragment(&reply) {
+            _ = entry
+                .remove()
+                .sender
+                .send(Err(CallError::ResponseDiscarded(refusal)));
+            return None;
+        }
         let call = (!reply.has_more).then(|| entry.remove())?;
-        Some((call.sender, call.received_fragments.into()))
+        let response = match call.reservation {
+            Some(reservation) => attach_guard(call.received_fragments.into(), reservation),
+            None => call.received_fragments.into(),
+        };
+        Some((call.sender, response))
     }
 
     /// Closes the stream, and fails the calls after `last_started_id` as not started.

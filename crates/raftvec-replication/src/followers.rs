@@ -32,6 +32,8 @@ pub(crate) struct LogPin {
 pub(crate) struct FollowerLoad {
     pub pending_work_count: u64,
     pub available_memory_bytes: u64,
+    /// The follower had received the log through this index.
+    pub log_index: u64,
 }
 
 impl Default for FollowerLoad {
@@ -39,6 +41,7 @@ impl Default for FollowerLoad {
         Self {
             pending_work_count: 0,
             available_memory_bytes: u64::MAX,
+            log_index: u64::MAX,
         }
     }
 }
@@ -179,6 +182,7 @@ impl Followers {
                 available_memory_bytes: worst
                     .available_memory_bytes
                     .min(load.available_memory_bytes),
+                log_index: worst.log_index.min(load.log_index),
             })
     }
 

@@ -234,6 +234,9 @@ impl Instance {
         if !request.entries.is_empty() {
             self.wait_for_apply_capacity().await?;
         }
+        for command in request.entries.iter().filter_map(get_command) {
+            state_machine.observe_command(command);
+        }
         Ok(AppendResponse {
             result: self
                 .raft

@@ -111,6 +111,12 @@ impl Replica {
         self.get_worst_follower_load().available_memory_bytes
     }
 
+    /// On a leader, returns a log index that each follower that responds had received when it
+    /// reported its memory.
+    pub fn get_follower_report_index(&self) -> u64 {
+        self.get_worst_follower_load().log_index
+    }
+
     fn get_worst_follower_load(&self) -> FollowerLoad {
         let instance = self.group.instance.load();
         let load = instance

@@ -52,6 +52,10 @@ pub trait StateMachine: Send + Sync + 'static {
         u64::MAX
     }
 
+    /// Shows a follower a command before it reports its memory. The command may be shown again, and
+    /// may never commit.
+    fn observe_command(&self, _command: &Bytes) {}
+
     /// Returns whether a follower may take a command that commits without it. If not, it stays
     /// behind, which is better than being killed at each replay.
     fn has_memory_for_command(&self, _command: &Bytes) -> bool {

@@ -9,5 +9,6 @@ mod memory_meter;
 pub use cpu::{get_background_thread_count, get_core_count, get_cpu_quota};
 pub use deadline::{CancelGuard, Deadline};
 pub use memory_budget::{
-    MemoryBudget, MemoryRefusal, MemoryStatus, Reservation, enable_memory_budget, get_memory_budget,
+    MemoryBudget, MemoryRefusal, MemoryStatus, Reservation, attach_guard, enable_memory_budget,
+    get_memory_budget,
 };

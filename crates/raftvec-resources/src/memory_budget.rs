@@ -1,13 +1,15 @@
 //! Decides whether the process has the memory for a request or for more data.
 //!
 //! Usage is measured, so every allocation counts without being declared. A [`Reservation`] covers
-//! only the time from a decision until the allocations that follow from it.
+//! the time from a decision until the allocations that follow from it. That of a response lasts
+//! until the response is sent, so unread responses count twice and cannot take all free memory.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::memory_meter::{MemoryMeter, MemorySample};
@@ -19,6 +21,11 @@ const MIN_RESAMPLED_BYTES: u64 = 256 << 10;
 const FIXED_HEADROOM_BYTES: u64 = 64 << 20;
 /// Requests up to this size have a share of their own, so that large ones cannot displace them.
 const MAX_SMALL_REQUEST_BYTES: u64 = 128 << 10;
+/// Responses up to this size have a share of their own too. Those above
+/// [`MAX_SMALL_REQUEST_BYTES`] get half of it.
+const MAX_SMALL_RESPONSE_BYTES: u64 = 512 << 10;
+/// Derived data leaves the rest of the growth limit to writes.
+const DERIVED_DATA_PERCENT: u64 = 90;
 /// More requests in progress would only wait longer.
 const MAX_REQUEST_TOTAL_BYTES: u64 = 1 << 30;
 const UNLIMITED: MemorySample = MemorySample {
@@ -76,9 +83,21 @@ impl MemoryStatus {
         self.get_available_bytes() < self.growth_limit_bytes / 100
     }
 
+    /// Returns how much of a snapshot may be loaded although it could stay on the disk. It includes
+    /// a quarter of the headroom, so that a full node restarts with all that it had in memory.
+    pub fn get_loadable_bytes(&self) -> u64 {
+        let headroom_bytes = self.limit_bytes - self.growth_limit_bytes;
+        (self.growth_limit_bytes + headroom_bytes / 4).saturating_sub(self.used_bytes)
+    }
+
     /// Returns whether half of the headroom is used too.
     pub fn is_exhausted(&self) -> bool {
         self.used_bytes > self.growth_limit_bytes.midpoint(self.limit_bytes)
+    }
+
+    /// Returns how much the builds of derived data may allocate.
+    fn get_derived_data_bytes(&self) -> u64 {
+        (self.growth_limit_bytes / 100 * DERIVED_DATA_PERCENT).saturating_sub(self.used_bytes)
     }
 
     /// Returns what remains for large requests.
@@ -123,6 +142,8 @@ struct Sampler {
     measure: Box<dyn FnMut() -> Option<MemorySample> + Send>,
     sample: MemorySample,
     time: Instant,
+    /// Requested since `time`. The reservations may have ended, and `sample` lacks their allocations.
+    requested_bytes: u64,
 }
 
 /// The memory of a process.
@@ -131,6 +152,8 @@ pub struct MemoryBudget {
     /// That of the last sample, so that a small request takes no lock.
     limit_bytes: AtomicU64,
     small_request_bytes: AtomicU64,
+    small_response_bytes: AtomicU64,
+    /// Includes large responses.
     large_request_bytes: AtomicU64,
     growth_bytes: AtomicU64,
 }
@@ -143,9 +166,11 @@ impl MemoryBudget {
                 measure: Box::new(measure),
                 sample,
                 time: Instant::now(),
+                requested_bytes: 0,
             }),
             limit_bytes: sample.limit_bytes.into(),
             small_request_bytes: 0.into(),
+            small_response_bytes: 0.into(),
             large_request_bytes: 0.into(),
             growth_bytes: 0.into(),
         }
@@ -156,7 +181,26 @@ impl MemoryBudget {
         self.measure_status(0)
     }
 
-    /// Reserves memory for a request or a response in progress.
+    /// Returns the sum of the reservations for data that is about to be added.
+    pub fn get_reserved_growth_bytes(&self) -> u64 {
+        self.growth_bytes.load(Relaxed)
+    }
+
+    /// Reserves memory for the response to a read. It always succeeds in a process without a limit.
+    pub fn reserve_response(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
+        let limit_bytes = self.limit_bytes.load(Relaxed);
+        let share = get_small_request_share(limit_bytes) / 2;
+        let capacity = match byte_count {
+            _ if limit_bytes == UNLIMITED.limit_bytes => u64::MAX,
+            ..=MAX_SMALL_REQUEST_BYTES => share,
+            _ if byte_count <= MAX_SMALL_RESPONSE_BYTES => share / 2,
+            _ => 0,
+        };
+        reserve_bytes(&self.small_response_bytes, byte_count, capacity, 0)
+            .or_else(|_| self.reserve_large_request(byte_count, 0))
+    }
+
+    /// Reserves memory for a request in progress.
     pub fn reserve_request(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
         if byte_count <= MAX_SMALL_REQUEST_BYTES {
             let share = get_small_request_share(self.limit_bytes.load(Relaxed));
@@ -197,21 +241,42 @@ impl MemoryBudget {
         reserve_bytes(&self.growth_bytes, byte_count, available_bytes, 0)
     }
 
+    /// Reserves memory to build data that queries can do without.
+    pub fn reserve_derived_data(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
+        let capacity = self.measure_status(byte_count).get_derived_data_bytes();
+        reserve_bytes(&self.growth_bytes, byte_count, capacity, 0)
+    }
+
+    /// Reserves a part of [`MemoryStatus::get_loadable_bytes`].
+    pub fn reserve_load(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
+        let capacity = self.measure_status(byte_count).get_loadable_bytes();
+        reserve_bytes(&self.growth_bytes, byte_count, capacity, 0)
+    }
+
     fn reserve_large_request(
         &self,
         byte_count: u64,
         held_bytes: u64,
     ) -> Result<Reservation<'_>, MemoryRefusal> {
-        let remaining_bytes = self.measure_status(byte_count).get_remaining_bytes();
-        let capacity = remaining_bytes.min(MAX_REQUEST_TOTAL_BYTES);
+        let status = self.measure_status(byte_count);
+        let growth_bytes = self
+            .get_reserved_growth_bytes()
+            .min(status.get_available_bytes());
+        let remaining_bytes = status.get_remaining_bytes().saturating_sub(growth_bytes);
+        // A request that exceeds the total by itself runs alone.
+        let capacity = remaining_bytes.min(MAX_REQUEST_TOTAL_BYTES.max(held_bytes + byte_count));
         reserve_bytes(&self.large_request_bytes, byte_count, capacity, held_bytes)
     }
 
     fn measure_status(&self, requested_bytes: u64) -> MemoryStatus {
         let mut sampler = self.sampler.lock();
-        if requested_bytes >= MIN_RESAMPLED_BYTES || sampler.time.elapsed() >= SAMPLE_LIFETIME {
+        sampler.requested_bytes = sampler.requested_bytes.saturating_add(requested_bytes);
+        if sampler.requested_bytes >= MIN_RESAMPLED_BYTES
+            || sampler.time.elapsed() >= SAMPLE_LIFETIME
+        {
             sampler.sample = (sampler.measure)().unwrap_or(sampler.sample);
             sampler.time = Instant::now();
+            sampler.requested_bytes = 0;
             self.limit_bytes.store(sampler.sample.limit_bytes, Relaxed);
         }
         MemoryStatus::new(sampler.sample)
@@ -243,6 +308,38 @@ fn reserve_bytes(
 pub struct Reservation<'a> {
     total: &'a AtomicU64,
     byte_count: u64,
+}
+
+impl Reservation<'_> {
+    /// Returns the size of the reservation.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Releases what exceeds `byte_count`.
+    pub fn shrink_to(&mut self, byte_count: u64) {
+        let released_bytes = self.byte_count.saturating_sub(byte_count);
+        self.byte_count -= released_bytes;
+        self.total.fetch_sub(released_bytes, Relaxed);
+    }
+}
+
+/// Returns `bytes` with an owner that keeps `guard`, such as a [`Reservation`], until the last clone
+/// or slice is dropped.
+pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct GuardedBytes<G> {
+        bytes: Bytes,
+        _guard: G,
+    }
+    impl<G> AsRef<[u8]> for GuardedBytes<G> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(GuardedBytes {
+        bytes,
+        _guard: guard,
+    })
 }
 
 impl Drop for Reservation<'_> {
@@ -302,6 +399,28 @@ mod tests {
         assert_eq!(Vec::from_iter(small).len(), 400);
         drop(large);
         assert!(budget.reserve_request(150 * MIB).is_ok());
+    }
+
+    #[test]
+    fn responses_of_any_size_are_bounded_and_small_ones_are_admitted_above_the_limit() {
+        let count_responses = |budget: MemoryBudget, byte_count| {
+            Vec::from_iter(std::iter::from_fn(|| {
+                budget.reserve_response(byte_count).ok()
+            }))
+            .len()
+        };
+        assert_eq!(count_responses(create_budget(900, 800), MIB / 8), 200);
+        assert_eq!(count_responses(create_budget(900, 800), MIB / 2), 25);
+        assert_eq!(count_responses(create_budget(900, 800), MIB), 0);
+        assert_eq!(count_responses(create_budget(700, 800), MIB / 2), 125);
+    }
+
+    #[test]
+    fn derived_data_leaves_memory_to_writes() {
+        let budget = create_budget(500, 800);
+        assert!(budget.reserve_derived_data(19 * MIB).is_err());
+        let _reservation = budget.reserve_derived_data(18 * MIB).unwrap();
+        assert!(budget.reserve_growth(58 * MIB, u64::MAX).is_ok());
     }
 
     #[test]

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{Error, Result};
 use raftvec_http::HttpError;
-use raftvec_resources::{Reservation, get_memory_budget};
+use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 use tokio::sync::Semaphore;
 
 use crate::memory::{create_overload_error, reserve_request};
@@ -41,6 +41,24 @@ impl Protocol {
             Self::Http => HttpError(error).into_response(),
         }
     }
+}
+
+/// An extension of a response, which is kept until the body has been sent.
+#[derive(Clone)]
+pub struct BodyReservation(pub Arc<Reservation<'static>>);
+
+fn attach_body_reservation(mut response: Response) -> Response {
+    use http_body_util::BodyExt;
+    let Some(BodyReservation(reservation)) = response.extensions_mut().remove() else {
+        return response;
+    };
+    response.map(|body| {
+        Body::new(
+            body.map_frame(move |frame| {
+                frame.map_data(|data| attach_guard(data, reservation.clone()))
+            }),
+        )
+    })
 }
 
 /// Bounds the number of the requests in progress on `router`, and charges them to the memory budget.
@@ -81,7 +99,9 @@ impl Admission {
             .map_err(|_| {
                 Error::unavailable(format!("request body took more than {BODY_TIMEOUT:?}"))
             })??;
-        Ok(next.run(Request::from_parts(head, body)).await)
+        Ok(attach_body_reservation(
+            next.run(Request::from_parts(head, body)).await,
+        ))
     }
 
     /// Buffers `body`, charging each chunk to the budget as it arrives.

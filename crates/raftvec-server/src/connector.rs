@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::ClusterNode;
 use crate::admin_service::read_topology;
-use crate::memory::reserve_request;
+use crate::memory::reserve_response;
 use crate::shard_service::ShardService;
 
 /// Calls this node's replicas directly, and other nodes on their peer ports.
@@ -49,7 +49,7 @@ impl NodeConnector for ForwardingConnector {
         } else {
             let response = self.peers.read(node, request, send_time).await?;
             // The node that built it has charged only its own memory.
-            drop(reserve_request(response.encoded_len())?);
+            drop(reserve_response(response.encoded_len())?);
             Ok(response)
         }
     }

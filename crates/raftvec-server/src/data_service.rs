@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use prost::Message;
 use raftvec_api::data_server::Data;
 use raftvec_api::{ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse};
 use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
 
+use crate::admission::BodyReservation;
+use crate::memory::reserve_response;
 use crate::shard_service::ShardService;
 
 /// Passes routed requests to the local replicas, and routes the others.
@@ -74,6 +77,12 @@ impl Data for DataService {
         let response = self
             .handle_read(&caller, request.into_inner().into(), Instant::now())
             .await?;
-        Ok(Response::new(response))
+        // The capacity of tonic's buffer grows by doubling.
+        let reservation = reserve_response(2 * response.encoded_len())?;
+        let mut response = Response::new(response);
+        response
+            .extensions_mut()
+            .insert(BodyReservation(Arc::new(reservation)));
+        Ok(response)
     }
 }

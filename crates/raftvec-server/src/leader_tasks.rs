@@ -11,6 +11,7 @@ use crate::write_driver::resume_bulk_writes;
 use crate::{ClusterNode, ShardReplica};
 
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(500);
+const ANNOUNCEMENT_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// A deduplication record is kept for at least this many intervals after its client's last write.
 const RETAINED_SAMPLE_COUNT: usize = 15;
@@ -20,7 +21,8 @@ pub async fn run_leader_tasks(cluster: ClusterNode) {
     tokio::join!(
         expire_clients(&cluster),
         advance_compaction(&cluster),
-        resume_bulk_writes(&cluster)
+        resume_bulk_writes(&cluster),
+        expire_announcements(&cluster)
     );
 }
 
@@ -68,6 +70,19 @@ async fn advance_compaction(cluster: &ClusterNode) {
             {
                 propose_noop(&shard).await;
             }
+        }
+    }
+}
+
+/// Releases the memory that a failed leader has announced.
+async fn expire_announcements(cluster: &ClusterNode) {
+    loop {
+        tokio::time::sleep(ANNOUNCEMENT_EXPIRY_INTERVAL).await;
+        for shard in cluster.list_replicas() {
+            shard
+                .machine
+                .announced_growth
+                .update_reservations(&shard.machine.shard);
         }
     }
 }

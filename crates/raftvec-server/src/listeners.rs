@@ -1,14 +1,13 @@
 //! Binds the node's three ports and serves routes on them.
 
-use std::future::{Ready, ready};
+use std::future::ready;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 
 use anyhow::Context;
 use axum::Router;
-use axum_server::accept::Accept;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use axum_server::tls_rustls::RustlsConfig;
 use futures::{Stream, TryStreamExt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -16,6 +15,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::transport::server::TcpIncoming;
 
 use crate::NodeConfig;
+use crate::admission::Protocol;
+use crate::connections::serve_connections;
 use crate::credentials::Credentials;
 
 /// When a cluster starts, all its nodes connect to the catalog's nodes at once.
@@ -81,36 +82,30 @@ pub fn raise_descriptor_limit() {
     }
 }
 
-/// Returns whether a quarter of the file descriptors remains for the log, snapshots and outgoing
-/// connections. The kernel assigns the lowest free number, so all below that of `stream` are in use.
-fn has_descriptor_reserve(stream: &TcpStream) -> bool {
-    getrlimit(Resource::Nofile)
-        .current
-        .is_none_or(|limit| (stream.as_raw_fd() as u64) < limit / 4 * 3)
+/// The percentage of the file descriptors up to which a port accepts connections. The rest remains
+/// for the log, snapshots and outgoing connections.
+#[derive(Clone, Copy)]
+pub enum DescriptorShare {
+    Client = 75,
+    /// Greater, so that clients cannot keep a restarted peer from connecting.
+    Peer = 85,
 }
 
-/// Closes the connections that would use the descriptor reserve, and sets `TCP_NODELAY`.
-#[derive(Clone)]
-struct HttpAcceptor;
-
-impl<S> Accept<TcpStream, S> for HttpAcceptor {
-    type Stream = TcpStream;
-    type Service = S;
-    type Future = Ready<io::Result<(TcpStream, S)>>;
-
-    fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
-        if !has_descriptor_reserve(&stream) {
-            return ready(Err(io::Error::other("too many open connections")));
-        }
-        ready(stream.set_nodelay(true).map(|()| (stream, service)))
-    }
+/// The kernel assigns the lowest free number, so all below that of `stream` are in use.
+fn has_descriptor_reserve(stream: &TcpStream, share: DescriptorShare) -> bool {
+    getrlimit(Resource::Nofile)
+        .current
+        .is_none_or(|limit| (stream.as_raw_fd() as u64) < limit.saturating_mul(share as u64) / 100)
 }
 
 /// Yields the connections of `listener` that leave the descriptor reserve, with `TCP_NODELAY` set.
-pub fn accept_connections(listener: TcpListener) -> impl Stream<Item = io::Result<TcpStream>> {
+pub fn accept_connections(
+    listener: TcpListener,
+    share: DescriptorShare,
+) -> impl Stream<Item = io::Result<TcpStream>> {
     TcpIncoming::from(listener)
         .with_nodelay(Some(true))
-        .try_filter(|stream| ready(has_descriptor_reserve(stream)))
+        .try_filter(move |stream| ready(has_descriptor_reserve(stream, share)))
 }
 
 /// Serves HTTP until `stop` is cancelled and the requests in progress have finished.
@@ -120,21 +115,7 @@ pub async fn serve_http(
     tls: Option<RustlsConfig>,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
-    let handle = axum_server::Handle::new();
-    let server = axum_server::from_tcp(listener.into_std()?)?.handle(handle.clone());
-    tokio::spawn(async move {
-        stop.cancelled().await;
-        handle.graceful_shutdown(None);
-    });
-    let service = routes.into_make_service();
-    match tls {
-        Some(tls) => {
-            server
-                .acceptor(RustlsAcceptor::new(tls).acceptor(HttpAcceptor))
-                .serve(service)
-                .await?
-        }
-        None => server.acceptor(HttpAcceptor).serve(service).await?,
-    }
-    Ok(())
+    let incoming = accept_connections(listener, DescriptorShare::Client);
+    let tls = tls.map(|config| config.get_inner().into());
+    serve_connections(Protocol::Http, incoming, routes, tls, stop).await
 }

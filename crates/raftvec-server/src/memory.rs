@@ -7,7 +7,9 @@ use raftvec_api::{
     ShardCommand, WriteRequest, move_step, payload_index_change, shard_command,
 };
 use raftvec_resources::{MemoryRefusal, Reservation, get_memory_budget};
+use raftvec_store::Shard;
 
+use crate::request_size::estimate_filter_bytes;
 use crate::shard_service::get_format_version;
 use crate::{ClusterNode, ShardReplica};
 
@@ -18,6 +20,8 @@ const GROWTH_PER_REQUEST_BYTE: u64 = 2;
 const GROWTH_PER_ITEM_BYTES: u64 = 256;
 /// Both payload indexes of one key, for each item.
 const GROWTH_PER_INDEXED_ITEM_BYTES: u64 = 12;
+/// A filter of 100,000 values fits into the headroom of a full follower.
+const MAX_EXEMPT_FILTER_BYTES: u64 = 20 << 20;
 const ROW_BYTES_PER_RECLAIMED_BYTE: u64 = 100;
 
 pub fn describe_memory() -> MemoryUsage {
@@ -30,9 +34,15 @@ pub fn describe_memory() -> MemoryUsage {
     }
 }
 
-/// Reserves memory for a request or a response in progress.
+/// Reserves memory for a request in progress.
 pub fn reserve_request(byte_count: usize) -> Result<Reservation<'static>> {
     let reservation = get_memory_budget().reserve_request(byte_count as u64);
+    reservation.map_err(create_overload_error)
+}
+
+/// Reserves memory for the response to a read. That to a write must never be refused.
+pub fn reserve_response(byte_count: usize) -> Result<Reservation<'static>> {
+    let reservation = get_memory_budget().reserve_response(byte_count as u64);
     reservation.map_err(create_overload_error)
 }
 
@@ -48,6 +58,19 @@ pub fn estimate_growth_bytes(
     copied_bytes: u64,
 ) -> Option<u64> {
     let operation = request.operation.as_ref()?;
+    let data_bytes = estimate_data_bytes(shard, operation, copied_bytes);
+    let filter_bytes = Shard::find_write_filter(operation).map_or(0, estimate_filter_bytes) as u64;
+    if filter_bytes <= MAX_EXEMPT_FILTER_BYTES {
+        return data_bytes;
+    }
+    Some(data_bytes.unwrap_or(0) + filter_bytes)
+}
+
+fn estimate_data_bytes(
+    shard: &ShardReplica,
+    operation: &Operation,
+    copied_bytes: u64,
+) -> Option<u64> {
     let item_count = match operation {
         Operation::Upsert(upsert) => upsert.items.len(),
         Operation::ConditionalUpsert(upsert) => upsert.items.len(),
@@ -86,30 +109,45 @@ fn adds_data(operation: &Operation) -> bool {
     )
 }
 
-/// Reserves memory for a write on this node, if the shard's other replicas have as much.
-pub fn reserve_growth(shard: &ShardReplica, byte_count: u64) -> Result<Reservation<'static>> {
-    let (budget, follower_bytes) = (
-        get_memory_budget(),
-        shard.replica.get_follower_memory_bytes(),
-    );
-    budget.reserve_growth(byte_count, follower_bytes).map_err(|refusal| {
+/// Reserves memory for a write on this node, if it also fits into `follower_bytes`.
+pub fn reserve_growth(
+    shard: &ShardReplica,
+    byte_count: u64,
+    follower_bytes: u64,
+) -> Result<Reservation<'static>> {
+    let result = get_memory_budget().reserve_growth(byte_count, follower_bytes);
+    result.map_err(|refusal| {
         let MemoryRefusal::Full { available_bytes } = refusal else {
             return create_overload_error(refusal);
         };
-        let role = if available_bytes == follower_bytes { "a follower" } else { "the leader" };
-        // Release 0.1.0 would take the new code for an unknown outcome.
-        let code = match get_format_version(shard) {
-            CLUSTER_VERSION_1 => ErrorCode::Overloaded,
-            _ => ErrorCode::MemoryFull,
+        let role = if available_bytes == follower_bytes {
+            "a follower"
+        } else {
+            "the leader"
         };
-        let message = format!(
-            "the memory of {role} of shard {} is full: the write needs {:.1} MiB, and {:.1} MiB are available; delete items, or add memory or nodes",
-            shard.shard_index,
-            byte_count as f64 / MIB,
-            available_bytes as f64 / MIB,
-        );
-        Error::new(code, message)
+        create_full_error(shard, role, byte_count, available_bytes)
     })
+}
+
+/// `role` names the replica that has only `available_bytes` for a write of `byte_count`.
+pub fn create_full_error(
+    shard: &ShardReplica,
+    role: &str,
+    byte_count: u64,
+    available_bytes: u64,
+) -> Error {
+    // Release 0.1.0 would take the new code for an unknown outcome.
+    let code = match get_format_version(shard) {
+        CLUSTER_VERSION_1 => ErrorCode::Overloaded,
+        _ => ErrorCode::MemoryFull,
+    };
+    let message = format!(
+        "the memory of {role} of shard {} is full: the write needs {:.1} MiB, and {:.1} MiB are available; delete items, or add memory or nodes",
+        shard.shard_index,
+        byte_count as f64 / MIB,
+        available_bytes as f64 / MIB,
+    );
+    Error::new(code, message)
 }
 
 /// Returns whether a replica is near its limit, and removing the shard's dead rows is worth copying
@@ -134,7 +172,8 @@ pub fn check_restore_memory(
     replicas.retain(|other| {
         other.collection.uuid == shard.collection.uuid && other.replica.needs_seed()
     });
-    reserve_growth(shard, byte_count * replicas.len() as u64).map(drop)
+    let follower_bytes = shard.replica.get_follower_memory_bytes();
+    reserve_growth(shard, byte_count * replicas.len() as u64, follower_bytes).map(drop)
 }
 
 /// Returns whether this node can apply a command that commits without it.

@@ -33,7 +33,7 @@ use crate::data_service::DataService;
 use crate::grpc_server::serve_grpc;
 use crate::index_workers::start_index_workers;
 use crate::leader_tasks::run_leader_tasks;
-use crate::listeners::{Listeners, accept_connections, serve_http};
+use crate::listeners::{DescriptorShare, Listeners, accept_connections, serve_http};
 use crate::memory::describe_memory;
 use crate::metrics::{RequestMetrics, encode_metrics};
 use crate::monitoring_routes::{ReadinessQuery, build_metrics_route, build_probe_routes};
@@ -275,13 +275,14 @@ impl Node {
             stop.clone(),
         ));
         servers.spawn(serve_grpc(
-            accept_connections(listeners.grpc),
+            accept_connections(listeners.grpc, DescriptorShare::Client),
             grpc_routes,
             grpc_tls,
             stop.clone(),
         ));
         servers.spawn(serve_grpc(
-            peer_server.intercept_connections(accept_connections(listeners.peer)),
+            peer_server
+                .intercept_connections(accept_connections(listeners.peer, DescriptorShare::Peer)),
             peer_routes,
             peer_tls,
             stop.clone(),

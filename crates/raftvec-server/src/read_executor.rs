@@ -16,6 +16,8 @@ use raftvec_resources::Deadline;
 
 use crate::ShardReplica;
 use crate::cost_table::{CostTable, QueryClass};
+use crate::memory::{reserve_request, reserve_response};
+use crate::request_size::estimate_filter_bytes;
 use crate::scheduler::{Flow, Scheduler, TenantKey, Work};
 
 /// A query of a class with at most this mean cost runs on the runtime's threads.
@@ -95,6 +97,15 @@ impl ReadExecutor {
             if is_limited_hedge {
                 deadline = Deadline::at(Instant::now() + MAX_HEDGE_COST);
             }
+            let filter = read
+                .request
+                .operation
+                .as_ref()
+                .and_then(Operation::find_filter);
+            let _filter_reservation = filter
+                .map(estimate_filter_bytes)
+                .map(reserve_request)
+                .transpose()?;
             let (result, cpu_time) = evaluate_read(&read, &deadline);
             // A refused query says nothing about the cost of its class, and a stopped one only
             // gives a lower bound.
@@ -103,9 +114,12 @@ impl ReadExecutor {
             {
                 costs.record_cost(class, cpu_time);
             }
-            result
+            // Threads can produce responses faster than the runtime takes them.
+            let response = result?;
+            Ok((reserve_response(response.encoded_len())?, response))
         };
-        self.scheduler.run_job(flow, evaluate).await
+        let (_reservation, response) = self.scheduler.run_job(flow, evaluate).await?;
+        Ok(response)
     }
 
     /// Returns the kind of work without regard to its measured cost, and the class of a query.

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt, stream};
+use futures::{FutureExt, TryStreamExt};
 use raftvec_api::{Error, Result, catch_future_panic};
 use raftvec_auth::Caller;
 
 use crate::admission::Protocol;
+use crate::memory::reserve_request;
+use crate::request_size::{estimate_grpc_element_bytes, estimate_json_element_bytes};
 use crate::scheduler::Scheduler;
 use crate::tenant_hint::TenantHint;
 
@@ -56,10 +59,32 @@ async fn run_request(
         let caller = Caller::from_extensions(&head.extensions)?;
         large_request_tenant = Some(hint.hash_for_caller(&caller, scheduler));
     }
-    let body = Body::from_stream(stream::iter(chunks.into_iter().map(Ok::<_, Error>)));
-    let response = next.run(Request::from_parts(head, body));
+    let response = run_handler(protocol, head, chunks, next);
     match large_request_tenant {
-        Some(tenant) => scheduler.run_large_request(tenant, response.boxed()).await,
-        None => Ok(response.await),
+        Some(tenant) => {
+            scheduler
+                .run_large_request(tenant, response.boxed())
+                .await?
+        }
+        None => response.await,
     }
+}
+
+/// Admission has charged the size of the body. Counting its elements takes a pass over it, so that
+/// is done here, in the tenant's turn.
+async fn run_handler(
+    protocol: Protocol,
+    head: Parts,
+    chunks: Vec<Bytes>,
+    next: Next,
+) -> Result<Response> {
+    let body = match <[Bytes; 1]>::try_from(chunks) {
+        Ok([chunk]) => chunk,
+        Err(chunks) => chunks.concat().into(),
+    };
+    let _reservation = reserve_request(match protocol {
+        Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body),
+        Protocol::Http => estimate_json_element_bytes(&body),
+    })?;
+    Ok(next.run(Request::from_parts(head, Body::from(body))).await)
 }

@@ -8,11 +8,13 @@ use raftvec_api::{Collection, ReplicaStatus};
 use raftvec_cluster::ReadTotals;
 use raftvec_priority::{ThreadPriority, lower_thread_priority};
 use raftvec_replication::{ApplyError, RecoveryWork, SnapshotWriter, StateMachine};
-use raftvec_resources::{get_background_thread_count, get_memory_budget};
+use raftvec_resources::get_background_thread_count;
 use raftvec_snapshot::{Manifest, Repository};
 use raftvec_store::{Shard, ShardConfig};
 
+use crate::announced_growth::AnnouncedGrowth;
 use crate::command_scope::get_command_scope;
+use crate::edit_pressure::apply_entries;
 use crate::latency_counts::LatencyCounts;
 use crate::link_throttle::LinkThrottle;
 use crate::read_usage::{ReadUsage, Usage};
@@ -28,6 +30,7 @@ const READ_OVERHEAD: Duration = Duration::from_micros(50);
 
 pub struct ShardMachine {
     pub shard: Shard,
+    pub announced_growth: AnnouncedGrowth,
     pub write_pause: WritePause,
     pub tenant_locks: TenantLocks,
     pub link_throttle: LinkThrottle,
@@ -44,6 +47,7 @@ impl ShardMachine {
                 keeps_payloads_on_disk,
                 ..ShardConfig::new(&collection.uuid, spec, shard_index)
             }),
+            announced_growth: AnnouncedGrowth::default(),
             write_pause: WritePause::default(),
             tenant_locks: TenantLocks::default(),
             link_throttle: LinkThrottle::default(),
@@ -56,7 +60,16 @@ impl ShardMachine {
 
 impl StateMachine for ShardMachine {
     fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Result<Vec<Bytes>, ApplyError> {
-        self.shard.apply(entries)
+        let results = apply_entries(&self.shard, entries);
+        for command in entries.iter().flat_map(|(_, command)| command) {
+            self.announced_growth.observe_applied_command(command);
+        }
+        self.announced_growth.update_reservations(&self.shard);
+        results
+    }
+
+    fn observe_command(&self, command: &Bytes) {
+        self.announced_growth.observe_received_command(command);
     }
 
     fn get_command_scope(&self, command: &Bytes) -> Option<u64> {
@@ -101,7 +114,7 @@ impl StateMachine for ShardMachine {
     }
 
     fn get_available_memory_bytes(&self) -> u64 {
-        get_memory_budget().get_status().get_available_bytes()
+        self.announced_growth.get_available_bytes()
     }
 
     fn has_memory_for_command(&self, command: &Bytes) -> bool {

@@ -181,11 +181,26 @@ pub async fn propose_command(
     shard: &ShardReplica,
     kind: shard_command::Kind,
 ) -> Result<WriteResponse> {
-    let command = ShardCommand {
+    propose_annotated_command(shard, kind, None).await
+}
+
+/// Like [`propose_command`], with an announcement for the replicas' memory budgets.
+pub async fn propose_annotated_command(
+    shard: &ShardReplica,
+    kind: shard_command::Kind,
+    growth_announcement: Option<raftvec_api::GrowthAnnouncement>,
+) -> Result<WriteResponse> {
+    let mut command = ShardCommand {
         format_version: get_format_version(shard),
         kind: Some(kind),
     }
     .encode_to_vec();
+    command.extend(
+        raftvec_api::CommandAnnotations {
+            growth_announcement,
+        }
+        .encode_to_vec(),
+    );
     // The leader may have derived the command from its rows.
     raftvec_snapshot::confirm_loaded_files();
     shard.machine.write_pause.wait_until_resumed().await;

@@ -16,13 +16,15 @@ use raftvec_auth::Caller;
 use raftvec_multiplex::{
     BatchAdvisor, MAX_CALL_BATCH_BYTES, ReceivedCall, ReplyStream, serve_calls,
 };
+use raftvec_resources::attach_guard;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::data_service::DataService;
 use crate::get_core_count;
-use crate::memory::reserve_request;
+use crate::memory::{reserve_request, reserve_response};
+use crate::request_size::estimate_call_element_bytes;
 use crate::scheduler::{Flow, Job, Scheduler, Work};
 use crate::system_overhead::OverheadMeter;
 use crate::tenant_hint::TenantHint;
@@ -137,6 +139,7 @@ impl CallHandler {
             data_service,
             ..
         } = self;
+        let _reservation = reserve_request(estimate_call_element_bytes(&request))?;
         Ok(match decode_request(request)? {
             data_request::Kind::Read(request) => data_response::Kind::Read(
                 data_service
@@ -152,9 +155,18 @@ impl CallHandler {
     }
 }
 
+/// The response to a read holds a reservation until its last fragment has left the outbox.
 fn encode_response(result: Result<data_response::Kind>) -> Bytes {
-    let kind = result.unwrap_or_else(data_response::Kind::Error);
-    DataResponse { kind: Some(kind) }.encode_to_vec().into()
+    let is_read = matches!(result, Ok(data_response::Kind::Read(_)));
+    let kind = Some(result.unwrap_or_else(data_response::Kind::Error));
+    let response = DataResponse { kind };
+    if !is_read {
+        return response.encode_to_vec().into();
+    }
+    match reserve_response(response.encoded_len()) {
+        Ok(reservation) => attach_guard(response.encode_to_vec().into(), reservation),
+        Err(error) => encode_response(Err(error)),
+    }
 }
 
 fn decode_request(bytes: Bytes) -> Result<data_request::Kind> {

@@ -13,7 +13,7 @@ use crate::scheduler::{Scheduler, TenantKey};
 /// The tags of length-delimited protobuf fields 1 and 2.
 const FIRST_FIELD_TAG: u8 = 0x0a;
 const SECOND_FIELD_TAG: u8 = 0x12;
-const GRPC_FRAME_HEADER_BYTES: usize = 5;
+pub const GRPC_FRAME_HEADER_BYTES: usize = 5;
 const SHARD_KEY_FIELD: &[u8] = b"\"shard_key\"";
 
 #[derive(Debug, Default, PartialEq)]

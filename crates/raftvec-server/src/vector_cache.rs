@@ -8,6 +8,7 @@ use raftvec_resources::get_memory_budget;
 use tokio_util::sync::CancellationToken;
 
 use crate::ClusterNode;
+use crate::edit_pressure::evict_payloads_for_edits;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Vectors leave memory above this percentage of the usage at which writes are refused.
@@ -62,6 +63,7 @@ fn evict_vectors(cluster: &ClusterNode) {
                 .evict_vectors(&repository, &mut excess_bytes);
         }
     }
+    evict_payloads_for_edits(&shards);
     for shard in shards.iter().filter(|_| excess_bytes > 0) {
         if shard.machine.shard.has_evictable_segments() {
             shard.replica.request_snapshot();

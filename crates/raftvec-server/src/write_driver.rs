@@ -10,12 +10,15 @@ use raftvec_api::{
     CLUSTER_VERSION_2, Error, ErrorCode, PlannedWrite, Result, WritePlan, WriteRequest,
     WriteResponse,
 };
-use raftvec_resources::{Deadline, Reservation};
+use raftvec_resources::Deadline;
 use raftvec_store::{PreparedWrite, Shard};
 use tokio::time::{sleep, timeout};
 
+use crate::edit_pressure::wait_for_step_memory;
+use crate::growth_reservation::{GrowthReservation, reserve_on_voters};
 use crate::leader_tasks::list_led_shards;
-use crate::memory::{estimate_growth_bytes, reserve_growth};
+use crate::memory::{estimate_growth_bytes, reserve_request};
+use crate::request_size::estimate_filter_bytes;
 use crate::scheduler::{Flow, Scheduler, Work};
 use crate::shard_service::{get_format_version, propose_command};
 use crate::tenant_locks::TenantGuard;
@@ -37,7 +40,7 @@ pub async fn propose_write(
         return Box::pin(propose_planned_write(shard, scheduler, request.into())).await;
     }
     wait_for_tenant(shard, get_tenant(&request.target)).await?;
-    let _reservation = reserve_memory(shard, &request, 0)?;
+    let _reservation = reserve_memory(shard, &request, 0).await?;
     propose_command(shard, Kind::Write(request)).await
 }
 
@@ -50,11 +53,16 @@ async fn propose_planned_write(
 ) -> Result<WriteResponse> {
     let tenant = get_tenant(&request.target);
     wait_for_tenant(shard, tenant).await?;
+    let filter = request
+        .operation
+        .as_ref()
+        .and_then(Shard::find_write_filter);
+    let _filter_reservation = reserve_request(filter.map_or(0, estimate_filter_bytes))?;
     let mut prepared = prepare_write(shard, scheduler, &request, None).await?;
     let has_plans = get_format_version(shard) >= CLUSTER_VERSION_2;
     if !has_plans || !prepared.plan.is_bulk {
         wait_for_tenant(shard, tenant).await?;
-        let _reservation = reserve_memory(shard, &request, prepared.copied_bytes)?;
+        let _reservation = reserve_memory(shard, &request, prepared.copied_bytes).await?;
         let command = match has_plans {
             true => create_command(&request, &prepared.plan),
             false => Kind::Write(WriteRequest::clone(&request)),
@@ -71,7 +79,7 @@ async fn propose_planned_write(
             .await
             .map_err(|_| create_lock_error())?;
         prepared = prepare_write(shard, scheduler, &request, Some(prepared.plan)).await?;
-        let reservation = reserve_memory(shard, &request, prepared.copied_bytes)?;
+        let reservation = reserve_memory(shard, &request, prepared.copied_bytes).await?;
         match propose_command(shard, create_command(&request, &prepared.plan)).await {
             Err(error) if error.is_deferred => {}
             Ok(response) if prepared.plan.is_bulk => {
@@ -128,15 +136,17 @@ async fn prepare_write(
         .await
 }
 
-fn reserve_memory(
-    shard: &ShardReplica,
+async fn reserve_memory(
+    shard: &Arc<ShardReplica>,
     request: &WriteRequest,
     copied_bytes: u64,
-) -> Result<Option<Reservation<'static>>> {
-    let growth_bytes = estimate_growth_bytes(shard, request, copied_bytes);
-    growth_bytes
-        .map(|byte_count| reserve_growth(shard, byte_count))
-        .transpose()
+) -> Result<Option<GrowthReservation>> {
+    let Some(byte_count) = estimate_growth_bytes(shard, request, copied_bytes) else {
+        return Ok(None);
+    };
+    reserve_on_voters(shard, get_tenant(&request.target), byte_count)
+        .await
+        .map(Some)
 }
 
 async fn wait_for_tenant(shard: &ShardReplica, tenant: &str) -> Result<()> {
@@ -168,7 +178,7 @@ fn spawn_steps(
     shard: Arc<ShardReplica>,
     tenant: String,
     guard: TenantGuard,
-    reservation: Option<Reservation<'static>>,
+    reservation: Option<GrowthReservation>,
 ) -> tokio::task::JoinHandle<Result<()>> {
     tokio::spawn(async move {
         let _held = (guard, reservation);
@@ -179,6 +189,7 @@ fn spawn_steps(
 /// Proposes one step at a time, so that other tenants' entries wait for one at most.
 async fn finish_bulk_write(shard: &ShardReplica, tenant: &str) -> Result<()> {
     while shard.machine.shard.has_bulk_write(tenant) {
+        wait_for_step_memory(shard, tenant).await;
         match propose_command(shard, Kind::ContinueBulkWrite(tenant.to_owned())).await {
             Err(error) if error.code() == ErrorCode::Overloaded => sleep(STEP_RETRY_DELAY).await,
             result => drop(result?),

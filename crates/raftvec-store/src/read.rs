@@ -51,7 +51,9 @@ fn create_deadline_error() -> Error {
 #[derive(Default)]
 pub(crate) struct ResponseSize {
     bytes: usize,
-    /// One for each [`RESERVED_STEP_BYTES`] of `bytes`.
+    /// The size of the elements' structs, which exceeds the encoding of a small element.
+    struct_bytes: usize,
+    /// One for each [`RESERVED_STEP_BYTES`] of both sizes. The caller reserves for the whole response.
     reservations: Vec<Reservation<'static>>,
 }
 
@@ -63,8 +65,9 @@ impl ResponseSize {
                 "the response exceeds {MAX_RESPONSE_BYTES} bytes; request fewer results, or omit payloads or vectors"
             )));
         }
-        while self.reservations.len() < self.bytes / RESERVED_STEP_BYTES {
-            let reservation = get_memory_budget().reserve_request(MEMORY_PER_STEP_BYTES);
+        self.struct_bytes += size_of::<M>();
+        while self.reservations.len() < (self.bytes + self.struct_bytes) / RESERVED_STEP_BYTES {
+            let reservation = get_memory_budget().reserve_response(MEMORY_PER_STEP_BYTES);
             self.reservations
                 .push(reservation.map_err(|refusal| Error::overloaded(refusal.to_string()))?);
         }

@@ -24,7 +24,7 @@ impl Serialize for PackedVector<'_> {
     }
 }
 
-pub fn write_json(output: &mut Vec<u8>, value: &impl Serialize) -> serde_json::Result<()> {
+pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> serde_json::Result<()> {
     value.serialize(&mut serde_json::Serializer::with_formatter(
         output,
         VectorFormatter,

@@ -145,6 +145,10 @@ impl PeerClient {
                 FollowerLoad {
                     pending_work_count,
                     available_memory_bytes,
+                    log_index: match &result {
+                        Ok(Some(matching)) => matching.index,
+                        _ => 0,
+                    },
                 },
             );
         }

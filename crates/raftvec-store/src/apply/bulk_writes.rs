@@ -40,6 +40,16 @@ pub(crate) struct BulkWrite {
     write_id: Option<(Bytes, u64)>,
 }
 
+impl BulkWrite {
+    /// Returns the fraction of its rows that a payload edit has yet to copy, or `None` for a delete.
+    pub fn get_remaining_edit_fraction(&self) -> Option<f64> {
+        matches!(self.action, Action::EditPayloads { .. }).then(|| {
+            let row_count = decode_rows(&self.rows).unwrap_or_default().len().max(1);
+            1.0 - self.finished_count as f64 / row_count as f64
+        })
+    }
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Action {
     DeleteItems,

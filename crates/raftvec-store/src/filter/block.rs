@@ -7,6 +7,7 @@ use raftvec_api::PayloadPath;
 use raftvec_index::SlotBlock;
 use serde::{Deserialize, Serialize};
 
+use super::build_memory::{BuildMemory, BuildRefusal};
 use super::value_index::{ValueIndex, ValueIndexBuilder};
 use crate::generation::Generation;
 use crate::rows::Location;
@@ -192,12 +193,16 @@ pub(super) struct BlockIndex {
 
 impl BlockIndex {
     /// Indexes `path` in `block`. It parses only the rows that `previous` is not current for.
-    pub fn build(block: &Block<'_>, path: &PayloadPath, previous: Option<&Self>) -> Self {
+    pub fn build(
+        block: &Block<'_>,
+        path: &PayloadPath,
+        previous: Option<&Self>,
+        memory: &mut BuildMemory,
+    ) -> Result<Self, BuildRefusal> {
         let previous = previous.filter(|index| !index.rows.has_purged_values(block));
         let is_current = previous.map_or_else(Vec::new, |index| index.mark_current_rows(block));
         let current_count = is_current.iter().filter(|&&flag| flag).count();
-        let parsed_row_count = &block.view.payload_indexes.parsed_row_count;
-        parsed_row_count.fetch_add((block.row_count - current_count) as u64, Relaxed);
+        memory.reserve_total(previous.map_or(0, |index| index.values.estimate_rebuild_bytes()))?;
         let mut builder = ValueIndexBuilder::new(previous.map(|index| &index.values));
         let mut rows = IndexedRows::new(block, block.row_count);
         let offsets = Vec::from_iter((0..=u16::MAX).take(block.row_count));
@@ -222,13 +227,16 @@ impl BlockIndex {
                         }
                     }
                 }
+                memory.reserve_total(builder.estimate_peak_bytes())?;
             }
         }
-        Self {
+        let parsed_row_count = &block.view.payload_indexes.parsed_row_count;
+        parsed_row_count.fetch_add((block.row_count - current_count) as u64, Relaxed);
+        Ok(Self {
             values: builder.build(block.row_count),
             rows,
             read_cost: AtomicUsize::new(0),
-        }
+        })
     }
 
     /// `values` must be current for its rows of `block`, except at `stale_offsets`. Returns `None`
@@ -273,6 +281,11 @@ impl BlockIndex {
                 }
                 changed_count * ROWS_PER_CHANGED_ROW > block.row_count || self.has_costly_reads()
             })
+    }
+
+    /// Returns whether the index covers no row of `block`, or may hold purged values.
+    pub fn is_obsolete(&self, block: &Block<'_>) -> bool {
+        self.rows.has_purged_values(block) || block.list_replaced_offsets(&self.rows).is_none()
     }
 
     pub fn get_memory_bytes(&self) -> usize {

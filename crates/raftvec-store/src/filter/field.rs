@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use raftvec_api::PayloadPath;
 
 use super::block::{Block, BlockId, BlockIndex, Space};
+use super::build_memory::{BuildMemory, BuildRefusal};
 use super::file::SavedIndex;
 
 pub(super) type BlockIndexes = BTreeMap<BlockId, Arc<BlockIndex>>;
@@ -28,6 +29,14 @@ pub(super) struct Field {
     pub is_scheduled: [AtomicBool; 2],
     /// The blocks that threads are indexing. Its lock also serializes the changes of `indexes`.
     claimed_blocks: Mutex<BTreeSet<BlockId>>,
+    /// For each block whose last build was refused, its row count then, and the refusal.
+    refusals: Mutex<BTreeMap<BlockId, (usize, BuildRefusal)>>,
+}
+
+/// A block that one thread is to index.
+pub(super) struct BlockClaim<'a> {
+    block: &'a Block<'a>,
+    memory: BuildMemory,
 }
 
 impl Field {
@@ -41,26 +50,62 @@ impl Field {
             unindexed_count: AtomicUsize::new(usize::MAX),
             is_scheduled: Default::default(),
             claimed_blocks: Mutex::default(),
+            refusals: Mutex::default(),
         }
     }
 
     /// Returns one of `blocks` that needs a new index. The caller must pass it to
     /// [`Self::index_claimed_block`].
-    pub fn claim_block<'a>(&self, blocks: &'a [Block<'a>]) -> Option<&'a Block<'a>> {
+    pub fn claim_block<'a>(&self, blocks: &'a [Block<'a>]) -> Option<BlockClaim<'a>> {
         let mut claimed_blocks = self.claimed_blocks.lock();
         let indexes = self.indexes.load();
-        blocks.iter().find(|block| {
+        let mut due_blocks = blocks.iter().filter(|block| {
             let index = indexes.get(&block.id);
-            index.is_none_or(|index| index.is_update_due(block)) && claimed_blocks.insert(block.id)
-        })
+            index.is_none_or(|index| index.is_update_due(block))
+                && !claimed_blocks.contains(&block.id)
+        });
+        let claim = due_blocks.find_map(|block| self.reserve_known_memory(block))?;
+        claimed_blocks.insert(claim.block.id);
+        Some(claim)
     }
 
-    pub fn index_claimed_block(&self, block: &Block<'_>) {
+    /// A refused build is repeated only with more memory than it lacked, or with fewer rows.
+    fn reserve_known_memory<'a>(&self, block: &'a Block<'a>) -> Option<BlockClaim<'a>> {
+        let mut memory = BuildMemory::default();
+        if let Some(&(row_count, refusal)) = self.refusals.lock().get(&block.id)
+            && row_count <= block.row_count
+        {
+            memory.reserve_total(refusal.required_bytes).ok()?;
+        }
+        Some(BlockClaim { block, memory })
+    }
+
+    /// Without the memory for a new index, the block keeps its previous one if that is still usable.
+    pub fn index_claimed_block(&self, BlockClaim { block, mut memory }: BlockClaim<'_>) {
         let previous = self.indexes.load().get(&block.id).cloned();
-        let index = BlockIndex::build(block, &self.path, previous.as_deref());
+        let result = BlockIndex::build(block, &self.path, previous.as_deref(), &mut memory);
         let mut claimed_blocks = self.claimed_blocks.lock();
         let mut indexes = BlockIndexes::clone(&self.indexes.load());
-        indexes.insert(block.id, Arc::new(index));
+        match result {
+            Ok(index) => {
+                self.refusals.lock().remove(&block.id);
+                indexes.insert(block.id, Arc::new(index));
+            }
+            Err(refusal) => {
+                tracing::debug!(
+                    collection = ?block.view.config.spec.name,
+                    shard_index = block.view.config.shard_index,
+                    required_bytes = refusal.required_bytes,
+                    "a block of a payload index exceeds the memory budget"
+                );
+                self.refusals
+                    .lock()
+                    .insert(block.id, (block.row_count, refusal));
+                if previous.is_some_and(|index| index.is_obsolete(block)) {
+                    indexes.remove(&block.id);
+                }
+            }
+        }
         self.indexes.store(Arc::new(indexes));
         claimed_blocks.remove(&block.id);
     }
@@ -70,6 +115,7 @@ impl Field {
     pub fn drop_obsolete_indexes(&self, blocks: &[Block<'_>], applied_index: u64) {
         let block_ids = BTreeSet::from_iter(blocks.iter().map(|block| block.id));
         let _guard = self.claimed_blocks.lock();
+        self.refusals.lock().retain(|id, _| block_ids.contains(id));
         let mut indexes = BlockIndexes::clone(&self.indexes.load());
         indexes
             .retain(|id, index| block_ids.contains(id) || index.rows.applied_index > applied_index);

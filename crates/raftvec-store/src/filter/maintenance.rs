@@ -65,13 +65,13 @@ impl PayloadIndexes {
         let view = std::cell::LazyCell::new(load_view);
         while let Some((field, priority)) = self.take_scheduled_field(lowest_priority) {
             let blocks = field.space.list_blocks(&view);
-            let Some(block) = field.claim_block(&blocks) else {
+            let Some(claim) = field.claim_block(&blocks) else {
                 field.drop_obsolete_indexes(&blocks, view.applied_index);
                 continue;
             };
             // Other threads take the remaining blocks meanwhile.
             self.schedule_field(&field, priority);
-            field.index_claimed_block(block);
+            field.index_claimed_block(claim);
             return true;
         }
         false

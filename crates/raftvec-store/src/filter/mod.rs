@@ -6,6 +6,7 @@
 
 mod block;
 mod block_filter;
+mod build_memory;
 mod dictionary;
 mod field;
 mod file;

@@ -71,7 +71,7 @@ impl PayloadIndexes {
         self.find_field(space, path).or_else(|| {
             let mut spaces = self.fields.write();
             let fields = spaces.entry(space).or_default();
-            // A declared key was charged to the memory budget by its write.
+            // A declared key keeps its field, whose blocks are indexed once they fit.
             let has_memory =
                 || max_field_count == usize::MAX || !get_memory_budget().get_status().is_full();
             if fields.len() < max_field_count

@@ -17,6 +17,11 @@ use crate::rows::{Column, ParseResult, check_signature, ensure, pad_columns, tak
 /// Limit on the codes and texts of one row, which keeps the positions in a block within a `u32`.
 const MAX_ROW_BYTES: usize = 16 << 10;
 
+// The peak memory of a build, with the spare capacity and the copies of its arrays.
+const BUILD_BYTES_PER_ENTRY: usize = 28;
+const BUILD_BYTES_PER_DISTINCT_VALUE: usize = 80;
+const BUILD_BYTES_PER_DICTIONARY_BYTE: usize = 4;
+
 const MAGIC: [u8; 8] = *b"RVECPIDX";
 const FORMAT_VERSION: u32 = 2;
 
@@ -103,7 +108,7 @@ impl ValueIndex {
             RowCodes::Single(codes, bitmaps) => [bitmaps.as_bytes(), codes.as_bytes()],
             RowCodes::Multiple { starts, codes } => [starts.as_bytes(), codes.as_bytes()],
         };
-        for part in pad_columns(&[
+        let columns = [
             bytemuck::bytes_of(&header),
             entries,
             texts,
@@ -111,7 +116,10 @@ impl ValueIndex {
             self.postings.as_bytes(),
             bitmaps_or_starts,
             codes,
-        ]) {
+        ];
+        let parts = pad_columns(&columns);
+        output.reserve(parts.iter().map(|part| part.len()).sum());
+        for part in parts {
             output.extend_from_slice(part);
         }
     }
@@ -180,6 +188,11 @@ impl ValueIndex {
         ranges.map(move |range| get_start(range.start)..get_start(range.end))
     }
 
+    /// Estimates the peak memory of a build that copies this index.
+    pub fn estimate_rebuild_bytes(&self) -> u64 {
+        estimate_build_bytes(self.postings.len(), &self.dictionary)
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         let code_bytes = match &self.row_codes {
             RowCodes::Single(codes, bitmaps) => size_of_val(&**codes) + bitmaps.as_bytes().len(),
@@ -230,6 +243,12 @@ pub(super) struct ValueIndexBuilder<'a> {
     entries: Vec<(u16, u32)>,
 }
 
+fn estimate_build_bytes(entry_count: usize, dictionary: &Dictionary) -> u64 {
+    (entry_count * BUILD_BYTES_PER_ENTRY
+        + dictionary.len() as usize * BUILD_BYTES_PER_DISTINCT_VALUE
+        + dictionary.get_memory_bytes() * BUILD_BYTES_PER_DICTIONARY_BYTE) as u64
+}
+
 impl<'a> ValueIndexBuilder<'a> {
     pub fn new(previous: Option<&'a ValueIndex>) -> Self {
         Self {
@@ -272,6 +291,11 @@ impl<'a> ValueIndexBuilder<'a> {
             self.entries.truncate(start);
         }
         row_bytes <= MAX_ROW_BYTES
+    }
+
+    /// Estimates the peak memory of the builder and of [`Self::build`], for the rows so far.
+    pub fn estimate_peak_bytes(&self) -> u64 {
+        estimate_build_bytes(self.entries.len(), &self.dictionary)
     }
 
     pub fn build(self, row_count: usize) -> ValueIndex {

@@ -73,9 +73,13 @@ impl Shard {
     /// Drops the payloads of the published snapshot's segments from memory, if the configuration
     /// asks for that.
     pub fn evict_payloads(&self, repository: &Repository) {
-        if !self.config.keeps_payloads_on_disk {
-            return;
+        if self.config.keeps_payloads_on_disk {
+            self.force_payload_eviction(repository);
         }
+    }
+
+    /// Like [`Self::evict_payloads`], whatever the configuration.
+    pub fn force_payload_eviction(&self, repository: &Repository) {
         let items = self.published_view.load().items.clone();
         let published_files = std::cell::LazyCell::new(|| list_published_files(repository));
         for (index, segment) in items

@@ -1,7 +1,7 @@
 //! What a leader does before it proposes a write whose work depends on the stored items.
 
 use raftvec_api::write_request::Operation;
-use raftvec_api::{ErrorCode, Result, WritePlan, WriteRequest, require_field};
+use raftvec_api::{ErrorCode, Filter, Result, WritePlan, WriteRequest, require_field};
 use raftvec_resources::Deadline;
 
 use super::Shard;
@@ -13,6 +13,14 @@ impl Shard {
     /// Returns whether the log entry of `operation` needs a [`WritePlan`] to take bounded time.
     pub fn needs_plan(operation: &Operation) -> bool {
         Dependencies::find(operation).is_some()
+    }
+
+    /// Returns the filter that each replica compiles when it applies `operation`.
+    pub fn find_write_filter(operation: &Operation) -> Option<&Filter> {
+        match operation {
+            Operation::DeleteTenant(deletion) => deletion.remainder.as_ref(),
+            _ => Dependencies::find(operation)?.filter,
+        }
     }
 
     /// Evaluates a validated write at the last applied position, without delaying `apply`. With a
@@ -64,6 +72,17 @@ impl Shard {
     /// The empty name stands for every tenant.
     pub fn has_bulk_write(&self, tenant_name: &str) -> bool {
         self.published_view.load().has_bulk_write(tenant_name)
+    }
+
+    /// Lists the tenants whose bulk write is a payload edit, each with the fraction that remains.
+    pub fn list_bulk_edits(&self) -> Vec<(String, f64)> {
+        let view = self.published_view.load();
+        let edits = view.earlier_views.keys().filter_map(|name| {
+            let tenant = view.get_tenant(name);
+            let write = tenant.extension.bulk_write.as_ref()?;
+            Some((name.to_string(), write.get_remaining_edit_fraction()?))
+        });
+        edits.collect()
     }
 
     /// Lists the tenants for which [`has_bulk_write`](Self::has_bulk_write) holds.

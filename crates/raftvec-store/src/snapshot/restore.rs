@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use raftvec_resources::get_memory_budget;
 use raftvec_snapshot::{Error, FileRef, Manifest, Repository, Result};
 use rayon::prelude::*;
 
@@ -93,9 +94,11 @@ struct SnapshotLoader<'a> {
 
 impl SnapshotLoader<'_> {
     fn load_rows(&self, stored: &StoredState) -> Result<(View, IdMap)> {
-        let load_file = |file: &_, access: &_| {
+        let load_file = |file: &FileRef, access: &_| {
             let segment = Segment::load(self.repository, file)?;
-            let smaller = (self.config.keeps_payloads_on_disk)
+            // A node whose data exceeds its memory must still start, so that the data can be deleted.
+            let lacks_memory = || get_memory_budget().reserve_load(file.length).is_err();
+            let smaller = (self.config.keeps_payloads_on_disk || lacks_memory())
                 .then(|| segment.leave_data_in_file(self.repository, access));
             Ok(smaller.flatten().unwrap_or(segment))
         };

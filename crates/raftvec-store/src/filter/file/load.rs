@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftvec_api::PayloadPath;
+use raftvec_resources::get_memory_budget;
 use raftvec_snapshot::{FileRef, LoadedFile, Repository, Result};
 use rayon::prelude::*;
 
@@ -78,6 +79,14 @@ impl LoadedIndexes {
             "the root has applied_index={}; expected {applied_index}",
             root.applied_index
         );
+        let pack_bytes = root
+            .packs
+            .iter()
+            .map(|pack| pack.length)
+            .fold(0, u64::saturating_add);
+        let _reservation = get_memory_budget()
+            .reserve_load(pack_bytes)
+            .map_err(|_| format!("pack_bytes={pack_bytes} exceeds the memory budget"))?;
         let packs = Vec::from_iter(
             root.packs
                 .iter()

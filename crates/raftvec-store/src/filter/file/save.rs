@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use raftvec_resources::get_memory_budget;
 use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 
 use super::{Extent, Root, SavedIndex, StoredBlock, StoredField};
@@ -60,7 +61,9 @@ impl PayloadIndexCapture {
         let mut writer = PackWriter::new(repository, plans.iter().flatten());
         let mut field_blocks = Vec::new();
         for plans in plans {
-            let blocks = plans.into_iter().map(|plan| writer.add_block(plan));
+            let blocks = plans
+                .into_iter()
+                .filter_map(|plan| writer.add_block(plan).transpose());
             field_blocks.push(blocks.collect::<Result<_>>()?);
         }
         let mut handles = writer.finish()?;
@@ -167,7 +170,8 @@ impl<'a> PackWriter<'a> {
         }
     }
 
-    fn add_block(&mut self, plan: BlockPlan<'_>) -> Result<(StoredBlock, IndexedRows)> {
+    /// Omits an index whose copy exceeds the memory budget.
+    fn add_block(&mut self, plan: BlockPlan<'_>) -> Result<Option<(StoredBlock, IndexedRows)>> {
         let create_block = |pack_index, extent, stale_offsets| StoredBlock {
             id: plan.id,
             pack_index,
@@ -177,19 +181,27 @@ impl<'a> PackWriter<'a> {
         if let Some((saved, stale_offsets)) = plan.saved
             && let Some(&pack_index) = self.kept_packs.get(&saved.pack)
         {
-            return Ok((
+            return Ok(Some((
                 create_block(pack_index, saved.extent, stale_offsets),
                 saved.rows,
-            ));
+            )));
         }
         if self.buffer.len() >= TARGET_PACK_BYTES {
             self.write_buffer()?;
         }
         let ((index, stale_offsets), start) = (plan.captured, self.buffer.len());
+        let index_bytes = index.get_memory_bytes();
+        let reserve_copy = || get_memory_budget().reserve_request(index_bytes as u64);
+        let Ok(_reservation) = (index_bytes > TARGET_PACK_BYTES)
+            .then(reserve_copy)
+            .transpose()
+        else {
+            return Ok(None);
+        };
         index.values.append_to(&mut self.buffer);
         let length = self.buffer.len() - start;
         let block = create_block(self.packs.len(), Extent { start, length }, stale_offsets);
-        Ok((block, index.rows.clone()))
+        Ok(Some((block, index.rows.clone())))
     }
 
     fn write_buffer(&mut self) -> Result<()> {

@@ -1,0 +1,102 @@
+//! Collects a response body in chunks, each charged to the memory budget until it is sent.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::stream;
+use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
+
+/// The result of every write fits.
+const FIRST_CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// Writes beyond [`FIRST_CHUNK_BYTES`] fail with [`io::ErrorKind::OutOfMemory`] past the budget.
+#[derive(Default)]
+pub struct ResponseWriter {
+    full_chunks: Vec<Bytes>,
+    chunk: Vec<u8>,
+    /// That of `chunk`. The first chunk grows on demand, and gets one only when it is complete.
+    reservation: Option<Reservation<'static>>,
+}
+
+impl ResponseWriter {
+    /// Charges even a small body, which only a request without effects may do.
+    pub fn reserve_chunk(&mut self) -> io::Result<()> {
+        if self.reservation.is_none() {
+            self.reservation = Some(reserve_bytes(self.chunk.capacity())?);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn write_across_chunks(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (first_part, rest) = bytes.split_at(self.get_remaining_bytes());
+        self.chunk.extend_from_slice(first_part);
+        self.reserve_chunk()?;
+        for part in rest.chunks(CHUNK_BYTES) {
+            let full_chunk = self.take_chunk();
+            self.full_chunks.push(full_chunk);
+            self.reservation = Some(reserve_bytes(CHUNK_BYTES)?);
+            self.chunk.reserve_exact(CHUNK_BYTES);
+            self.chunk.extend_from_slice(part);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn get_remaining_bytes(&self) -> usize {
+        match self.full_chunks.is_empty() {
+            true => FIRST_CHUNK_BYTES - self.chunk.len(),
+            false => CHUNK_BYTES - self.chunk.len(),
+        }
+    }
+
+    fn take_chunk(&mut self) -> Bytes {
+        attach_guard(
+            std::mem::take(&mut self.chunk).into(),
+            self.reservation.take(),
+        )
+    }
+}
+
+fn reserve_bytes(byte_count: usize) -> io::Result<Reservation<'static>> {
+    let reservation = get_memory_budget().reserve_response(byte_count as u64);
+    reservation.map_err(|refusal| io::Error::new(io::ErrorKind::OutOfMemory, refusal.to_string()))
+}
+
+impl Write for ResponseWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() > self.get_remaining_bytes() {
+            return self.write_across_chunks(bytes);
+        }
+        self.chunk.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl IntoResponse for ResponseWriter {
+    fn into_response(mut self) -> Response {
+        let last_chunk = self.take_chunk();
+        let mut chunks = self.full_chunks;
+        if chunks.is_empty() {
+            return Body::from(last_chunk).into_response();
+        }
+        chunks.push(last_chunk);
+        let byte_count: usize = chunks.iter().map(Bytes::len).sum();
+        let body = Body::from_stream(stream::iter(chunks.into_iter().map(Ok::<_, Infallible>)));
+        ([(header::CONTENT_LENGTH, byte_count)], body).into_response()
+    }
+}
