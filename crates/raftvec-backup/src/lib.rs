@@ -12,6 +12,7 @@ pub mod messages;
 mod paced_call;
 mod replica;
 mod restore;
+mod restore_memory;
 
 pub use backup::{BackupReport, create_backup};
 pub use directory::BackupDirectory;

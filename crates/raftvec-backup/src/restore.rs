@@ -19,6 +19,7 @@ use raftvec_store::{ShardMetadata, plan_repairs};
 use crate::directory::BackupRecord;
 use crate::messages::{access_repository, encode_file_id, encode_snapshot};
 use crate::replica::RemoteReplica;
+use crate::restore_memory::check_voter_memory;
 use crate::{BackupDirectory, CONCURRENT_FILE_COUNT, CONCURRENT_SHARD_COUNT, ClusterConnection};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -150,6 +151,8 @@ struct ShardRestore<'a> {
 
 impl Restore<'_> {
     async fn restore_shards(&self) -> Result<()> {
+        let status = self.connection.client.get_cluster_status().await?;
+        check_voter_memory(&status, &self.collection, &self.record.manifests)?;
         let shards = self.connect_shards().await?;
         stream::iter(&shards)
             .map(|shard| async {
