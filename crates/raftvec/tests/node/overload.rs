@@ -1,12 +1,16 @@
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::join_all;
+use raftvec_api::admin_client::AdminClient;
 use raftvec_api::data_client::DataClient;
 use raftvec_api::{
-    CollectionSpec, Error, ErrorCode, Filter, GenerationSpec, Item, ShardRoute, Target, Upsert,
-    Vector, WriteRequest, write_request,
+    CollectionSpec, Error, ErrorCode, Filter, GenerationSpec, Item, PingRequest, ShardRoute,
+    Target, Upsert, Vector, WriteRequest, write_request,
 };
 use raftvec_client::build_channel;
 use raftvec_harness::{ClusterOptions, LocalCluster};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::BINARY;
 
@@ -98,5 +102,35 @@ async fn burst_is_partly_refused_and_refused_writes_have_no_effect() -> Result<(
         (1..WRITE_COUNT).contains(&overloaded_count),
         "{overloaded_count}"
     );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_port_accepts_connections_after_idle_clients_have_used_their_share() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions::new(BINARY, 1)).await?;
+    let node = &cluster.nodes[0];
+    let pid = node.get_pid().context("the node is not running")?;
+    let limit = Rlimit {
+        current: Some(400),
+        maximum: Some(400),
+    };
+    prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit)?;
+    let mut connections = Vec::new();
+    loop {
+        let mut connection = TcpStream::connect(node.http_address).await?;
+        _ = connection
+            .write_all(b"GET /livez HTTP/1.1\r\nhost: a\r\n\r\n")
+            .await;
+        if connection.read_u8().await.is_err() {
+            break;
+        }
+        connections.push(connection);
+    }
+    let mut peers = Vec::new();
+    for _ in 0..16 {
+        let mut peer = AdminClient::new(build_channel(&node.peer_address.to_string(), None, None)?);
+        peer.ping(PingRequest::default()).await?;
+        peers.push(peer);
+    }
     Ok(())
 }

@@ -1,5 +1,8 @@
 //! Nodes that reach their memory limit.
 
+mod requests;
+mod stored_data;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -19,9 +22,48 @@ const LIMIT_MIB: u64 = 256;
 const BATCH_ITEM_COUNT: u64 = 50;
 const PAYLOAD_BYTES: usize = 20_000;
 
-/// Two cores each keep the nodes' thread stacks the same on all machines.
 async fn start_cluster(arguments: &[String]) -> Result<(LocalCluster, Session)> {
-    let mut options = ClusterOptions::new(BINARY, 3);
+    start_nodes(3, arguments).await
+}
+
+async fn start_limited_cluster(node_count: usize) -> Result<(LocalCluster, Session)> {
+    start_nodes(node_count, &[format!("--memory-limit-mib={LIMIT_MIB}")]).await
+}
+
+fn check_peak_usage(cluster: &LocalCluster) -> Result<()> {
+    for node in &cluster.nodes {
+        let peak_mib = node.get_memory_usage()?.peak_bytes >> 20;
+        ensure!(
+            peak_mib < LIMIT_MIB,
+            "node {} has peak_mib={peak_mib}",
+            node.name
+        );
+    }
+    Ok(())
+}
+
+/// Upserts `item_count` items in batches.
+async fn upsert_payloads(
+    session: &Session,
+    item_count: u64,
+    create_payload: impl Fn(u64) -> Value,
+) -> Result<()> {
+    for first_id in (0..item_count).step_by(BATCH_ITEM_COUNT as usize) {
+        let items = (first_id..item_count.min(first_id + BATCH_ITEM_COUNT)).map(|id| Item {
+            id: Some(id.into()),
+            vectors: vec![Vector::new("", &[1.0, id as f32])],
+            payload: create_payload(id).to_string().into(),
+            version: 0,
+        });
+        session.upsert(items.collect()).await?;
+    }
+    Ok(())
+}
+
+/// Two cores each keep the nodes' thread stacks the same on all machines.
+async fn start_nodes(node_count: usize, arguments: &[String]) -> Result<(LocalCluster, Session)> {
+    let mut options = ClusterOptions::new(BINARY, node_count);
+    options.rack_count = node_count;
     options.arguments.extend_from_slice(arguments);
     let mut cluster = LocalCluster::create(options)?;
     let cores = list_allowed_cores()?;

@@ -1,0 +1,184 @@
+//! Requests and responses that are much larger in memory than on the wire, or than their request.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+use futures::stream;
+use prost::Message;
+use raftvec_api::data_client::DataClient;
+use raftvec_api::data_stream_client::DataStreamClient;
+use raftvec_api::{
+    Call, CallBatch, DataRequest, DataResponse, Error, ErrorCode, Filter, Item, Projection,
+    ReadRequest, Scroll, Target, Upsert, WriteRequest, data_request, data_response, read_request,
+    write_request,
+};
+use raftvec_client::build_channel;
+use raftvec_harness::LocalNode;
+use serde_json::{Value, json};
+use tonic::transport::Channel;
+
+use super::{
+    PAYLOAD_BYTES, check_peak_usage, start_limited_cluster, start_nodes, upsert_batch,
+    upsert_payloads,
+};
+
+fn connect_channel(node: &LocalNode) -> Result<Channel> {
+    Ok(build_channel(&node.grpc_address.to_string(), None, None)?)
+}
+
+fn create_target() -> Option<Target> {
+    Some(Target {
+        collection: "a".into(),
+        ..Target::default()
+    })
+}
+
+/// Its response has 400 kB.
+fn create_scroll() -> ReadRequest {
+    let scroll = Scroll {
+        limit: 20,
+        projection: Some(Projection::new(true, false)),
+        ..Scroll::default()
+    };
+    ReadRequest {
+        target: create_target(),
+        operation: Some(read_request::Operation::Scroll(scroll)),
+        timeout_ms: Some(120_000),
+        ..ReadRequest::default()
+    }
+}
+
+/// One of the four nodes has no replica, so it forwards as a proxy does.
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_json_responses_stay_within_the_limit() -> Result<()> {
+    let (cluster, session) = start_limited_cluster(4).await?;
+    upsert_payloads(
+        &session,
+        500,
+        |_| json!({"text": "x".repeat(PAYLOAD_BYTES)}),
+    )
+    .await?;
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    // This many ids are forwarded in a unary call.
+    let body = json!({"ids": Value::from_iter(0..10_000)});
+    for node in &cluster.nodes {
+        let url = format!(
+            "http://{}/collections/a/points?timeout=120",
+            node.http_address
+        );
+        let send_request = || http.post(&url).json(&body).send();
+        let mut responses = vec![send_request().await?.error_for_status()?];
+        for _ in 0..4 {
+            responses.extend(try_join_all((0..10).map(|_| send_request())).await?);
+        }
+        check_peak_usage(&cluster)?;
+        for response in responses
+            .into_iter()
+            .filter(|response| response.status() != 429)
+        {
+            let body: Value = response.error_for_status()?.json().await?;
+            assert_eq!(body["result"].as_array().map(Vec::len), Some(500));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn burst_of_reads_on_one_stream_stays_within_the_limit() -> Result<()> {
+    const CALL_COUNT: u64 = 1_500;
+    let (cluster, session) = start_limited_cluster(4).await?;
+    upsert_batch(&session, 0).await?;
+    let request = DataRequest {
+        kind: Some(data_request::Kind::Read(create_scroll().into())),
+    };
+    let calls = (1..=CALL_COUNT).map(|id| Call {
+        id,
+        request: request.encode_to_vec().into(),
+    });
+    let batch = CallBatch {
+        calls: calls.collect(),
+        ..CallBatch::default()
+    };
+    for node in &cluster.nodes {
+        let mut client = DataStreamClient::new(connect_channel(node)?);
+        let mut batches = client
+            .exchange(stream::iter([batch.clone()]))
+            .await?
+            .into_inner();
+        // The responses accumulate while the client does not read.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let mut responses = HashMap::<u64, Vec<u8>>::new();
+        while let Some(batch) = batches.message().await? {
+            for reply in batch.replies {
+                responses
+                    .entry(reply.call_id)
+                    .or_default()
+                    .extend_from_slice(&reply.fragment);
+            }
+        }
+        check_peak_usage(&cluster)?;
+        assert_eq!(responses.len() as u64, CALL_COUNT);
+        let mut page_count = 0;
+        for response in responses.values() {
+            match DataResponse::decode(&**response)?.kind {
+                Some(data_response::Kind::Read(_)) => page_count += 1,
+                Some(data_response::Kind::Error(error)) if error.is_refusal() => {}
+                kind => bail!("unexpected response: {kind:?}"),
+            }
+        }
+        assert!(page_count > 0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_whose_elements_exceed_the_memory_is_refused_before_it_is_decoded() -> Result<()> {
+    use write_request::Operation;
+    let (cluster, session) = start_limited_cluster(3).await?;
+    upsert_batch(&session, 0).await?;
+    let response = session
+        .delete_by_filter(Filter::has_id(1..100_000_u64))
+        .await?;
+    assert_eq!(response.affected_count, 49);
+    for operation in [
+        Operation::DeleteByFilter(Filter::match_any("group", 0..2_000_000)),
+        Operation::Upsert(Upsert {
+            items: vec![Item::default(); 4_000_000],
+        }),
+    ] {
+        let request = WriteRequest {
+            target: create_target(),
+            operation: Some(operation),
+            ..WriteRequest::default()
+        };
+        let result = DataClient::new(connect_channel(&cluster.nodes[0])?)
+            .write(request)
+            .await;
+        check_peak_usage(&cluster)?;
+        assert_eq!(
+            Error::from(result.unwrap_err()).code(),
+            ErrorCode::Overloaded
+        );
+    }
+    assert_eq!(session.count(None).await?, 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_makes_unary_calls_while_the_node_has_no_free_stream() -> Result<()> {
+    let (cluster, _) = start_nodes(1, &[]).await?;
+    let mut client = DataStreamClient::new(connect_channel(&cluster.nodes[0])?);
+    let mut streams = Vec::new();
+    let refusal = loop {
+        match client.exchange(stream::pending()).await {
+            Ok(stream) => streams.push(stream),
+            Err(status) => break Error::from(status),
+        }
+    };
+    assert!(refusal.message.contains("open streams"), "{refusal}");
+    let session = cluster.connect()?.open_session("a");
+    upsert_payloads(&session, 1, |_| json!({})).await?;
+    assert_eq!(session.count(None).await?, 1);
+    Ok(())
+}
