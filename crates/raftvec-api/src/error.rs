@@ -61,10 +61,15 @@ impl Error {
     /// Records that the error reveals state up to the positions of `token`.
     #[must_use]
     pub fn add_token(mut self, token: &SessionToken) -> Self {
-        if !token.positions.is_empty() {
+        if !token.positions.is_empty() && !self.has_truncated_token() {
             SessionToken::merge(self.token.get_or_insert_default(), token);
         }
         self
+    }
+
+    /// Returns whether the token has lost its positions to the size limit of a gRPC status.
+    pub fn has_truncated_token(&self) -> bool {
+        (self.token.as_ref()).is_some_and(|token| token.positions.is_empty())
     }
 
     /// Returns the error that a raftvec node put in `status`, or `None` if the status comes from

@@ -71,6 +71,12 @@ impl ReadRequest {
     /// Returns the highest position that the request's tokens have for a shard, or `None` if the
     /// read must be linearizable there.
     pub fn get_token_position(&self, collection_uuid: &str, shard_index: u32) -> Option<u64> {
+        // Such a token may be of a successor, whose deletion of this collection a replica can miss.
+        let is_foreign =
+            |token: &SessionToken| !["", collection_uuid].contains(&&*token.collection_uuid);
+        if self.tokens.iter().any(is_foreign) {
+            return None;
+        }
         self.tokens
             .iter()
             .filter(|token| token.collection_uuid == collection_uuid)
@@ -117,16 +123,18 @@ mod tests {
     }
 
     #[test]
-    fn position_ignores_other_collections() {
-        let request = ReadRequest {
+    fn token_of_another_collection_makes_a_read_linearizable() {
+        let mut request = ReadRequest {
             tokens: vec![
                 SessionToken::new("a", 0, 5),
                 SessionToken::new("a", 0, 7),
-                SessionToken::new("b", 0, 99),
+                SessionToken::default(),
             ],
             ..ReadRequest::default()
         };
         assert_eq!(request.get_token_position("a", 0), Some(7));
         assert_eq!(request.get_token_position("a", 1), None);
+        request.tokens.push(SessionToken::new("b", 0, 99));
+        assert_eq!(request.get_token_position("a", 0), None);
     }
 }

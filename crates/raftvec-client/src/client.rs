@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftvec_api::{
-    CLUSTER_VERSION_2, Error, ErrorCode, Filter, ReadRequest, ReadResponse, Result, Target,
-    WriteRequest, WriteResponse, check_cluster_version,
+    CLUSTER_VERSION_2, Describe, Error, ErrorCode, Filter, ReadRequest, ReadResponse, Result,
+    Target, WriteRequest, WriteResponse, check_cluster_version, read_request,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -86,6 +86,16 @@ impl Client {
         request: WriteRequest,
         options: RequestOptions,
     ) -> Result<WriteResponse> {
+        let result = self.route_write(&request, options).await;
+        self.replace_truncated_token(result, &request.target, options.timeout)
+            .await
+    }
+
+    async fn route_write(
+        &self,
+        request: &WriteRequest,
+        options: RequestOptions,
+    ) -> Result<WriteResponse> {
         request.validate()?;
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
@@ -94,7 +104,6 @@ impl Client {
             .await?;
         let caller_write_id = request.write_id.as_ref();
         if caller_write_id.is_some() && self.topology.connector.has_scoped_write_ids() {
-            let request = &request;
             let forward = |route| async move { forward_write(&route, request).await };
             return Box::pin(self.route_request(target, options.timeout, forward)).await;
         }
@@ -118,8 +127,46 @@ impl Client {
         request: ReadRequest,
         options: RequestOptions,
     ) -> Result<ReadResponse> {
+        let result = self.route_read(&request, options).await;
+        self.replace_truncated_token(result, &request.target, options.timeout)
+            .await
+    }
+
+    /// Gives an error that has lost its positions those of a later linearizable read.
+    async fn replace_truncated_token<T>(
+        &self,
+        result: Result<T>,
+        target: &Option<Target>,
+        timeout: Duration,
+    ) -> Result<T> {
+        let mut error = match result {
+            Err(error) if error.has_truncated_token() => error,
+            result => return result,
+        };
+        let request = ReadRequest {
+            target: target.clone(),
+            operation: Some(read_request::Operation::Describe(Describe::default())),
+            ..ReadRequest::default()
+        };
+        let options = RequestOptions {
+            timeout,
+            node_id: None,
+        };
+        let token = match Box::pin(self.route_read(&request, options)).await {
+            Ok(response) => response.token.map(Box::new),
+            Err(failure) if failure.code() == ErrorCode::NotFound => failure.token,
+            Err(_) => None,
+        };
+        error.token = token.or(error.token);
+        Err(error)
+    }
+
+    async fn route_read(
+        &self,
+        request: &ReadRequest,
+        options: RequestOptions,
+    ) -> Result<ReadResponse> {
         request.validate()?;
-        let request = &request;
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };

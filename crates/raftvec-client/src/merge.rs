@@ -82,6 +82,7 @@ fn merge_errors(errors: Vec<Error>) -> Option<Error> {
     for shard_token in errors.iter().filter_map(|error| error.token.as_ref()) {
         token.merge(shard_token);
     }
+    let is_truncated = errors.iter().any(Error::has_truncated_token);
     let mut error = errors.into_iter().min_by_key(|error| match error.code() {
         ErrorCode::OutcomeUnknown => 0,
         ErrorCode::Unavailable | ErrorCode::Overloaded => 2,
@@ -93,6 +94,9 @@ fn merge_errors(errors: Vec<Error>) -> Option<Error> {
             error.message
         );
         error.missing_count = missing_count;
+    }
+    if is_truncated {
+        error.token = Some(Box::default());
     }
     Some(error.add_token(&token))
 }

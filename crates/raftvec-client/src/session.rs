@@ -19,6 +19,16 @@ use crate::client::MAX_TIMEOUT;
 use crate::merge::{extract_count, extract_description, extract_page, extract_query_result};
 use crate::{Client, RequestOptions};
 
+/// The `collection_uuid` of a token that makes a read linearizable, alone or among other tokens.
+const UNKNOWN_COLLECTION_UUID: &str = "unknown";
+
+fn build_linearizable_token() -> SessionToken {
+    SessionToken {
+        collection_uuid: UNKNOWN_COLLECTION_UUID.to_owned(),
+        ..SessionToken::default()
+    }
+}
+
 /// Sends its token with every read, and advances it with every response and error. A read therefore sees
 /// all that the session has written or read before.
 ///
@@ -31,8 +41,8 @@ pub struct Session {
     read_options: RequestOptions,
     write_options: RequestOptions,
     max_staleness_ms: Option<u64>,
-    /// One for each collection UUID, the last merged at the end. A token from a deleted or
-    /// unrelated collection must not displace the positions in the current one.
+    has_linearizable_reads: bool,
+    /// One for each collection UUID, until a response shows which collection is the current one.
     tokens: Arc<Mutex<Vec<SessionToken>>>,
 }
 
@@ -47,6 +57,7 @@ impl Session {
             read_options: RequestOptions::default(),
             write_options: RequestOptions::default(),
             max_staleness_ms: None,
+            has_linearizable_reads: false,
             tokens: Arc::default(),
         }
     }
@@ -73,6 +84,14 @@ impl Session {
     pub fn with_max_staleness(&self, max_staleness: Duration) -> Self {
         let mut session = self.clone();
         session.max_staleness_ms = Some(max_staleness.as_millis().try_into().unwrap_or(u64::MAX));
+        session
+    }
+
+    /// Returns a copy whose reads send no token. They still advance it.
+    #[must_use]
+    pub fn with_linearizable_reads(&self) -> Self {
+        let mut session = self.clone();
+        session.has_linearizable_reads = true;
         session
     }
 
@@ -104,7 +123,17 @@ impl Session {
 
     /// Returns the token, which lets another process continue the session.
     pub fn get_token(&self) -> Option<SessionToken> {
-        self.tokens.lock().last().cloned()
+        match &self.tokens.lock()[..] {
+            [] => None,
+            [token] => Some(token.clone()),
+            _ => Some(build_linearizable_token()),
+        }
+    }
+
+    /// Makes the next read linearizable, also where the token continues the session. No log
+    /// position covers the deletion of a collection, so a session that deletes one must call this.
+    pub fn invalidate_token(&self) {
+        self.merge_token(&build_linearizable_token());
     }
 
     /// Makes later reads see everything that `token` covers.
@@ -267,8 +296,9 @@ impl Session {
             write_id,
             operation: Some(operation),
         };
-        let result = self.client.write(request, self.write_options).await;
-        self.observe_result(result, |response| &response.token)
+        let write = self.client.write(request, self.write_options);
+        let earlier_uuids = self.list_collection_uuids();
+        self.observe_result(write.await, &earlier_uuids, |response| &response.token)
     }
 
     /// Finds the nearest items in the generation of the query's vector.
@@ -318,29 +348,48 @@ impl Session {
     }
 
     async fn read(&self, operation: ReadOperation) -> Result<ReadResponse> {
+        let earlier_uuids = self.list_collection_uuids();
         let request = ReadRequest {
             target: Some(self.target.clone()),
-            tokens: self.tokens.lock().clone(),
+            tokens: match self.has_linearizable_reads {
+                true => Vec::new(),
+                false => self.tokens.lock().clone(),
+            },
             max_staleness_ms: self.max_staleness_ms,
             operation: Some(operation),
             ..ReadRequest::default()
         };
         let result = self.client.read(request, self.read_options).await;
-        self.observe_result(result, |response| &response.token)
+        self.observe_result(result, &earlier_uuids, |response| &response.token)
     }
 
-    /// An error reveals state too, such as the absence of an item.
+    fn list_collection_uuids(&self) -> Vec<String> {
+        let tokens = self.tokens.lock();
+        Vec::from_iter(tokens.iter().map(|token| token.collection_uuid.clone()))
+    }
+
+    /// An error reveals state too, such as the absence of an item. A response also shows that its
+    /// collection has no successor among `earlier_uuids`, which the session had before the request.
     fn observe_result<T>(
         &self,
         result: Result<T>,
+        earlier_uuids: &[String],
         get_token: impl Fn(&T) -> &Option<SessionToken>,
     ) -> Result<T> {
         let token = match &result {
             Ok(response) => get_token(response).as_ref(),
             Err(error) => error.token.as_deref(),
         };
-        if let Some(token) = token {
-            self.merge_token(token);
+        match token {
+            Some(token) if token.positions.is_empty() => self.invalidate_token(),
+            Some(token) => {
+                self.merge_token(token);
+                self.tokens.lock().retain(|known| {
+                    known.collection_uuid == token.collection_uuid
+                        || !earlier_uuids.contains(&known.collection_uuid)
+                });
+            }
+            None => {}
         }
         result
     }

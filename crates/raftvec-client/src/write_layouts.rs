@@ -54,7 +54,15 @@ impl Writer<'_> {
             if matches!(operation, Operation::DeleteTenant(_)) && !results.iter().all(is_not_found)
             {
                 for result in results.iter_mut().filter(|result| is_not_found(result)) {
-                    result.1 = Ok(WriteResponse::default());
+                    let token = result
+                        .1
+                        .as_ref()
+                        .err()
+                        .and_then(|error| error.token.as_deref());
+                    result.1 = Ok(WriteResponse {
+                        token: token.cloned(),
+                        ..WriteResponse::default()
+                    });
                 }
             }
             let mut is_refused_as_stale = false;

@@ -157,6 +157,11 @@ impl Context {
         Ok(self.session.with_tenant(tenant))
     }
 
+    /// Gives the response a token with which the caller's next read is linearizable.
+    pub fn invalidate_token(&self) {
+        self.session.invalidate_token();
+    }
+
     /// Counts the request as `query_count` requests against the API key's rate limit.
     pub fn count_queries(&self, query_count: usize) -> Result<()> {
         self.caller.count_queries(query_count, 1)
@@ -285,8 +290,15 @@ fn apply_query_parameters(session: &Session, parts: &Parts, body_bytes: usize) -
 }
 
 fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> Result<Session> {
-    let session = state.client.open_session(collection);
+    let mut session = state.client.open_session(collection);
     merge_request_tokens(headers, &session)?;
+    // A response also has old positions of other shards, which must not weaken the next read.
+    if session
+        .get_token()
+        .is_none_or(|token| token.positions.is_empty())
+    {
+        session = session.with_linearizable_reads();
+    }
     match get_header(headers, ROUTING_HEADER)? {
         None => Ok(session),
         Some("local") => (state.get_node_id)()

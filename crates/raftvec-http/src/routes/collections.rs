@@ -88,6 +88,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
 pub async fn delete_collection(context: Context) -> HttpResult {
     let client = context.get_client(Action::Administer)?;
     context.check_no_tenant("delete the collection")?;
+    context.invalidate_token();
     let existed = client.delete_collection(&context.path.collection).await?;
     Ok(context.build_response(existed))
 }
