@@ -29,10 +29,11 @@ type Admin = AdminClient<GrpcChannel>;
 impl Client {
     /// Forms a cluster from the started nodes. Repeating it is harmless.
     pub async fn init_cluster(&self) -> Result<InitClusterResponse> {
-        self.change_cluster(InitClusterRequest {}, |mut admin, request| async move {
-            admin.init_cluster(request).await
-        })
-        .await
+        let call =
+            |mut admin: Admin| async move { admin.init_cluster(InitClusterRequest {}).await };
+        // The nodes have no cluster id to check yet.
+        self.send_change(|node| self.call_admin(node, CHANGE_TIMEOUT, call))
+            .await
     }
 
     /// Returns the cached topology, and fetches it if there is none.
@@ -41,6 +42,16 @@ impl Client {
             Some(topology) => Ok(topology),
             None => self.topology.fetch(false).await,
         }
+    }
+
+    /// Fetches the catalog's topology, which alone proves whether a collection exists.
+    pub async fn fetch_current_topology(&self) -> Result<Arc<Topology>> {
+        self.topology.fetch(true).await
+    }
+
+    /// Fetches a node's copy of the topology, which may be arbitrarily old.
+    pub async fn fetch_topology_copy(&self) -> Result<Arc<Topology>> {
+        self.topology.fetch(false).await
     }
 
     /// Fetches the catalog's topology, or a node's copy if the catalog is unavailable.
@@ -58,6 +69,7 @@ impl Client {
         };
         self.topology
             .call_any_node(|node| async move {
+                self.topology.check_node_cluster(&node).await?;
                 self.call_admin(node, STATUS_TIMEOUT, call)
                     .await
                     .map_err(convert_to_refusal)
@@ -175,8 +187,8 @@ impl Client {
         .await
     }
 
-    /// Sends a change to any node. The catalog does not deduplicate changes, so one whose outcome
-    /// is unknown is not sent again.
+    /// Sends a change to any node of the cluster. The catalog does not deduplicate changes, so one
+    /// whose outcome is unknown is not sent again.
     async fn change_cluster<R: Clone, T, F>(
         &self,
         request: R,
@@ -185,12 +197,23 @@ impl Client {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let response = self
-            .topology
-            .call_any_node(|node| {
-                self.call_admin(node, CHANGE_TIMEOUT, |admin| call(admin, request.clone()))
-            })
-            .await?;
+        let call = &call;
+        self.send_change(|node| {
+            let request = request.clone();
+            async move {
+                self.topology.check_node_cluster(&node).await?;
+                self.call_admin(node, CHANGE_TIMEOUT, |admin| call(admin, request))
+                    .await
+            }
+        })
+        .await
+    }
+
+    async fn send_change<T, F>(&self, send: impl Fn(Node) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let response = self.topology.call_any_node(send).await?;
         // The change has succeeded even if this fails, and later requests correct the cache.
         let _ = self.topology.fetch(true).await;
         Ok(response)

@@ -1,6 +1,7 @@
 //! The stateless entry points for reads and writes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use raftvec_api::{
@@ -102,21 +103,33 @@ impl Client {
         };
         self.check_filter_version(operation.find_filter(), options.timeout)
             .await?;
+        let allows_all_tenants = operation.changes_schema();
         let caller_write_id = request.write_id.as_ref();
         if caller_write_id.is_some() && self.topology.connector.has_scoped_write_ids() {
             let forward = |route| async move { forward_write(&route, request).await };
-            return Box::pin(self.route_request(target, options.timeout, forward)).await;
+            return Box::pin(self.route_request(
+                target,
+                allows_all_tenants,
+                options.timeout,
+                forward,
+            ))
+            .await;
         }
-        self.route_request(target, options.timeout, |route| async move {
-            Writer {
-                route: &route,
-                caller_write_id,
-                node_id: options.node_id,
-            }
-            .write(operation)
-            .await
-            .map_err(|error| error.add_token(&route.described_token.lock()))
-        })
+        self.route_request(
+            target,
+            allows_all_tenants,
+            options.timeout,
+            |route| async move {
+                Writer {
+                    route: &route,
+                    caller_write_id,
+                    node_id: options.node_id,
+                }
+                .write(operation)
+                .await
+                .map_err(|error| error.add_token(&route.described_token.lock()))
+            },
+        )
         .await
     }
 
@@ -172,15 +185,20 @@ impl Client {
         };
         self.check_filter_version(operation.find_filter(), options.timeout)
             .await?;
-        self.route_request(target, options.timeout, |route| async move {
-            Reader {
-                route: &route,
-                request,
-                node_id: options.node_id,
-            }
-            .read(operation)
-            .await
-        })
+        self.route_request(
+            target,
+            request.is_describe(),
+            options.timeout,
+            |route| async move {
+                Reader {
+                    route: &route,
+                    request,
+                    node_id: options.node_id,
+                }
+                .read(operation)
+                .await
+            },
+        )
         .await
     }
 
@@ -204,6 +222,7 @@ impl Client {
     async fn route_request<'a, T, F>(
         &'a self,
         target: &'a Target,
+        allows_all_tenants: bool,
         timeout: Duration,
         execute: impl Fn(Route<'a>) -> F,
     ) -> Result<T>
@@ -219,6 +238,14 @@ impl Client {
             .await
             .map_err(|_| create_topology_timeout(timeout))??;
             let route = Route::new(&self.topology, collection.clone(), &target.tenant, deadline);
+            if let Err(error) = route.check_tenant(allows_all_tenants) {
+                // The cached spec may be that of a deleted collection with the same name.
+                let _ = timeout_at(deadline, Box::pin(self.refresh_topology())).await;
+                if collection.is_deleted.load(Relaxed) {
+                    continue;
+                }
+                return Err(error);
+            }
             let routed_version = route.layout_version;
             match execute(route).await {
                 Err(error) if error.code() == ErrorCode::StaleTopology => {}

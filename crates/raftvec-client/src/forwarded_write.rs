@@ -20,9 +20,14 @@ pub(crate) async fn forward_write(
     let shard = route.get_shard(route.shard_indexes[0])?;
     call_shard(route, shard, destination, |dispatch| async move {
         let connector = &route.topology.connector;
-        connector
+        match connector
             .write(&dispatch.replica.host.node, request.clone())
             .await
+        {
+            // The node's router has retried already, and its error describes the applied parts.
+            Err(error) if !error.is_refusal() && error.token.is_some() => Ok(Err(error)),
+            result => result.map(Ok),
+        }
     })
-    .await
+    .await?
 }

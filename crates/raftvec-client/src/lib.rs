@@ -21,6 +21,7 @@ mod any_node;
 mod batching;
 mod broadcast;
 mod client;
+mod cluster_identity;
 mod connector;
 mod fan_out;
 mod forwarded_write;

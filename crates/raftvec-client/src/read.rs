@@ -34,8 +34,6 @@ pub(crate) struct Reader<'a> {
 
 impl Reader<'_> {
     pub async fn read(&self, operation: &Operation) -> Result<ReadResponse> {
-        self.route
-            .check_tenant(matches!(operation, Operation::Describe(_)))?;
         if matches!(operation, Operation::Describe(_)) && self.route.tenant.is_empty() {
             return Box::pin(self.read_all_tenants(operation)).await;
         }

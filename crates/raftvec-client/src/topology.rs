@@ -34,7 +34,7 @@ pub(crate) struct TopologyCache {
     pub connector: Arc<dyn NodeConnector>,
     /// Whether the client runs inside a node, which is then its only seed.
     pub is_forwarding: bool,
-    seeds: Vec<Node>,
+    pub seeds: Vec<Node>,
     table: ArcSwap<RoutingTable>,
     install_lock: Mutex<()>,
     /// Locked for as long as a background refresh runs.
@@ -135,34 +135,47 @@ impl TopologyCache {
             .collect()
     }
 
-    async fn fetch_from(&self, node: &Node, linearizable: bool) -> Result<()> {
+    /// Installs the topology of `node`. It fails if the node belongs to another cluster.
+    pub async fn fetch_from(&self, node: &Node, linearizable: bool) -> Result<()> {
+        let topology = self.request_topology(node, linearizable).await?;
+        let known = self.table.load().topology.clone();
+        if topology.cluster_id != known.cluster_id && !self.is_forwarding {
+            Box::pin(self.check_new_cluster(node, &topology.cluster_id, &known)).await?;
+        }
+        self.install(topology, &known.cluster_id)
+    }
+
+    /// Returns the topology of `node`, whatever its cluster.
+    pub async fn request_topology(&self, node: &Node, linearizable: bool) -> Result<Topology> {
         let call = self
             .connector
             .get_topology(node, GetTopologyRequest { linearizable });
         let topology = call_with_timeout(node, FETCH_TIMEOUT, call)
             .await
             .map_err(convert_to_refusal)?;
-        // Only a seed may move the client to another cluster: any other address may have been reused.
-        let is_trusted = self.seeds.contains(node)
-            || topology.cluster_id == self.table.load().topology.cluster_id;
-        if topology.cluster_id.is_empty() || !is_trusted {
+        if topology.cluster_id.is_empty() {
             return Err(Error::unavailable(format!(
                 "node {:?} has not joined the cluster",
                 node.name
             )));
         }
-        self.install(topology);
-        Ok(())
+        Ok(topology)
     }
 
-    /// Replaces an older table, and keeps what was learned about the nodes and shards that remain.
-    fn install(&self, topology: Topology) {
+    /// Replaces an older table, or one of `replaced_cluster_id`, and keeps what was learned about
+    /// the nodes and shards that remain.
+    fn install(&self, topology: Topology, replaced_cluster_id: &str) -> Result<()> {
         let _guard = self.install_lock.lock();
         let previous = self.table.load_full();
-        if topology.cluster_id == previous.topology.cluster_id
-            && topology.version <= previous.topology.version
-        {
-            return;
+        let cluster_id = &previous.topology.cluster_id;
+        if topology.cluster_id != *cluster_id && cluster_id != replaced_cluster_id {
+            return Err(Error::unavailable(format!(
+                "the topology is of cluster {}; expected {cluster_id}",
+                topology.cluster_id
+            )));
+        }
+        if topology.cluster_id == *cluster_id && topology.version <= previous.topology.version {
+            return Ok(());
         }
         let mut nodes = HashMap::new();
         for node in &topology.nodes {
@@ -200,6 +213,7 @@ impl TopologyCache {
                 state.is_deleted.store(true, Relaxed);
             }
         }
+        Ok(())
     }
 }
 

@@ -29,7 +29,6 @@ pub(crate) struct Writer<'a> {
 
 impl Writer<'_> {
     pub async fn write(&self, operation: &Operation) -> Result<WriteResponse> {
-        self.route.check_tenant(operation.changes_schema())?;
         match operation {
             Operation::DeclareTenant(declaration) => {
                 Box::pin(self.declare_tenant(declaration.clone())).await

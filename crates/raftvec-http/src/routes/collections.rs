@@ -96,7 +96,7 @@ pub async fn delete_collection(context: Context) -> HttpResult {
 pub async fn list_collections(context: Context) -> HttpResult {
     let topology = context
         .get_client(Action::ReadTopology)?
-        .refresh_topology()
+        .fetch_current_topology()
         .await?;
     let collections: Value = iter_specs(&topology)
         .map(|spec| json!({"name": spec.name}))
@@ -105,7 +105,19 @@ pub async fn list_collections(context: Context) -> HttpResult {
 }
 
 pub async fn check_existence(context: Context) -> HttpResult {
-    let exists = find_spec(&context).await?.is_some();
+    let exists = match find_spec(&context).await {
+        Ok(spec) => spec.is_some(),
+        // Without the catalog, a majority of each shard can still prove that it exists.
+        Err(error) => {
+            let session = context.get_session(None).map_err(|_| error.clone())?;
+            let session = session.with_linearizable_reads();
+            session
+                .describe(Describe::default())
+                .await
+                .map_err(|_| error)?;
+            true
+        }
+    };
     Ok(context.build_response(json!({"exists": exists})))
 }
 
@@ -191,18 +203,28 @@ fn iter_specs(topology: &Topology) -> impl Iterator<Item = &CollectionSpec> {
         .filter_map(|collection| collection.spec.as_ref())
 }
 
-async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
-    let topology = context
-        .get_client(Action::ReadTopology)?
-        .refresh_topology()
-        .await?;
-    Ok(iter_specs(&topology)
-        .find(|spec| spec.name == context.path.collection)
-        .cloned())
+fn select_spec(topology: &Topology, name: &str) -> Option<CollectionSpec> {
+    iter_specs(topology).find(|spec| spec.name == name).cloned()
 }
 
+/// Asks the catalog, since a node's copy may be arbitrarily old.
+async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
+    let client = context.get_client(Action::ReadTopology)?;
+    let topology = client.fetch_current_topology().await?;
+    Ok(select_spec(&topology, &context.path.collection))
+}
+
+/// Without the catalog, a node's copy may supply the spec but never proves absence. The caller's
+/// request to the shards then confirms that the collection exists.
 pub async fn get_spec(context: &Context) -> Result<CollectionSpec> {
-    let spec = find_spec(context).await?;
+    let spec = match find_spec(context).await {
+        Ok(spec) => spec,
+        Err(error) => {
+            let client = context.get_client(Action::ReadTopology)?;
+            let topology = client.fetch_topology_copy().await?;
+            return select_spec(&topology, &context.path.collection).ok_or(error);
+        }
+    };
     spec.ok_or_else(|| {
         Error::not_found(format!(
             "collection {:?} does not exist",
