@@ -42,20 +42,26 @@ impl LayoutCache {
         cached.unwrap_or_else(|| get_initial_layout(spec, tenant))
     }
 
-    /// Returns the oldest retired layout from `min_version` on whose shards may hold the result of
-    /// a write that a caller retries.
-    pub fn find_previous(&self, tenant: &str, min_version: u64) -> Option<TenantLayout> {
+    /// Returns the oldest retired layout that `may_hold_result` accepts and whose results have not
+    /// expired, or else the current one, and whether it is retired.
+    ///
+    /// Both come from one cache entry. An insertion between two lookups would skip a layout.
+    pub fn select_next(
+        &self,
+        spec: &CollectionSpec,
+        tenant: &str,
+        may_hold_result: impl Fn(&TenantLayout) -> bool,
+    ) -> (TenantLayout, bool) {
         let layouts = self.0.read();
-        let entry = layouts.get(tenant)?;
-        if entry.advance_age() >= PREVIOUS_LAYOUT_RETENTION
-            || is_enabled(Mutation::SkipPreviousLayout)
-        {
-            return None;
-        }
-        let mut previous = entry.previous.iter();
-        previous
-            .find(|layout| layout.version >= min_version)
-            .cloned()
+        let Some(entry) = layouts.get(tenant) else {
+            return (get_initial_layout(spec, tenant), false);
+        };
+        let retired = entry.previous.iter().find(|layout| may_hold_result(layout));
+        let retired = retired.filter(|_| {
+            entry.advance_age() < PREVIOUS_LAYOUT_RETENTION
+                && !is_enabled(Mutation::SkipPreviousLayout)
+        });
+        (retired.unwrap_or(&entry.current).clone(), retired.is_some())
     }
 
     /// Stores `layout` unless a version at least as new is known.
@@ -65,11 +71,14 @@ impl LayoutCache {
             .get(tenant)
             .is_none_or(|known| known.current.version < layout.version)
         {
+            let mut previous = std::mem::take(&mut layout.previous);
+            // No shard lists the layout that a declaration has retired.
+            let oldest_version = previous.first().unwrap_or(&layout).version;
+            if (1..MIN_MOVED_LAYOUT_VERSION).contains(&oldest_version) {
+                previous.insert(0, get_initial_layout(spec, tenant));
+            }
             let entry = CachedLayout {
-                previous: match layout.version {
-                    MIN_MOVED_LAYOUT_VERSION.. => std::mem::take(&mut layout.previous),
-                    _ => vec![get_initial_layout(spec, tenant)],
-                },
+                previous,
                 current: layout,
                 age: Mutex::new((Duration::ZERO, Instant::now())),
             };
@@ -92,5 +101,39 @@ impl LayoutCache {
         let layout = layout.ok_or_else(|| Error::unavailable(error.message.clone()))?;
         self.insert(spec, tenant, layout.clone());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_layout(move_count: u64) -> TenantLayout {
+        TenantLayout {
+            version: MIN_MOVED_LAYOUT_VERSION + move_count,
+            previous: (0..move_count).map(build_layout).collect(),
+            ..TenantLayout::default()
+        }
+    }
+
+    #[test]
+    fn insertion_during_a_selection_skips_no_layout() {
+        let (cache, spec) = (LayoutCache::default(), CollectionSpec::default());
+        cache.insert(&spec, "acme", build_layout(1));
+        let (layout, _) = std::thread::scope(|scope| {
+            cache.select_next(&spec, "acme", |_| {
+                let insertion = scope.spawn(|| cache.insert(&spec, "acme", build_layout(2)));
+                // A waiting writer excludes new readers, so it precedes any second lookup.
+                while cache.0.try_read().is_some() && !insertion.is_finished() {
+                    std::thread::yield_now();
+                }
+                false
+            })
+        });
+        assert_eq!(layout.version, build_layout(1).version);
+        assert_eq!(
+            cache.get_current(&spec, "acme").version,
+            build_layout(2).version
+        );
     }
 }

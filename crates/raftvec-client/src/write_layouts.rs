@@ -25,14 +25,13 @@ impl Writer<'_> {
         let mut applied_results = PartResults::new();
         loop {
             let operation = remainder.as_ref().unwrap_or(operation);
-            let previous_layout = self
-                .caller_write_id
-                .and_then(|_| collection.layouts.find_previous(tenant, min_version));
-            let is_retired = previous_layout.is_some();
-            let route = self.route.with_layout(
-                previous_layout
-                    .unwrap_or_else(|| collection.layouts.get_current(&collection.spec, tenant)),
-            );
+            let (layout, is_retired) =
+                collection
+                    .layouts
+                    .select_next(&collection.spec, tenant, |layout| {
+                        self.caller_write_id.is_some() && layout.version >= min_version
+                    });
+            let route = self.route.with_layout(layout);
             let writer = Writer {
                 route: &route,
                 ..*self
