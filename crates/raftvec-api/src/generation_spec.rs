@@ -16,7 +16,28 @@ impl crate::GenerationStatus {
     }
 }
 
+impl Vector {
+    /// Returns the index and the value of the first component outside the range of float16.
+    pub fn find_float16_overflow(&self) -> Option<(usize, f32)> {
+        self.iter_floats()
+            .enumerate()
+            .find(|(_, value)| value.abs() > MAX_FLOAT16)
+    }
+}
+
 impl GenerationSpec {
+    /// Refuses two vectors for this generation, whose alias is the empty name.
+    pub fn check_alias_unambiguous(&self, vectors: &[Vector]) -> Result<()> {
+        let has_name = |name: &str| vectors.iter().any(|vector| vector.generation == name);
+        if !(has_name("") && has_name(&self.name)) {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "the unnamed vector is an alias of generation {:?}; send only one of them",
+            self.name
+        )))
+    }
+
     /// Returns the size of one stored vector.
     pub fn get_vector_bytes(&self) -> usize {
         let value_bytes = match self.datatype() {
@@ -31,8 +52,7 @@ impl GenerationSpec {
         if self.datatype() == Datatype::Float32 || self.metric() == Metric::Cosine {
             return Ok(());
         }
-        let mut values = vector.to_floats().into_iter().enumerate();
-        let Some((index, value)) = values.find(|(_, value)| value.abs() > MAX_FLOAT16) else {
+        let Some((index, value)) = vector.find_float16_overflow() else {
             return Ok(());
         };
         Err(Error::invalid_argument(format!(

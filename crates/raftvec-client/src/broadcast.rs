@@ -4,21 +4,29 @@
 //! dependencies reveal that: one shard's token then has a later position of the other than the other's
 //! own token, or names a shard that was not asked. The request repeats until neither occurs.
 
-use futures::future::join_all;
-use raftvec_api::write_request::Operation as WriteOperation;
-use raftvec_api::{ReadRequest, ReadResponse, Result, SessionToken, WriteResponse, read_request};
+use std::collections::BTreeSet;
 
-use crate::merge::{merge_read_results, merge_write_results};
+use futures::future::join_all;
+use raftvec_api::sharding::get_initial_layout;
+use raftvec_api::write_request::Operation as WriteOperation;
+use raftvec_api::{
+    Error, ReadRequest, ReadResponse, Result, SessionToken, WriteResponse, read_request,
+};
+
+use crate::merge::merge_write_results;
+use crate::preconditions::check_change_for_all_tenants;
 use crate::read::Reader;
 use crate::routing::Route;
-use crate::write::Writer;
+use crate::schema_agreement::check_agreement;
+use crate::write::{PartResults, Writer};
 use crate::write_id::scope_to_layout;
 
 impl Reader<'_> {
+    /// Returns the result of each shard, in order.
     pub(crate) async fn read_all_tenants(
         &self,
         operation: &read_request::Operation,
-    ) -> Result<ReadResponse> {
+    ) -> Vec<Result<ReadResponse>> {
         // A repetition is linearizable, so it has every position that the earlier round saw.
         let linearizable_request = ReadRequest::default();
         let mut request = self.request;
@@ -36,7 +44,7 @@ impl Reader<'_> {
                 .iter()
                 .map(|result| result.as_ref().ok().map(|part| &part.token));
             if !has_missed_move(route, std::iter::zip(0.., tokens)) {
-                return merge_read_results(operation, results);
+                return results;
             }
             request = &linearizable_request;
         }
@@ -49,29 +57,65 @@ impl Writer<'_> {
         &self,
         operation: &WriteOperation,
     ) -> Result<WriteResponse> {
+        check_change_for_all_tenants(self.route, operation).await?;
         let mut write_id = self.caller_write_id.cloned();
         let mut earlier_results = Vec::new();
         loop {
-            let route = &self.route.with_all_shards();
             let writer = Writer {
-                route,
                 caller_write_id: write_id.as_ref(),
                 ..*self
             };
-            let results = writer.write_in_layout(operation).await;
-            let results =
-                match results.map_err(|error| error.add_token(&route.described_token.lock())) {
-                    Err(error) if !earlier_results.is_empty() => vec![(0, Err(error))],
-                    results => results?,
-                };
+            let results = writer.write_shards_with_schema(operation).await;
             let tokens = (results.iter())
                 .map(|(index, result)| (*index, result.as_ref().ok().map(|part| &part.token)));
-            let is_final = !has_missed_move(route, tokens);
+            let is_final = !has_missed_move(self.route, tokens);
             earlier_results.extend(results);
             if is_final {
-                return merge_write_results(earlier_results);
+                let response = merge_write_results(earlier_results)?;
+                check_agreement(self.route, operation, &response).await?;
+                return Ok(response);
             }
             write_id = write_id.map(|write_id| scope_to_layout(&write_id, u64::MAX));
+        }
+    }
+
+    /// Writes to the initial shards, and then to the added shards that the responses name. Every
+    /// move involves the tenant's home shard, which is an initial one, so none is missed.
+    ///
+    /// A retry gets the recorded responses, and so reaches the shards of the first attempt. With the
+    /// router's shard count, it would apply again on a shard that has adopted a later schema.
+    async fn write_shards_with_schema(&self, operation: &WriteOperation) -> PartResults {
+        let collection = &self.route.collection;
+        let route = &self
+            .route
+            .with_layout(get_initial_layout(&collection.spec, ""));
+        let writer = Writer { route, ..*self };
+        let mut shard_indexes = BTreeSet::from_iter(route.shard_indexes.iter().copied());
+        let (mut results, other_operation) = writer.order_on_first_shard(operation).await;
+        loop {
+            let responses = results
+                .iter()
+                .filter_map(|(_, result)| result.as_ref().ok());
+            for token in responses.filter_map(|response| response.token.as_ref()) {
+                shard_indexes.extend(token.positions.keys());
+            }
+            shard_indexes.retain(|index| results.iter().all(|(written, _)| written != index));
+            if shard_indexes.is_empty() {
+                return results;
+            }
+            let write_part = async |index: u32| {
+                let operation = other_operation.as_ref().map_err(Error::clone)?;
+                writer.write_schema_change(index, operation).await
+            };
+            let mut writes = Vec::new();
+            for &index in &shard_indexes {
+                writes.push(write_part(index));
+            }
+            let responses = join_all(writes).await;
+            results.extend(std::iter::zip(
+                std::mem::take(&mut shard_indexes),
+                responses,
+            ));
         }
     }
 }

@@ -39,6 +39,7 @@ mod replica;
 mod response_memory;
 mod retry;
 mod routing;
+mod schema_agreement;
 mod selection;
 mod session;
 mod shard_caller;

@@ -256,6 +256,7 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         has_dropped_generations: parts.iter().any(|part| part.has_dropped_generations),
         placements,
         lacks_schema: false,
+        default_activations: BTreeMap::new(),
     }
 }
 
@@ -264,7 +265,11 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
 fn merge_coverage(parts: &[(u64, &[GenerationStatus])]) -> (u64, Vec<GenerationStatus>) {
     let mut generations = Vec::<GenerationStatus>::new();
     for GenerationStatus { spec, .. } in parts.iter().flat_map(|(_, statuses)| *statuses) {
-        if generations.iter().any(|merged| merged.spec == *spec) {
+        let is_equivalent = |status: &GenerationStatus| {
+            Option::zip(status.spec.as_ref(), spec.as_ref())
+                .is_some_and(|(left, right)| left.is_equivalent(right))
+        };
+        if generations.iter().any(is_equivalent) {
             continue;
         }
         let mut merged = GenerationStatus {
@@ -273,7 +278,7 @@ fn merge_coverage(parts: &[(u64, &[GenerationStatus])]) -> (u64, Vec<GenerationS
             ..GenerationStatus::default()
         };
         for (item_count, statuses) in parts {
-            let status = statuses.iter().find(|status| status.spec == *spec);
+            let status = statuses.iter().find(|status| is_equivalent(status));
             merged.has_unnamed_alias |= status.is_some_and(|status| status.has_unnamed_alias);
             merged.active &= status.is_some_and(|status| status.active);
             merged.missing_count += status.map_or(*item_count, |status| status.missing_count);

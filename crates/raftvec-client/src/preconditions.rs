@@ -4,6 +4,7 @@
 //! make shards disagree, and the write is then reported as partly applied.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
@@ -11,10 +12,14 @@ use raftvec_api::{
     ConditionalUpsert, Describe, Description, Error, Filter, GenerationSpec, GenerationStatus,
     ItemId, Result, UpdateVectors, Upsert, Vector, check_complete, check_generation_redundant,
 };
+use tokio::time::{Instant, sleep};
 
 use crate::merge::merge_descriptions;
-use crate::read::{count_matches, describe_shards, find_existing_ids};
+use crate::read::{count_matches, describe_all_tenants, describe_shards, find_existing_ids};
 use crate::routing::Route;
+use crate::schema_agreement::get_generation_change;
+
+const SCHEMA_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Checks an operation that spans several shards.
 pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation) -> Result<()> {
@@ -37,28 +42,55 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
             );
             check_batch(route, &items, false).await
         }
-        Operation::ChangeGeneration(change) => match &change.kind {
-            Some(Kind::Activate(name)) => {
-                let description = describe(route).await?;
-                let (_, status) = find_generation(&description.generations, name)?;
-                check_complete(name, status.missing_count, description.item_count)
-            }
-            Some(kind @ (Kind::Drop(name) | Kind::ForceDrop(name))) => {
-                let parts = describe_shards(route, Describe { list_tenants: true }).await?;
-                parts
-                    .iter()
-                    .try_for_each(|part| check_inactive(part, name))?;
-                if matches!(kind, Kind::ForceDrop(_)) {
-                    return Ok(());
-                }
-                parts
-                    .iter()
-                    .try_for_each(|part| check_redundant(part, name))
-            }
+        _ => match get_generation_change(operation) {
+            Some(Kind::Activate(name)) => check_activation(&describe(route).await?, name),
             _ => Ok(()),
         },
-        _ => Ok(()),
     }
+}
+
+/// Checks a change for all tenants, also on the shards that the router has yet to learn of.
+pub(crate) async fn check_change_for_all_tenants(
+    route: &Route<'_>,
+    operation: &Operation,
+) -> Result<()> {
+    let Some(kind @ (Kind::Activate(name) | Kind::Drop(name) | Kind::ForceDrop(name))) =
+        get_generation_change(operation)
+    else {
+        return Ok(());
+    };
+    let is_drop = !matches!(kind, Kind::Activate(_));
+    let mut parts = describe_all_tenants(
+        route,
+        Describe {
+            list_tenants: is_drop,
+        },
+    )
+    .await?;
+    parts.retain(|part| !part.lacks_schema);
+    if parts.len() == 1 {
+        return Ok(());
+    }
+    let merged = merge_descriptions(&parts);
+    if !is_drop {
+        return check_activation(&merged, name);
+    }
+    parts
+        .iter()
+        .try_for_each(|part| check_inactive(part, name))?;
+    if matches!(kind, Kind::ForceDrop(_)) {
+        return Ok(());
+    }
+    // A split tenant needs one generation that is complete on all its shards.
+    parts
+        .iter()
+        .chain([&merged])
+        .try_for_each(|part| check_redundant(part, name))
+}
+
+fn check_activation(description: &Description, name: &str) -> Result<()> {
+    let (_, status) = find_generation(&description.generations, name)?;
+    check_complete(name, status.missing_count, description.item_count)
 }
 
 /// Returns the index of one of `parts` that its shard will refuse because of the stored items,
@@ -124,14 +156,22 @@ async fn find_part_with_missing_id(
         .position(|ids| ids.iter().any(|id| !existing_ids.contains(id))))
 }
 
+/// Waits while all shards of the route are added ones that have yet to switch to its layout.
 async fn describe(route: &Route<'_>) -> Result<Description> {
-    Ok(merge_descriptions(
-        &describe_shards(route, Describe::default()).await?,
-    ))
+    loop {
+        let parts = describe_shards(route, Describe::default()).await?;
+        if !parts.iter().all(|part| part.lacks_schema) {
+            return Ok(merge_descriptions(&parts));
+        }
+        if Instant::now() + SCHEMA_POLL_INTERVAL >= route.deadline {
+            return Err(Error::unavailable("the tenant is switching shards"));
+        }
+        sleep(SCHEMA_POLL_INTERVAL).await;
+    }
 }
 
-/// If all items have the same generations and dimensions, all shards reach the same verdict, so
-/// the usual batch needs no extra round trip.
+/// If all items have the same generations and dimensions, and values that fit every datatype, all
+/// shards reach the same verdict, so the usual batch needs no extra round trip.
 async fn check_batch(
     route: &Route<'_>,
     items: &[(&Option<ItemId>, &[Vector])],
@@ -143,6 +183,8 @@ async fn check_batch(
     if items
         .array_windows()
         .all(|[(_, left), (_, right)]| left.iter().map(get_shape).eq(right.iter().map(get_shape)))
+        && (items.iter().flat_map(|(_, vectors)| *vectors))
+            .all(|vector| vector.find_float16_overflow().is_none())
     {
         return Ok(());
     }
@@ -159,6 +201,9 @@ fn check_vectors(
     vectors: &[Vector],
     requires_active_generations: bool,
 ) -> Result<()> {
+    for (spec, _) in iter_generations(generations).filter(|(_, status)| status.has_unnamed_alias) {
+        spec.check_alias_unambiguous(vectors)?;
+    }
     for vector in vectors {
         let (spec, _) = find_generation(generations, &vector.generation)?;
         if vector.dimension() != spec.dimension as usize {
@@ -188,19 +233,25 @@ fn check_vectors(
 fn check_inactive(description: &Description, name: &str) -> Result<()> {
     let is_active =
         |generations| find_generation(generations, name).is_ok_and(|(_, status)| status.active);
-    let scope = if is_active(&description.generations) {
-        String::new()
+    let detail = if is_active(&description.generations) {
+        "; deactivate it".to_owned()
     } else if let Some(tenant) = description
         .tenants
         .iter()
         .find(|tenant| is_active(&tenant.generations))
     {
-        format!(" for tenant {:?}", tenant.name)
+        match tenant.is_deleted {
+            true => format!(
+                " for deleted tenant {:?}; deactivate it for all tenants",
+                tenant.name
+            ),
+            false => format!(" for tenant {:?}; deactivate it", tenant.name),
+        }
     } else {
         return Ok(());
     };
     Err(Error::failed_precondition(format!(
-        "generation {name:?} is active{scope}; deactivate it before dropping it"
+        "generation {name:?} is active{detail} before dropping it"
     )))
 }
 

@@ -35,7 +35,7 @@ pub(crate) struct Reader<'a> {
 impl Reader<'_> {
     pub async fn read(&self, operation: &Operation) -> Result<ReadResponse> {
         if matches!(operation, Operation::Describe(_)) && self.route.tenant.is_empty() {
-            return Box::pin(self.read_all_tenants(operation)).await;
+            return merge_read_results(operation, Box::pin(self.read_all_tenants(operation)).await);
         }
         if let [shard_index] = self.route.shard_indexes[..] {
             return self.read_shard(shard_index, operation).await;
@@ -193,7 +193,30 @@ pub(crate) async fn describe_shards(
         .shard_indexes
         .iter()
         .map(|&shard_index| reader.read_shard(shard_index, &operation));
-    let responses = try_join_all(reads).await?;
+    collect_descriptions(route, try_join_all(reads).await?)
+}
+
+/// Returns a linearizable description from each shard, in order. Together they cover every tenant
+/// once, whatever shard count the router has cached.
+pub(crate) async fn describe_all_tenants(
+    route: &Route<'_>,
+    describe: Describe,
+) -> Result<Vec<Description>> {
+    let reader = Reader {
+        route,
+        request: &ReadRequest::default(),
+        node_id: None,
+    };
+    let results = reader
+        .read_all_tenants(&Operation::Describe(describe))
+        .await;
+    collect_descriptions(route, results.into_iter().collect::<Result<_>>()?)
+}
+
+fn collect_descriptions(
+    route: &Route<'_>,
+    responses: Vec<ReadResponse>,
+) -> Result<Vec<Description>> {
     for token in responses.iter().filter_map(|part| part.token.as_ref()) {
         route.described_token.lock().merge(token);
     }

@@ -3,12 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use raftvec_api::generation_change::Kind;
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Backfill, ConditionalUpsert, Error, ErrorCode, GenerationChange, IdList, PayloadEdit, Result,
-    UpdateVectors, Upsert, WriteId, WriteRequest, WriteResponse,
+    Backfill, ConditionalUpsert, Error, ErrorCode, IdList, PayloadEdit, Result, UpdateVectors,
+    Upsert, WriteId, WriteRequest, WriteResponse,
 };
 
 use crate::outcome::call_shard;
@@ -52,13 +51,7 @@ impl Writer<'_> {
                 return self.write_through_first_shard(&parts).await;
             }
         }
-        match operation {
-            // One log orders conflicting changes to a name, so it has one meaning on all shards.
-            Operation::ChangeGeneration(GenerationChange {
-                kind: Some(Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) | Kind::ForceDrop(_)),
-            }) => self.write_through_first_shard(&parts).await,
-            _ => Ok(self.write_parts(&parts).await),
-        }
+        Ok(self.write_parts(&parts).await)
     }
 
     /// Asks the shards of a retired layout for their results of the write. They apply nothing

@@ -28,6 +28,14 @@ impl View {
             payload_indexes: self.list_payload_indexes(),
             has_explicit_tenants: self.has_explicit_tenants,
             has_dropped_generations: !self.dropped_generations.is_empty(),
+            default_activations: (self.generations.iter())
+                .map(|known| {
+                    (
+                        known.get_name().to_owned(),
+                        known.metadata.is_active_by_default,
+                    )
+                })
+                .collect(),
             ..Description::default()
         };
         let mut size = ResponseSize::default();
@@ -46,7 +54,10 @@ impl View {
                 add_declared_items(&mut description, declaration, &self.get_layout(name));
             }
             // Another shard may be the home of a deleted tenant, and list it without knowing that.
-            if describe.list_tenants && !(status.is_deleted && self.is_home_shard(name)) {
+            // A router also needs a deleted tenant's own activations, because they refuse a drop.
+            let is_omitted =
+                status.is_deleted && self.is_home_shard(name) && !self.has_own_activation(tenant);
+            if describe.list_tenants && !is_omitted {
                 description.tenants.push(size.add_element(status)?);
             }
         }
@@ -108,6 +119,12 @@ impl View {
                 .get(tenant_name)
                 .map(|tenant| (tenant_name, tenant)),
         )
+    }
+
+    fn has_own_activation(&self, tenant: &Tenant) -> bool {
+        std::iter::zip(&tenant.coverages, &self.generations).any(|(coverage, generation)| {
+            coverage.is_active && !generation.metadata.is_active_by_default
+        })
     }
 
     fn describe_generations(&self, tenant: &Tenant) -> Vec<GenerationStatus> {

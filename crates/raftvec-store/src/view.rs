@@ -230,15 +230,9 @@ impl View {
 
     /// Refuses two vectors for one generation, one of them under its alias.
     pub fn check_alias_unambiguous(&self, vectors: &[Vector]) -> Result<()> {
-        let has_name = |name: &str| vectors.iter().any(|vector| vector.generation == name);
         match self.generations.first() {
-            Some(first)
-                if self.has_unnamed_alias(first) && has_name("") && has_name(first.get_name()) =>
-            {
-                Err(Error::invalid_argument(format!(
-                    "the unnamed vector is an alias of generation {:?}; send only one of them",
-                    first.get_name()
-                )))
+            Some(first) if self.has_unnamed_alias(first) => {
+                first.metadata.spec.check_alias_unambiguous(vectors)
             }
             _ => Ok(()),
         }
