@@ -1,7 +1,10 @@
 //! Routing, retries and merging, against scripted nodes in virtual time.
 
+mod all_tenants;
+mod cluster_identity;
 mod expensive_reads;
 mod latency;
 mod mock;
 mod reads;
+mod tokens;
 mod writes;

@@ -11,6 +11,7 @@ use raftvec_client::{Client, GrpcChannel, NodeConnector, Session};
 use tokio::time::{Instant, sleep_until};
 
 pub const UUID: &str = "first";
+pub const FOREIGN_CLUSTER_ID: &str = "foreign";
 pub const LOG_INDEX: u64 = 40;
 
 type Script<Request, Response> = Box<dyn Fn(&Call<Request>) -> Result<Response> + Send + Sync>;
@@ -27,6 +28,11 @@ pub struct Call<Request> {
 
 pub struct MockCluster {
     pub topology: Mutex<Topology>,
+    /// The nodes at these gRPC addresses belong to [`FOREIGN_CLUSTER_ID`].
+    pub foreign_addresses: Mutex<Vec<&'static str>>,
+    /// The gRPC address of each attempted call of the Admin service.
+    pub admin_addresses: Mutex<Vec<String>>,
+    pub has_scoped_write_ids: bool,
     /// These nodes receive requests and never answer.
     pub silent_node_ids: Mutex<Vec<u64>>,
     /// The time that a read without a token waits, as during an election.
@@ -72,6 +78,7 @@ impl MockCluster {
             nodes: (1..=4)
                 .map(|id| Node {
                     id,
+                    grpc_address: format!("n{id}"),
                     ..Default::default()
                 })
                 .collect(),
@@ -79,6 +86,9 @@ impl MockCluster {
         };
         Self {
             topology: topology.into(),
+            foreign_addresses: Mutex::default(),
+            admin_addresses: Mutex::default(),
+            has_scoped_write_ids: false,
             silent_node_ids: Mutex::default(),
             read_index_delay: Duration::ZERO,
             election_end_time: Instant::now().into(),
@@ -146,7 +156,9 @@ impl MockCluster {
         target: Option<Target>,
         request: R,
     ) -> (Call<R>, Option<SessionToken>) {
-        let route = target.unwrap().route.unwrap();
+        let route = target.unwrap().route;
+        assert!(route.is_some() || self.has_scoped_write_ids);
+        let route = route.unwrap_or_default();
         let token = SessionToken::new(&route.collection_uuid, route.shard_index, LOG_INDEX);
         let call = Call {
             index: calls.lock().len(),
@@ -231,10 +243,15 @@ impl NodeConnector for MockCluster {
         if request.linearizable && !self.has_catalog {
             return Err(Error::unavailable("the catalog has no leader"));
         }
-        Ok(self.topology.lock().clone())
+        let mut topology = self.topology.lock().clone();
+        if self.foreign_addresses.lock().contains(&&*node.grpc_address) {
+            topology.cluster_id = FOREIGN_CLUSTER_ID.into();
+        }
+        Ok(topology)
     }
 
-    fn get_admin_client(&self, _: &Node) -> Result<AdminClient<GrpcChannel>> {
+    fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
+        self.admin_addresses.lock().push(node.grpc_address.clone());
         Err(Error::unavailable("the mock has no Admin service"))
     }
 
@@ -243,8 +260,20 @@ impl NodeConnector for MockCluster {
         Ok(())
     }
 
+    fn has_scoped_write_ids(&self) -> bool {
+        self.has_scoped_write_ids
+    }
+
     fn is_local(&self, node: &Node) -> bool {
         self.is_forwarding && node.id <= 1
+    }
+}
+
+pub fn build_write_id() -> WriteId {
+    WriteId {
+        client_id: vec![7; 16].into(),
+        sequence: 1,
+        ..Default::default()
     }
 }
 

@@ -128,6 +128,8 @@ async fn read_advances_the_token_and_a_foreign_token_does_not_displace_it() {
     let (cluster, session) = MockCluster::new(1).open_session();
     session.count(None).await.unwrap();
     session.merge_token(&SessionToken::new("other", 0, 999));
+    // The foreign token may be of a successor, which one linearizable read rules out.
+    session.count(None).await.unwrap();
     session.count(None).await.unwrap();
     let positions = Vec::from_iter(
         cluster
@@ -136,7 +138,7 @@ async fn read_advances_the_token_and_a_foreign_token_does_not_displace_it() {
             .iter()
             .map(|call| call.request.get_token_position(UUID, 0)),
     );
-    assert_eq!(positions, [None, Some(LOG_INDEX)]);
+    assert_eq!(positions, [None, None, Some(LOG_INDEX)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,6 +158,21 @@ async fn recreated_collection_on_other_nodes_is_found() {
     }
     assert_eq!(session.count(None).await, Ok(4));
     assert_eq!(session.get_token().unwrap().collection_uuid, "second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_is_not_refused_with_the_spec_of_a_deleted_collection() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    session.count(None).await.unwrap();
+    {
+        let mut topology = cluster.topology.lock();
+        topology.version += 1;
+        topology.collections[0].uuid = "second".into();
+        topology.collections[0].spec.as_mut().unwrap().multi_tenant = true;
+    }
+    assert_eq!(session.with_tenant("acme").count(None).await, Ok(1));
+    let error = session.count(None).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::InvalidArgument);
 }
 
 #[tokio::test(start_paused = true)]

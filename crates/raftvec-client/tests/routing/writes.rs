@@ -283,6 +283,27 @@ async fn write_that_one_shard_would_refuse_is_sent_to_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn batch_check_waits_for_shards_that_have_yet_to_adopt_the_schema() {
+    let (_, session) = MockCluster::new(2)
+        .script_reads(|call| {
+            Ok(ReadResult::Description(match call.index {
+                ..4 => Description {
+                    lacks_schema: true,
+                    ..Default::default()
+                },
+                _ => build_description(0, false, 0),
+            }))
+        })
+        .open_session();
+    let items = (0..50).map(|id| build_item(id, if id == 17 { 3 } else { 2 }));
+    let error = session.upsert(items.collect()).await.unwrap_err();
+    assert!(
+        error.message.starts_with("id 17: vector dimension"),
+        "{error}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn rename_that_shard_zero_refuses_reaches_no_other_shard() {
     let (cluster, session) = MockCluster::new(3)
         .script_writes(|_| Err(Error::already_exists("named")))

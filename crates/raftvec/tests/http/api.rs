@@ -1,8 +1,9 @@
 //! Sends HTTP requests to a local cluster.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use raftvec_harness::{ClusterOptions, LocalCluster};
+use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
 use reqwest::RequestBuilder;
 use reqwest::header::HeaderMap;
 use serde_json::{Value, json};
@@ -63,6 +64,23 @@ impl Api {
     /// Returns the result of a request that must succeed.
     pub async fn call(&self, route: &str, body: impl ToString) -> Value {
         self.send(route, body).await.get_result()
+    }
+
+    /// Moves `tenant` of the collection `c`, and waits until the move has finished.
+    pub async fn move_tenant(&self, tenant: &str, shard_indexes: &[u32]) {
+        let body = json!({"shard_key": tenant, "shard_indexes": shard_indexes});
+        self.call("POST /raftvec/collections/c/move-tenant", body)
+            .await;
+        let check_move = || async {
+            let layouts = self.call("GET /raftvec/collections/c/layouts", "").await;
+            let mut tenants = layouts["tenants"].as_array().unwrap().iter();
+            let layout = tenants.find(|layout| layout["name"] == tenant).unwrap();
+            anyhow::ensure!(layout["move"]["state"] == "finished", "{layout}");
+            Ok(())
+        };
+        wait_until(Duration::from_mins(2), check_move)
+            .await
+            .unwrap();
     }
 }
 

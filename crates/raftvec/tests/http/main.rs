@@ -11,5 +11,6 @@ mod load_generator;
 mod paging;
 mod points;
 mod selection;
+mod routing;
 mod tenants;
 mod vector_updates;

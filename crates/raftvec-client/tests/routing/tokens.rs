@@ -1,0 +1,59 @@
+//! No path discards a position that a response has revealed.
+
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::write_request::Operation;
+use raftvec_api::*;
+
+use crate::mock::*;
+
+#[tokio::test(start_paused = true)]
+async fn token_of_a_repeated_tenant_deletion_covers_every_shard() {
+    let (_, session) = MockCluster::new(2)
+        .with_tenants()
+        .script_reads(|_| Ok(ReadResult::Description(Description::default())))
+        .script_writes(
+            |call| match (&call.request.operation, call.route.shard_index) {
+                (Some(Operation::DeleteTenant(_)), 0) => {
+                    Err(Error::not_found("deleted").add_token(&SessionToken::new(UUID, 0, 77)))
+                }
+                _ => Ok(()),
+            },
+        )
+        .open_session();
+    let session = session.with_tenant("acme");
+    session.declare_tenant(2_000_000).await.unwrap();
+    let token = session.delete_tenant().await.unwrap().token.unwrap();
+    assert_eq!(token.positions, [(0, 77), (1, LOG_INDEX)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncated_error_token_is_replaced_by_current_positions() {
+    let (_, session) = MockCluster::new(2)
+        .script_reads(|_| Ok(ReadResult::Description(Description::default())))
+        .script_writes(|_| {
+            let error = (0..1_024).fold(Error::not_found("id 7"), |error, shard_index| {
+                error.add_token(&SessionToken::new(UUID, shard_index, 1))
+            });
+            Err(tonic::Status::from(error).into())
+        })
+        .open_session();
+    session.merge_token(&SessionToken::new(UUID, 0, 1));
+    let error = session.delete(build_ids([7])).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::NotFound);
+    let positions = session.get_token().unwrap().positions;
+    assert_eq!(positions, [(0, LOG_INDEX), (1, LOG_INDEX)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_write_that_applies_partly_keeps_its_token_and_unfinished_shards() {
+    let build_error = || Error {
+        unfinished_shard_indexes: vec![1],
+        ..Error::outcome_unknown("applied on 1 of 2").add_token(&SessionToken::new(UUID, 0, 77))
+    };
+    let mut cluster = MockCluster::new(2).script_writes(move |_| Err(build_error()));
+    cluster.has_scoped_write_ids = true;
+    let (_, session) = cluster.open_session();
+    let deletion = Operation::Delete((0..100).collect());
+    let result = session.write(deletion, Some(build_write_id())).await;
+    assert_eq!(result, Err(build_error()));
+}
