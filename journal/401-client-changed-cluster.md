@@ -10,11 +10,12 @@ collection UUID, and went to any node without a check.
 
 **Fix.** A new client takes the cluster of most seeds that answer within 500 ms. It changes clusters only if the new
 one has most of the known nodes' addresses and no old node answers. A majority of seeds, as first proposed, would
-still switch a client that has one seed and is cut off from the other nodes. An admin command first fetches its
-node's topology. A forwarded write carries `Target.cluster_id`, because such a fetch would count against the
-tenant's rate limit.
+still switch a client that has one seed and is cut off from the other nodes. An admin command or a forwarded write
+first fetches its node's topology. A cluster id in `Target` was tried for the write and dropped: older nodes would
+ignore it, and it breaks Rust code that builds a `Target`.
 
-**Cost.** One more call for each admin command. A proxy needs a restart for a new cluster on mostly new addresses.
-Nodes before 0.3.0 ignore `Target.cluster_id`. A new client whose only answering seed is foreign cannot detect that.
+**Cost.** One more call for each admin command, and for each keyed write of a tenant's key through a proxy. It
+counts against the key's rate limit. A proxy needs a restart for a new cluster on mostly new addresses. A new client
+whose only answering seed is foreign cannot detect that.
 
 **Tests.** `cluster_identity.rs` in the client's routing tests.

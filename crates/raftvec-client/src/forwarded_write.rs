@@ -19,6 +19,11 @@ pub(crate) async fn forward_write(
     };
     let shard = route.get_shard(route.shard_indexes[0])?;
     call_shard(route, shard, destination, |dispatch| async move {
+        // Without a route the write has no collection UUID, which another cluster would refuse.
+        route
+            .topology
+            .check_node_cluster(&dispatch.replica.host.node)
+            .await?;
         let connector = &route.topology.connector;
         match connector
             .write(&dispatch.replica.host.node, request.clone())

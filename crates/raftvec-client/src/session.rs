@@ -130,6 +130,14 @@ impl Session {
         }
     }
 
+    /// Returns the tokens that the next read sends.
+    pub fn list_read_tokens(&self) -> Vec<SessionToken> {
+        match self.has_linearizable_reads {
+            true => Vec::new(),
+            false => self.tokens.lock().clone(),
+        }
+    }
+
     /// Makes the next read linearizable, also where the token continues the session. No log
     /// position covers the deletion of a collection, so a session that deletes one must call this.
     pub fn invalidate_token(&self) {
@@ -351,10 +359,7 @@ impl Session {
         let earlier_uuids = self.list_collection_uuids();
         let request = ReadRequest {
             target: Some(self.target.clone()),
-            tokens: match self.has_linearizable_reads {
-                true => Vec::new(),
-                false => self.tokens.lock().clone(),
-            },
+            tokens: self.list_read_tokens(),
             max_staleness_ms: self.max_staleness_ms,
             operation: Some(operation),
             ..ReadRequest::default()

@@ -334,3 +334,40 @@ fn derive_write_id(parts: &Parts, body: &[u8]) -> Result<Option<WriteId>> {
         observed_index: 0,
     }))
 }
+
+#[cfg(test)]
+mod tests {
+    use raftvec_api::SessionToken;
+
+    use super::*;
+
+    #[test]
+    fn response_token_weakens_later_reads_only_if_the_caller_sent_a_position() {
+        let state = RouterState {
+            client: Client::new(Vec::<String>::new(), Default::default()).unwrap(),
+            get_node_id: Box::new(|| None),
+        };
+        let mut response_token = SessionToken::new("uuid", 1, 900);
+        // The dependency of a moved tenant: an old position on a shard that has not answered.
+        response_token.positions.insert(0, 5);
+        for (header_value, expected_tokens) in [
+            (None, vec![]),
+            (Some(SessionToken::default()), vec![]),
+            (
+                Some(SessionToken::new("uuid", 1, 3)),
+                vec![response_token.clone()],
+            ),
+        ] {
+            let mut headers = HeaderMap::new();
+            if let Some(token) = header_value {
+                headers.insert("x-raftvec-session", token.to_string().parse().unwrap());
+            }
+            let session = open_session(&state, "c", &headers).unwrap();
+            session.merge_token(&response_token);
+            assert_eq!(
+                session.with_tenant("acme").list_read_tokens(),
+                expected_tokens
+            );
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use raftvec_api::write_request::Operation;
 use raftvec_api::*;
-use raftvec_client::{Client, RequestOptions};
+use raftvec_client::Client;
 
 use crate::mock::*;
 
@@ -75,23 +75,15 @@ async fn admin_command_is_not_sent_to_another_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn router_of_another_cluster_refuses_a_forwarded_write() {
+async fn forwarded_write_is_not_sent_to_another_cluster() {
     let mut cluster = MockCluster::new(1);
     cluster.has_scoped_write_ids = true;
+    *cluster.foreign_addresses.lock() = vec!["n1"];
     let (cluster, session) = cluster.open_session();
     let deletion = Operation::Delete((0..1).collect());
     session
         .write(deletion, Some(build_write_id()))
         .await
         .unwrap();
-    let request = cluster.writes.lock()[0].request.clone();
-    for (foreign_addresses, expected_write_count) in [(vec![], 1), (vec!["n1"], 0)] {
-        let (cluster, router) = connect_client(&["n1"]);
-        *cluster.foreign_addresses.lock() = foreign_addresses;
-        let result = router
-            .write(request.clone(), RequestOptions::default())
-            .await;
-        assert_eq!(usize::from(result.is_ok()), expected_write_count);
-        assert_eq!(cluster.writes.lock().len(), expected_write_count);
-    }
+    assert!(cluster.writes.lock().iter().all(|call| call.node_id != 1));
 }

@@ -10,7 +10,7 @@ mod large_items;
 mod load_generator;
 mod paging;
 mod points;
-mod selection;
 mod routing;
+mod selection;
 mod tenants;
 mod vector_updates;
