@@ -7,8 +7,8 @@ use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{
-    Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, QueryResult, ReadResponse,
-    Result, SessionToken, TenantStatus, WriteResponse,
+    Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, Query, QueryResult,
+    ReadResponse, Result, SessionToken, TenantStatus, WriteResponse,
 };
 
 const MAX_PAGE_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -121,7 +121,7 @@ pub(crate) fn merge_read_results(
     let result = match operation {
         Operation::Query(query) => {
             let parts = responses.map(extract_query_result).collect::<Result<_>>()?;
-            ReadResult::Query(merge_hits(parts, query.k as usize))
+            ReadResult::Query(merge_hits(parts, query))
         }
         Operation::Get(get) => {
             let pages = responses.map(extract_page).collect::<Result<_>>()?;
@@ -146,18 +146,26 @@ pub(crate) fn merge_read_results(
     })
 }
 
-fn merge_hits(mut parts: Vec<QueryResult>, k: usize) -> QueryResult {
+fn merge_hits(mut parts: Vec<QueryResult>, query: &Query) -> QueryResult {
     let mut merged = parts.pop().unwrap_or_default();
     merged
         .hits
         .extend(parts.into_iter().flat_map(|part| part.hits));
     let metric = merged.metric();
-    // Equal scores keep the order of the shards and each shard's own order. An exact result is
-    // therefore a prefix of the result for any greater `k`, which `offset` pages rely on.
-    merged
-        .hits
-        .sort_by(|left, right| metric.compare_scores(left.score, right.score));
-    merged.hits.truncate(k);
+    // Shards order the equal scores of an exact query by id too. Its result is therefore a prefix of
+    // the result for any greater `k` under any layout, which `offset` pages rely on.
+    merged.hits.sort_by(|left, right| {
+        let [left_id, right_id] = [left, right].map(|hit| {
+            hit.item
+                .as_ref()
+                .filter(|_| query.exact)
+                .map(|item| &item.id)
+        });
+        metric
+            .compare_scores(left.score, right.score)
+            .then_with(|| left_id.cmp(&right_id))
+    });
+    merged.hits.truncate(query.k as usize);
     merged
 }
 

@@ -11,6 +11,7 @@ mod collections;
 mod config;
 mod deduplication;
 mod describe;
+mod exact_ranking;
 mod export;
 mod filter;
 mod generation;

@@ -9,9 +9,10 @@ use raftvec_api::{
     Error, Filter, Hit, Item, ItemId, ItemPage, Projection, Query, QueryResult, Result, Scroll,
     Vector, check_complete, require_field,
 };
-use raftvec_index::{ExactSearch, Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
+use raftvec_index::{Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
 use raftvec_resources::{Deadline, Reservation, get_memory_budget};
 
+use crate::exact_ranking::ExactRanking;
 use crate::filter::{ItemFilter, VectorFilter};
 use crate::generation::Generation;
 use crate::generation::decode_vector;
@@ -286,14 +287,25 @@ impl View {
             .take_while(|_| deadline.admit_work(generation.estimate_read_ns()))
             .filter_map(|item| generation.find_vector(&self.items, item))
             .peekable();
-        let mut search = ExactSearch::new(generation.metadata.get_index_config().metric, values, k);
+        let metric = generation.metadata.get_index_config().metric;
+        let find_id = |row| {
+            Some(
+                self.items
+                    .get_key(generation.find_item(&self.items, row)?)
+                    .id,
+            )
+        };
+        let mut ranking = ExactRanking::new(generation.metadata.spec.metric(), k);
         while vectors.peek().is_some() {
             let batch = Vec::from_iter(vectors.by_ref().take(READ_BATCH_COUNT));
             generation
-                .read_located_vectors(&batch, |row, values| search.offer_vector(row, values))
+                .read_located_vectors(&batch, |row, vector| {
+                    let score = metric.compute_score(values, vector);
+                    ranking.offer_row(Neighbor { row, score }, || find_id(row));
+                })
                 .map_err(convert_read_error)?;
         }
-        Ok(search.into_neighbors())
+        Ok(ranking.into_neighbors())
     }
 
     fn project_items(

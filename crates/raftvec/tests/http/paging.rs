@@ -53,3 +53,25 @@ async fn pages_neither_repeat_nor_skip_an_id_among_equal_scores() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn exact_pages_of_several_tenants_keep_their_order_across_a_split() {
+    let mut configuration = build_configuration("Dot");
+    configuration["sharding_method"] = "custom".into();
+    let api = Api::start_with_collection(configuration).await;
+    for (tenant, ids) in [("acme", 0..30), ("globex", 30..50)] {
+        // The scores differ only beyond the precision of float32.
+        let build_point = |id: u32| json!({"id": id, "vector": [1, f64::from(id) * 1e-12]});
+        let body =
+            json!({"shard_key": tenant, "points": Value::from_iter(ids.rev().map(build_point))});
+        api.call("PUT /collections/c/points", body).await;
+    }
+    for offset in (0..50).step_by(10) {
+        if offset == 10 {
+            api.move_tenant("acme", &[0, 1, 2]).await;
+        }
+        let body = json!({"shard_key": ["acme", "globex"], "query": [1, 1], "limit": 10, "offset": offset, "params": {"exact": true}});
+        let ids = list_ids(&api.call(QUERY, body).await["points"]);
+        assert_eq!(ids, Value::from_iter(offset..offset + 10));
+    }
+}
