@@ -125,7 +125,7 @@ fn open_index(directory: &Path, rows: &Vectors) -> Result<GenerationIndex> {
     }
     finish_maintenance("build", &index, rows);
     std::fs::create_dir_all(&store.0)?;
-    std::fs::write(root_path, index.capture(0).save(&store)?.root)?;
+    std::fs::write(root_path, index.capture(0).save(&store)?.encode_root())?;
     Ok(index)
 }
 

@@ -13,6 +13,7 @@ mod collector;
 mod column;
 mod config;
 mod context;
+mod coverage;
 mod dense;
 mod file;
 mod filter;

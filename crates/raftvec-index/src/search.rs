@@ -18,7 +18,7 @@ use crate::table::Table;
 use crate::table_filter::TableFilter;
 use crate::table_state::Counters;
 
-/// A search is continued if its rank turns out to be too low by more than itself divided by this.
+/// A beam exceeds the expected rank by that rank divided by this, because the actual one may be greater.
 const RANK_TOLERANCE_DIVISOR: usize = 4;
 /// A graph search is abandoned once it costs this many times as much as a scan of the matches.
 const MAX_COST_IN_SCANS: usize = 2;
@@ -77,7 +77,8 @@ impl<R: RowSource> SearchRequest<'_, R> {
         let state = table.state.pin_search_state();
         // The unlinked slots are listed before the entry points and the edges are read, so a row
         // that is linked in between is found through at least one of them.
-        let unlinked = state.is_graph_usable.then(|| table.unlinked.list_slots());
+        let unlinked = (state.is_graph_usable && state.calibrations.allows_graph_search())
+            .then(|| table.unlinked.list_slots());
         let query = &table.quantizer.encode_query(self.query);
         let has_sketches = query.get_min_precision() == Precision::Coarse
             && state
@@ -184,6 +185,9 @@ impl<R: RowSource> TableSearch<'_, R> {
 
     /// Returns `None` as soon as a scan is estimated to be cheaper.
     fn collect_from_graph(&mut self, scan: Scan, unlinked: &[u32]) -> Option<Collector> {
+        if unlinked.len() > self.counters.slot_count as usize / 2 {
+            return None;
+        }
         let PossibleMatches { accepted, untested } = self.search_graph()?;
         let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
         collector.scan_list(Scan { accepts, ..scan }, &accepted);
@@ -243,8 +247,9 @@ impl<R: RowSource> TableSearch<'_, R> {
             .then_some(effort)
     }
 
-    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper.
-    fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<()> {
+    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper. Returns the greatest
+    /// effective rank that the search covers.
+    fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<usize> {
         self.find_effort(rank, search.get_width())?;
         // A later expansion may have the ratio that stands for a filter's distant matches.
         let (is_first, difficulty) = (search.get_width() == 0, search.assess_query());
@@ -255,10 +260,9 @@ impl<R: RowSource> TableSearch<'_, R> {
         let cost_model = self.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
         let max_width = max_width.min(effort.max_width);
-        let effective_rank = self.compute_effective_rank(rank);
-        let mut is_complete = search.expand_margin(effective_rank, effort.margin, max_width);
+        let mut is_complete = search.expand_margin(effort.rank, effort.margin, max_width);
         while is_complete && search.visit_opposite_region() {
-            is_complete = search.expand_margin(effective_rank, effort.margin, max_width);
+            is_complete = search.expand_margin(effort.rank, effort.margin, max_width);
         }
         let min_width = rank + rank / RANK_TOLERANCE_DIVISOR;
         if is_complete && search.get_width() < min_width {
@@ -266,7 +270,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             is_complete = search.get_width() >= min_width;
         }
         self.cost = search.get_width() * cost_model.expansion_cost;
-        is_complete.then_some(())
+        is_complete.then_some(effort.rank)
     }
 
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
@@ -291,7 +295,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         let mut search = BeamSearch::new(self.graph, self.query, &[]);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;
         loop {
-            self.expand_search(&mut search, rank)?;
+            let covered_rank = self.expand_search(&mut search, rank)?;
             if rows_per_match <= 1 {
                 self.filter.prefetch_slots(
                     self.graph.slots,
@@ -304,7 +308,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
             rank = match measure_rank(indexes, self.k) {
                 MatchRank::Measured(actual_rank)
-                    if actual_rank <= rank + rank / RANK_TOLERANCE_DIVISOR =>
+                    if self.compute_effective_rank(actual_rank) <= covered_rank =>
                 {
                     let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
                     let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;

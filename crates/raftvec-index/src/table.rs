@@ -33,7 +33,7 @@ pub(crate) struct Table {
     pub bulk_linker: BulkLinker,
     /// Never held while a distance is computed.
     pub state: SharedState,
-    /// The slots in the state's `link_queue` and `linking_slots`.
+    /// The slots in the state's `link_queue`, `linking_slots` and `uncovered`.
     pub unlinked: UnlinkedSet,
     pub reuse_log: RwLock<ReuseLog>,
     pub workload: Workload,
@@ -181,6 +181,7 @@ impl Table {
             + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
             + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
             + state.removed_rows.allocation_size()
+            + state.uncovered.get_memory_bytes()
             + self.workload.get_memory_bytes()
     }
 }

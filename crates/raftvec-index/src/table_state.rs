@@ -12,6 +12,7 @@ use hashbrown::HashSet;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::calibration::Calibrations;
+use crate::coverage::UncoveredRows;
 use crate::graph::{EntryPoints, GraphState};
 use crate::in_place::InPlaceView;
 use crate::pin::Pin;
@@ -45,6 +46,7 @@ pub(crate) struct TableState {
     pub link_queue: VecDeque<u32>,
     /// Taken from `link_queue` by a thread that has not finished linking them.
     pub linking_slots: Vec<u32>,
+    pub uncovered: UncoveredRows,
     pub entry_points: Arc<EntryPoints>,
     /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
     pub change_count: u64,

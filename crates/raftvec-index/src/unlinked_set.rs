@@ -1,9 +1,10 @@
-//! The slots that searches must scan because the graph does not lead to them yet.
+//! The slots that searches must scan because the graph is not known to lead to them yet.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::column::Column;
 use crate::kernels::iter_set_bits;
+use crate::slot_set::SlotSet;
 
 /// A word of the last level covers about a million slots.
 const LEVEL_COUNT: usize = 4;
@@ -26,6 +27,15 @@ impl UnlinkedSet {
     /// A reader that misses `slot` because of this call sees all earlier changes to the graph.
     pub fn remove(&self, slot: u32) {
         self.update_words(slot, |word, mask| word & !mask);
+    }
+
+    /// Removes `slot` and returns true if it is in `deleted`.
+    pub fn remove_if_deleted(&self, slot: u32, deleted: &SlotSet) -> bool {
+        let is_deleted = deleted.contains(slot);
+        if is_deleted {
+            self.remove(slot);
+        }
+        is_deleted
     }
 
     fn update_words(&self, slot: u32, update_word: impl Fn(u32, u32) -> u32) {

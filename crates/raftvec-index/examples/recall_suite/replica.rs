@@ -165,7 +165,13 @@ impl Replica {
     /// Saves the index and replaces it with a loaded one. Returns the bytes of its files.
     pub fn restart(&mut self) -> Result<u64> {
         let saved = self.index.capture(0).save(&self.files)?;
-        self.index = GenerationIndex::load(self.config, 0, &saved.root, &self.files, &self.rows)?;
+        self.index = GenerationIndex::load(
+            self.config,
+            0,
+            &saved.encode_root(),
+            &self.files,
+            &self.rows,
+        )?;
         Ok(saved.list_files().iter().map(|file| file.length).sum())
     }
 }

@@ -12,6 +12,7 @@ mod fit;
 mod margin_profile;
 mod merged_fit;
 mod recall_curve;
+mod released_profiles;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,15 +20,18 @@ pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT};
 use evaluation::Evaluation;
 pub(crate) use factor_fit::{fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_unusual_rows};
 pub(crate) use fit::{ExtremeRows, fit_profile, fit_region_margin, get_quantile};
-use margin_profile::interpolate_geometrically;
 pub(crate) use margin_profile::{MarginProfile, Ramp};
 pub(crate) use merged_fit::MergedCurves;
 pub(crate) use recall_curve::{Observation, RecallCurve};
 
 use crate::workload::Workload;
 
-/// The values of k that are measured. Others are interpolated.
-pub(crate) const CALIBRATED_KS: [usize; 4] = [1, 10, 100, 1000];
+/// The values of k that are measured. A search for another k runs as one for the next greater value,
+/// because the required margin peaks wherever k just exceeds the size of the data's clusters. The
+/// values just above 10, 100 and 1,000 serve those in a table with deleted rows.
+pub(crate) const CALIBRATED_KS: [usize; 15] = [
+    1, 10, 13, 20, 30, 45, 70, 100, 130, 200, 300, 450, 700, 1000, 1300,
+];
 /// The index of the k at which sampled queries are measured. It is cheap, and less noisy than 1.
 pub(crate) const SAMPLED_K_INDEX: usize = 1;
 /// The least number of a shard's nearest rows whose recall is calibrated for a merged result.
@@ -63,6 +67,18 @@ const OVERDUE_AGE: f32 = 0.6;
 /// its square, so that queries soon scan, and all threads take part in the next calibration.
 const OBSOLETE_AGE: f32 = 1.0;
 
+/// One per `CALIBRATED_KS`. `None` if a scan is cheaper, or if that k was not measured.
+pub(crate) type Profiles = [Option<FittedProfile>; CALIBRATED_KS.len()];
+
+/// Returns the number of `CALIBRATED_KS` that are less than `k`.
+pub(crate) const fn find_k_index(k: usize) -> usize {
+    let mut index = 0;
+    while index < CALIBRATED_KS.len() && CALIBRATED_KS[index] < k {
+        index += 1;
+    }
+    index
+}
+
 /// Returns how much a beam typically widens if its margin is multiplied by `margin_factor`.
 fn estimate_width_factor(margin_factor: f32) -> f32 {
     margin_factor * margin_factor.sqrt()
@@ -77,6 +93,8 @@ fn get_sample_size(node_count: u64) -> usize {
 /// When a graph search may stop, and what that costs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct SearchEffort {
+    /// The number of nearest nodes to search for, with which `margin` was measured.
+    pub rank: usize,
     /// See [`BeamSearch::expand_margin`](crate::graph::BeamSearch::expand_margin).
     pub margin: f32,
     /// The mean width of the beams of queries that resemble the rows.
@@ -132,8 +150,8 @@ impl FittedProfile {
 /// The result of measuring probes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ProbeCalibration {
-    /// One per `CALIBRATED_KS`. `None` if a scan is cheaper.
-    pub profiles: [Option<FittedProfile>; CALIBRATED_KS.len()],
+    #[serde(with = "released_profiles")]
+    pub profiles: Profiles,
     /// The argument of [`MarginProfile::scale_inner_margins`] for k = 10 if only the nearest `MERGED_K`
     /// rows matter. At most 1.
     pub merged_factor: f32,
@@ -143,7 +161,7 @@ pub(crate) struct ProbeCalibration {
     pub max_width: usize,
     pub version: GraphVersion,
     /// Set if it was measured during a bulk load, which soon outdates it. It then has the least sample
-    /// size, and no profile for the greatest k.
+    /// size, and no profiles for the greater values of k.
     pub is_provisional: bool,
 }
 
@@ -191,6 +209,12 @@ pub(crate) struct Calibrations {
     recent_rows: Option<QueryCalibration>,
     /// Likewise.
     unusual_rows: Option<QueryCalibration>,
+    /// Set if an earlier release measured `probes`, at fewer values of k. A calibration is then due.
+    #[serde(skip)]
+    pub lacks_profiles: bool,
+    /// The `change_count` of the latest screening whose rows needed greater margins.
+    #[serde(skip)]
+    raised_change_count: u64,
 }
 
 impl Calibrations {
@@ -212,14 +236,14 @@ impl Calibrations {
         change_count: u64,
     ) -> Option<SearchEffort> {
         let base_k = CALIBRATED_KS[SAMPLED_K_INDEX];
-        let [k_ratio, base_ratio] =
-            [k.clamp(MERGED_K, base_k), base_k].map(|k| k as f32 / MERGED_K as f32);
-        let factor = interpolate_geometrically(
-            self.probes.as_ref()?.merged_factor,
-            1.0,
-            k_ratio.log(base_ratio),
-        );
-        self.compute_effort(k.max(base_k), difficulty, change_count, factor)
+        if k > MERGED_K {
+            return self.get_effort(k.max(base_k), difficulty, change_count);
+        }
+        let factor = self.probes.as_ref()?.merged_factor;
+        Some(SearchEffort {
+            rank: MERGED_K,
+            ..self.compute_effort(base_k, difficulty, change_count, factor)?
+        })
     }
 
     /// `inner_factor` is the argument of [`MarginProfile::scale_inner_margins`].
@@ -231,9 +255,12 @@ impl Calibrations {
         inner_factor: f32,
     ) -> Option<SearchEffort> {
         let probes = self.probes.as_ref()?;
-        let index = CALIBRATED_KS.iter().rposition(|&lower_k| lower_k <= k)?;
-        let k_ratio = k as f32 / CALIBRATED_KS[index] as f32;
-        let lower = probes.profiles[index]?;
+        let sampled = probes.profiles[SAMPLED_K_INDEX].as_ref()?;
+        let mut pairs = CALIBRATED_KS
+            .iter()
+            .zip(&probes.profiles)
+            .skip(find_k_index(k));
+        let (rank, profile) = pairs.find_map(|(&rank, profile)| Some((rank, profile.as_ref()?)))?;
         let region_factor = self.unusual_rows.map_or(1.0, |rows| rows.region_factor);
         // A new topic is measured only with the whole margins for k = 10, so no search may have less.
         let has_new_topic = self.unusual_rows.is_some_and(|rows| !rows.recall.is_nan());
@@ -245,26 +272,16 @@ impl Calibrations {
                 .get_margin_with_reserve(difficulty)
         };
         let mut effort = SearchEffort {
-            margin: get_margin(&lower),
-            // From k = 10 on, the required margin and the width per result fall as k grows.
-            mean_width: lower.mean_width * k_ratio,
+            rank,
+            margin: get_margin(profile),
+            mean_width: profile.mean_width,
             max_width: probes.max_width,
         };
-        match probes.profiles.get(index + 1) {
-            _ if k == CALIBRATED_KS[index] => {}
-            Some(Some(upper)) => {
-                let interpolate = |low, high| interpolate_geometrically(low, high, k_ratio.log10());
-                effort.margin = interpolate(effort.margin, get_margin(upper));
-                effort.mean_width = interpolate(lower.mean_width, upper.mean_width);
-            }
-            _ if index == 0 => return None,
-            _ => {}
-        }
         // Searches for fewer than ten results take the same steps, but their recall is noisier.
-        if (index == 0 || has_new_topic)
-            && let Some(sampled) = probes.profiles[SAMPLED_K_INDEX]
-        {
-            effort.margin = effort.margin.max(get_margin(&sampled));
+        if k < CALIBRATED_KS[SAMPLED_K_INDEX] {
+            effort.margin = get_margin(probes.profiles[0].as_ref()?).max(get_margin(sampled));
+        } else if has_new_topic {
+            effort.margin = effort.margin.max(get_margin(sampled));
         }
         effort.mean_width *= estimate_width_factor(inner_factor);
         let age = probes.version.get_age(change_count);
@@ -278,6 +295,20 @@ impl Calibrations {
         let reserve = MAX_UNCHECKED_RESERVE.min(UNCHECKED_GROWTH * unchecked_age);
         let age_factor = (age / OBSOLETE_AGE).max(1.0).powi(2);
         Some(effort.scale_margin(query_factor * (1.0 + reserve) * age_factor))
+    }
+
+    /// Returns whether any search may use the graph. The checks between calibrations need this profile.
+    pub fn allows_graph_search(&self) -> bool {
+        let probes = self.probes.as_ref();
+        probes.is_some_and(|probes| probes.profiles[SAMPLED_K_INDEX].is_some())
+    }
+
+    /// Completes a deserialized value with the `profiles` of the root's extension, if there is one.
+    pub fn restore_profiles(&mut self, profiles: Option<Profiles>) {
+        if let Some(probes) = &mut self.probes {
+            self.lacks_profiles = profiles.is_none();
+            probes.profiles = profiles.unwrap_or(probes.profiles);
+        }
     }
 
     /// Returns whether the next calibration should have finished by now.
@@ -336,7 +367,7 @@ impl Calibrations {
         let Some(probes) = self
             .probes
             .as_ref()
-            .filter(|probes| !is_old(probes.version))
+            .filter(|probes| !is_old(probes.version) && !self.lacks_profiles)
         else {
             return Some(QuerySource::Probes);
         };
@@ -364,7 +395,10 @@ impl Calibrations {
         let change_count = calibration.version.change_count;
         self.queries
             .take_if(|queries| queries.version.get_age(change_count) >= EXPIRY_AGE);
-        (self.recent_rows, self.unusual_rows) = (None, None);
+        // Screenings run during a calibration, and cover rows that it has not seen.
+        self.unusual_rows
+            .take_if(|_| self.raised_change_count <= change_count);
+        (self.recent_rows, self.lacks_profiles) = (None, false);
         self.probes = Some(Box::new(calibration));
     }
 
@@ -375,7 +409,12 @@ impl Calibrations {
     ) {
         let result = match source {
             QuerySource::RecentRows => &mut self.recent_rows,
-            QuerySource::UnusualRows => &mut self.unusual_rows,
+            QuerySource::UnusualRows => {
+                if calibration.margin_factor.max(calibration.region_factor) > 1.0 {
+                    self.raised_change_count = calibration.version.change_count;
+                }
+                &mut self.unusual_rows
+            }
             QuerySource::Probes | QuerySource::SampledQueries => {
                 self.queries = Some(calibration);
                 return;

@@ -21,6 +21,7 @@ use std::sync::{Arc, Weak};
 use bytemuck::cast_slice;
 use raftvec_mutation::Mutation;
 
+use super::extension::TableExtension;
 use super::{BlockId, Content, TableHeader};
 use crate::graph::{BYTES_PER_WORD, EdgeDelta, MAX_DEGREE};
 use crate::kernels::iter_set_bits;
@@ -254,7 +255,7 @@ impl<'a> TableEncoder<'a> {
     }
 
     /// Must follow the encoding of the sections, so that `slot_count` covers every edge in them.
-    pub fn create_header(&self, tenant: u32) -> TableHeader {
+    pub fn create_header(&self, tenant: u32) -> (TableHeader, Option<TableExtension>) {
         let is_graph_node = |slot: &u32| {
             matches!(
                 self.states.get(*slot as usize),
@@ -262,7 +263,7 @@ impl<'a> TableEncoder<'a> {
             )
         };
         let state = self.table.state.lock();
-        TableHeader {
+        let header = TableHeader {
             tenant,
             table_id: self.table.id,
             center: self.table.quantizer.get_center().to_vec(),
@@ -279,6 +280,7 @@ impl<'a> TableEncoder<'a> {
             change_count: state.change_count,
             checked_change_count: state.checked_change_count,
             calibrations: (*state.calibrations).clone(),
-        }
+        };
+        (header, TableExtension::new(&state))
     }
 }

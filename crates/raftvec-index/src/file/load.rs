@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::decode::BlockDecoder;
+use super::extension::{TableExtension, restore_extension};
 use super::layout::Layout;
 use super::read::read_blocks;
 use super::save::{Checkpoint, SaveHistory};
@@ -45,13 +46,24 @@ pub(crate) fn load_tenants(
     store: &impl FileStore,
     rows: SharedRows,
 ) -> LoadResult<(Vec<(u32, Tenant)>, SaveHistory)> {
-    let root: Root = take_value(&mut strip_signature(root)?)?;
+    let mut bytes = strip_signature(root)?;
+    let root: Root = take_value(&mut bytes)?;
+    let extensions: Vec<Option<TableExtension>> = match bytes {
+        [] => root.tables.iter().map(|_| None).collect(),
+        _ => take_value(&mut bytes)?,
+    };
+    check_equal("extension count", extensions.len(), root.tables.len())?;
     check_equal("config", root.config, context.config)?;
     check_equal("position", root.position, position)?;
     let tables = LoadedTables::create(context, &root.tables)?;
     let lost_counts = tables.load_blocks(&root, store, rows)?;
     let states = tables.copy_states();
     let mut tenants = tables.create_tenants(&root.tables, rows)?;
+    for (header, extension) in root.tables.iter().zip(extensions) {
+        if header.has_graph {
+            restore_extension(&tables.0[&header.table_id].1, extension);
+        }
+    }
     tenants.retain(|(_, tenant)| {
         tenant.get_tables().iter().all(|table| {
             lost_counts

@@ -7,6 +7,7 @@
 
 mod decode;
 mod encode;
+mod extension;
 mod layout;
 mod load;
 mod read;

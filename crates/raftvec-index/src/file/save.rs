@@ -8,6 +8,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use super::encode::{TableEncoder, TakenChanges};
+use super::extension::TableExtension;
 use super::layout::{Layout, select_small_files};
 use super::section::{Section, SectionWriter, parse_sections};
 use super::{Content, FileId, FileStore, Root, SIGNATURE};
@@ -21,9 +22,9 @@ use crate::tenant::Tables;
 /// The result of [`IndexCapture::save`]. All its files are pinned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedIndex {
-    /// The argument for [`GenerationIndex::load`](crate::GenerationIndex::load), which the caller
-    /// stores.
+    /// The part of [`Self::encode_root`] that every release reads.
     pub root: Vec<u8>,
+    root_extension: Vec<u8>,
     /// The files whose content only linking can recompute.
     pub graph_files: Vec<FileId>,
     /// The files whose content a load can recompute from the rows.
@@ -31,6 +32,12 @@ pub struct SavedIndex {
 }
 
 impl SavedIndex {
+    /// Returns the argument for [`GenerationIndex::load`](crate::GenerationIndex::load), which the
+    /// caller stores.
+    pub fn encode_root(&self) -> Vec<u8> {
+        [&self.root[..], &self.root_extension].concat()
+    }
+
     /// Lists all files that `root` refers to.
     pub fn list_files(&self) -> Vec<FileId> {
         [&self.graph_files[..], &self.code_files].concat()
@@ -161,8 +168,8 @@ impl IndexCapture {
         let (states, changes): (_, Vec<_>) = std::iter::zip(&self.tables, encoders)
             .map(|(captured, encoder)| ((captured.table.id, encoder.states), encoder.changes))
             .unzip();
-        let root = match result {
-            Ok(root) => root,
+        let (root, extensions) = match result {
+            Ok(parts) => parts,
             Err(error) => {
                 changes.into_iter().for_each(TakenChanges::return_to_table);
                 return Err(error);
@@ -170,10 +177,12 @@ impl IndexCapture {
         };
         let mut saved = SavedIndex {
             root: SIGNATURE.to_vec(),
+            root_extension: Vec::new(),
             graph_files: root.graph.list_files().collect(),
             code_files: root.codes.list_files().collect(),
         };
         append_value(&mut saved.root, &root);
+        append_value(&mut saved.root_extension, &extensions);
         let Root { graph, codes, .. } = root;
         history.unconfirmed = Some((
             Checkpoint {
@@ -194,7 +203,7 @@ impl IndexCapture {
         store: &S,
         previous: &Checkpoint,
         encoders: &mut [TableEncoder],
-    ) -> Result<Root, S::Error> {
+    ) -> Result<(Root, Vec<Option<TableExtension>>), S::Error> {
         let mut write_content = |content, layout: &Layout| {
             let writer = ContentWriter {
                 store,
@@ -204,15 +213,19 @@ impl IndexCapture {
             };
             writer.write_files(encoders)
         };
-        Ok(Root {
+        let graph = write_content(Content::Graph, &previous.graph)?;
+        let codes = write_content(Content::Codes, &previous.codes)?;
+        let (tables, extensions) = std::iter::zip(&self.tables, encoders)
+            .map(|(captured, encoder)| encoder.create_header(captured.tenant))
+            .unzip();
+        let root = Root {
             config: self.context.config,
             position: self.position,
-            graph: write_content(Content::Graph, &previous.graph)?,
-            codes: write_content(Content::Codes, &previous.codes)?,
-            tables: std::iter::zip(&self.tables, encoders)
-                .map(|(captured, encoder)| encoder.create_header(captured.tenant))
-                .collect(),
-        })
+            tables,
+            graph,
+            codes,
+        };
+        Ok((root, extensions))
     }
 }
 

@@ -30,10 +30,7 @@ impl Graph<'_> {
     ///
     /// `nearest` are linked nodes, nearest first.
     pub fn link_node(&self, slot: u32, nearest: &[Candidate]) -> bool {
-        let candidates = nearest
-            .iter()
-            .map(|node| (Edge::new(node.slot, false), node.distance));
-        let edges = self.select_edges(&Vec::from_iter(candidates));
+        let edges = self.select_new_edges(nearest);
         for edge in &edges {
             self.adjacency.prefetch_for_write(edge.get_target());
         }
@@ -45,6 +42,22 @@ impl Graph<'_> {
             }
         }
         is_anchored
+    }
+
+    /// Returns the edges to a diverse subset of `nearest`.
+    pub(super) fn select_new_edges(&self, nearest: &[Candidate]) -> Vec<Edge> {
+        let candidates = nearest
+            .iter()
+            .map(|node| (Edge::new(node.slot, false), node.distance));
+        self.select_edges(&Vec::from_iter(candidates))
+    }
+
+    /// Returns whether a search that expands `nearest` finds `slot` or a copy of it.
+    pub(super) fn is_reached_from(&self, slot: u32, nearest: &[Candidate]) -> bool {
+        let mut edges = nearest
+            .iter()
+            .flat_map(|node| self.adjacency.iter_edges(node.slot));
+        has_duplicate(nearest) || edges.any(|edge| edge.get_target() == slot)
     }
 
     /// Replaces the lost anchor of `slot`. The result is as for `link_node`.
@@ -80,10 +93,7 @@ impl Graph<'_> {
     /// Returns false if that search ends in another cluster, so that `slot` should be an entry point.
     pub fn ensure_reachable_by_search(&self, slot: u32) -> bool {
         let nearest = self.find_nearest_nodes(slot);
-        let mut edges = nearest
-            .iter()
-            .flat_map(|node| self.adjacency.iter_edges(node.slot));
-        if has_duplicate(&nearest) || edges.any(|edge| edge.get_target() == slot) {
+        if self.is_reached_from(slot, &nearest) {
             return true;
         }
         self.add_anchor(slot, &nearest);
@@ -128,7 +138,7 @@ impl Graph<'_> {
         (2 * distinct_count > nearest.len()).then_some(nearest)
     }
 
-    fn search_from_seeds(&self, slot: u32, seeds: &[u32]) -> Vec<Candidate> {
+    pub(super) fn search_from_seeds(&self, slot: u32, seeds: &[u32]) -> Vec<Candidate> {
         self.slots.prefetch_records(seeds);
         self.run_search(slot, seeds, |search| {
             search.expand_beam(HINT_BEAM_WIDTH);
@@ -147,7 +157,7 @@ impl Graph<'_> {
         })
     }
 
-    fn find_nearest_nodes(&self, slot: u32) -> Vec<Candidate> {
+    pub(super) fn find_nearest_nodes(&self, slot: u32) -> Vec<Candidate> {
         self.run_search(slot, &[], |search| {
             search.expand_beam(ANCHOR_BEAM_WIDTH);
             search.iter_expanded().collect()
@@ -218,7 +228,7 @@ impl Graph<'_> {
     }
 
     /// Returns false if `edge` is an anchor and `owner` has `MAX_ANCHOR_COUNT` others.
-    fn add_edge(&self, owner: u32, edge: Edge) -> bool {
+    pub(super) fn add_edge(&self, owner: u32, edge: Edge) -> bool {
         let list = self.adjacency.lock_list(owner);
         let mut edges = list.to_vec();
         if edges.contains(&Edge::new(edge.get_target(), true)) {
@@ -244,6 +254,6 @@ impl Graph<'_> {
     }
 }
 
-fn has_duplicate(nearest: &[Candidate]) -> bool {
+pub(super) fn has_duplicate(nearest: &[Candidate]) -> bool {
     nearest.first().is_some_and(|node| node.distance == 0.0)
 }

@@ -6,6 +6,7 @@
 
 mod adjacency;
 mod beam;
+mod connect;
 mod edge_delta;
 mod entry;
 mod entry_points;

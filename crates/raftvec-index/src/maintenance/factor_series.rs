@@ -2,6 +2,7 @@
 
 use rand::prelude::*;
 
+use super::edge_check::EdgeCheck;
 use super::measurement::SeriesStep;
 use super::probe::{ProbeQuery, ProbeResult, list_curves};
 use super::probe_kind::sample_slots;
@@ -29,6 +30,8 @@ pub(super) struct FactorSeries {
     margins: MarginProfile,
     max_width: usize,
     signal_thresholds: [f32; ROW_SIGNAL_COUNT],
+    /// Set if the series covers the table's unscreened rows.
+    pub edge_check: Option<EdgeCheck>,
     screening: Option<Screening>,
     is_set_started: bool,
 }
@@ -52,6 +55,7 @@ impl FactorSeries {
             margins: probes.profiles[SAMPLED_K_INDEX]?.margins,
             max_width: probes.max_width,
             signal_thresholds: probes.signal_thresholds,
+            edge_check: None,
             screening: None,
             is_set_started: false,
         })
@@ -76,12 +80,25 @@ impl FactorSeries {
 
     /// Returns `None` if it needs another step.
     fn select_queries(&mut self, table: &Table, rows: &impl RowSource) -> Option<Vec<ProbeQuery>> {
+        if let Some(check) = &mut self.edge_check
+            && !check.check_next_slots(table)
+        {
+            return None;
+        }
+        // Rows that needed many repairs are measured, whatever their signals are.
+        let was_disconnected = self.edge_check.as_ref().is_some_and(|check| {
+            check.disconnected_count * RECENT_ROW_COUNT >= MIN_UNUSUAL_ROW_COUNT * check.slots.len()
+        });
         let sample_recent_slots = || {
+            if let Some(check) = &self.edge_check {
+                return Vec::from_iter(check.slots.iter().copied().take(RECENT_ROW_COUNT));
+            }
             let rng = &mut SmallRng::seed_from_u64(self.version.change_count);
             sample_slots(table, rows, self.recent_share, RECENT_ROW_COUNT, rng)
         };
         let slots = match self.source {
             QuerySource::RecentRows => sample_recent_slots(),
+            QuerySource::UnusualRows if was_disconnected => sample_recent_slots(),
             QuerySource::UnusualRows => {
                 let create_screening = || Screening::new(sample_recent_slots());
                 let screening = self.screening.get_or_insert_with(create_screening);

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use super::Progress;
+use crate::coverage::UncoveredRow;
 use crate::graph::EntryPoints;
 use crate::slots::SlotState;
 use crate::table::Table;
@@ -55,8 +56,15 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
         .fetch_add(batch.len() as u64, Ordering::Relaxed);
     let mut state = table.state.lock();
     state.linking_slots.retain(|slot| !batch.contains(slot));
-    batch.iter().for_each(|&slot| table.unlinked.remove(slot));
     state.change_count += batch.len() as u64;
+    for &slot in &batch {
+        if table.slots.is_linked(slot) {
+            let row = UncoveredRow::new(&table.slots, slot, state.change_count);
+            state.uncovered.unscreened.push_back(row);
+        } else {
+            table.unlinked.remove(slot);
+        }
+    }
     if let Some(&slot) = batch.last()
         && state.entry_points.get_slots().len() < state.get_node_count().isqrt() / 4
     {

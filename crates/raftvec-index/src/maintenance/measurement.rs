@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use rand::prelude::*;
+
+use super::edge_check::EdgeCheck;
 use super::factor_series::FactorSeries;
 use super::probe::{Probe, ProbeQuery, ProbeResult};
 use super::probe_batch::{ProbeBatch, ProbeTask};
@@ -11,15 +14,14 @@ use super::probe_series::ProbeSeries;
 use super::query_pacer::QueryPacer;
 use super::{Progress, Step};
 use crate::calibration::{
-    CALIBRATED_KS, Calibrations, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
+    CALIBRATED_KS, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
 };
+use crate::coverage::find_norm_limit;
 use crate::row_source::RowSource;
 use crate::table::Table;
+use crate::table_state::TableState;
 use crate::write_pacer::LinkSample;
 
-/// Divides the number of a set's queries for each of `CALIBRATED_KS`. A large k is expensive to
-/// measure, and its recall varies less between queries.
-const QUERY_COUNT_DIVISORS: [usize; CALIBRATED_KS.len()] = [1, 1, 4, 16];
 /// With fewer queries, the confidence bound would demand almost full recall.
 const MIN_QUERY_COUNT: usize = 48;
 /// A measurement is paced until one row per this many nodes has been appended, because its results
@@ -27,10 +29,22 @@ const MIN_QUERY_COUNT: usize = 48;
 const NODES_PER_PACED_APPEND: u64 = 20;
 /// Calibrating this many nodes costs about as much as linking one.
 const CALIBRATED_NODES_PER_LINK: u64 = 16;
+/// Reading this many norms takes about 20 µs.
+const SLOTS_PER_YIELD: u32 = 1024;
 
 /// Returns, for each of `CALIBRATED_KS`, how many of the first queries of a set are measured.
 pub(super) fn get_query_counts(set_size: usize) -> [usize; CALIBRATED_KS.len()] {
-    QUERY_COUNT_DIVISORS.map(|divisor| MIN_QUERY_COUNT.max(set_size / divisor))
+    CALIBRATED_KS.map(|k| {
+        // A large k is expensive to measure, and its recall varies less between queries.
+        let divisor = match k {
+            ..=20 => 1,
+            21..=45 => 2,
+            46..=130 => 4,
+            131..=450 => 8,
+            _ => 16,
+        };
+        MIN_QUERY_COUNT.max(set_size / divisor)
+    })
 }
 
 /// What a series of sets needs next. Its next call gets the results of any `Measure`.
@@ -55,8 +69,8 @@ pub(super) struct Measurement {
     version: GraphVersion,
     /// Whether the table was being bulk loaded at the start.
     is_loading: bool,
-    /// The table's calibrations, which only this job changes.
-    calibrations: Calibrations,
+    /// The table's next [`norm_limit`](crate::coverage::UncoveredRows::norm_limit), in a calibration.
+    norm_limit: Option<f32>,
     /// The widest beam that is cheaper than a scan.
     max_width: usize,
     /// The probes of the current set.
@@ -70,15 +84,56 @@ impl Measurement {
     pub fn start_if_due(table: &Table, is_loading: bool) -> Option<Self> {
         let state = table.state.lock();
         let follows_load = state.has_uncalibrated_load || state.calibrations.is_provisional();
-        let source = if follows_load && !is_loading {
-            Some(QuerySource::Probes)
+        let has_many_deferred_rows = state.uncovered.is_calibration_due(state.get_node_count());
+        let source = if (follows_load && !is_loading) || has_many_deferred_rows {
+            QuerySource::Probes
         } else {
             state
                 .calibrations
-                .find_due_source(state.change_count, &table.workload)
+                .find_due_source(state.change_count, &table.workload)?
         };
-        let source = source.filter(|_| state.is_graph_usable())?;
-        let calibrations = Calibrations::clone(&state.calibrations);
+        if source == QuerySource::UnusualRows && state.uncovered.is_screening_due() {
+            return None;
+        }
+        let mut job = Self::new(table, &state, source, is_loading)?;
+        let (slots, _pin) = (0..state.slot_count, state.pin.clone());
+        drop(state);
+        if job.is_calibration() {
+            let slots = slots.filter(|&slot| {
+                if slot.is_multiple_of(SLOTS_PER_YIELD) {
+                    raftvec_priority::yield_if_due();
+                }
+                table.slots.is_linked(slot)
+            });
+            job.norm_limit = find_norm_limit(table.context.config.metric, &table.slots, slots);
+        }
+        Some(job)
+    }
+
+    /// Returns the job that ends the scans of the unscreened rows. The caller must not pace it.
+    pub fn start_screening_if_due(table: &Table) -> Option<Self> {
+        let state = table.state.lock();
+        if !state.uncovered.is_screening_due() {
+            return None;
+        }
+        let mut job = Self::new(table, &state, QuerySource::UnusualRows, false)?;
+        if let Series::Factor(series) = &mut job.series {
+            let rng = &mut SmallRng::seed_from_u64(state.change_count);
+            series.edge_check = Some(EdgeCheck::new(&state.uncovered, rng));
+        }
+        Some(job)
+    }
+
+    fn new(
+        table: &Table,
+        state: &TableState,
+        source: QuerySource,
+        is_loading: bool,
+    ) -> Option<Self> {
+        if !state.is_graph_usable() {
+            return None;
+        }
+        let calibrations = &state.calibrations;
         let version = GraphVersion {
             node_count: state.get_node_count() as u64,
             change_count: state.change_count,
@@ -89,7 +144,7 @@ impl Measurement {
             let series = ProbeSeries::new(version, max_width, is_loading);
             (Series::Probes(series.into()), max_width)
         } else {
-            let series = FactorSeries::new(source, version, &calibrations)?;
+            let series = FactorSeries::new(source, version, calibrations)?;
             let max_width = calibrations.get_probe_calibration()?.max_width;
             (Series::Factor(series.into()), max_width)
         };
@@ -97,7 +152,7 @@ impl Measurement {
             series,
             version,
             is_loading,
-            calibrations,
+            norm_limit: None,
             max_width,
             batch: ProbeBatch::default(),
             pacer: QueryPacer::default(),
@@ -115,30 +170,39 @@ impl Measurement {
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
         let state = table.state.lock();
         let is_urgent = state.is_calibration_urgent();
-        let (append_count, change_count) = (state.append_count, state.change_count);
+        let is_unpaced = state.append_count >= self.unpaced_append_count
+            || state
+                .uncovered
+                .is_calibration_overdue(state.get_node_count());
+        // Missing profiles make queries slower, so their cost must not delay the calibration.
+        let is_overdue =
+            state.calibrations.is_overdue(state.change_count) || state.calibrations.lacks_profiles;
         drop(state);
         if is_urgent {
             return self.take_next_step(table, rows);
         }
-        Step::Done(if append_count >= self.unpaced_append_count {
+        Step::Done(if is_unpaced {
             self.measure_next_part(table, rows)
-        } else if self.is_paused(table, change_count) {
+        } else if self.is_paused(table, is_overdue) {
             Progress::Blocked
         } else {
             self.run_paced_step(table, rows)
         })
     }
 
-    fn is_paused(&mut self, table: &Table, change_count: u64) -> bool {
+    fn is_paused(&mut self, table: &Table, is_overdue: bool) -> bool {
         let write_pacer = &table.context.write_pacer;
         (self.is_calibration() && write_pacer.lock().is_paused(table.id, Instant::now()))
-            || (self.pacer.is_paused(table.workload.get_serving_cost())
-                && !self.calibrations.is_overdue(change_count))
+            || (self.pacer.is_paused(table.workload.get_serving_cost()) && !is_overdue)
     }
 
     /// The other measurements are short, and recall may depend on them.
     fn is_calibration(&self) -> bool {
         matches!(self.series, Series::Probes(_))
+    }
+
+    fn is_screening(&self) -> bool {
+        matches!(&self.series, Series::Factor(series) if series.edge_check.is_some())
     }
 
     fn run_paced_step(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
@@ -157,7 +221,8 @@ impl Measurement {
         progress
     }
 
-    fn measure_next_part(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
+    /// Runs one step on this thread, without a pause.
+    pub fn measure_next_part(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
         match self.take_next_step(table, rows) {
             Step::Done(progress) => progress,
             Step::Task(task) => {
@@ -187,6 +252,7 @@ impl Measurement {
             Series::Probes(series) => series.run_step(table, rows, results),
             Series::Factor(series) => series.run_step(table, rows, &results),
         };
+        let change_count = self.version.change_count;
         match step {
             SeriesStep::Continue => return Progress::Advanced,
             SeriesStep::Measure { queries, k_count } => {
@@ -194,19 +260,37 @@ impl Measurement {
                 return Progress::Advanced;
             }
             SeriesStep::SetProfiles(calibration) => {
-                self.calibrations.set_probe_calibration(*calibration);
                 // This makes a snapshot due. Without one, queries would scan after a restart.
                 let link_count = self.version.node_count / CALIBRATED_NODES_PER_LINK;
                 let total = &table.context.link_count;
                 total.fetch_add(link_count, Ordering::Relaxed);
+                let mut state = table.state.lock();
+                Arc::make_mut(&mut state.calibrations).set_probe_calibration(*calibration);
+                state.has_uncalibrated_load &= self.is_loading;
+                state.uncovered.norm_limit = self.norm_limit;
             }
-            SeriesStep::SetFactor(source, calibration) => {
-                self.calibrations.set_query_calibration(source, calibration);
+            SeriesStep::SetFactor(source, mut calibration) => {
+                let mut state = table.state.lock();
+                // A scan of a few hard rows costs less than a greater margin for every query.
+                let is_deferred = self.is_screening()
+                    && calibration.margin_factor > 1.0
+                    && state
+                        .uncovered
+                        .try_defer_rows(change_count, self.version.node_count as usize);
+                if is_deferred {
+                    (calibration.margin_factor, calibration.region_factor) = (1.0, 1.0);
+                    calibration.recall = f32::NAN;
+                }
+                Arc::make_mut(&mut state.calibrations).set_query_calibration(source, calibration);
             }
         }
-        let mut state = table.state.lock();
-        state.calibrations = Arc::new(std::mem::take(&mut self.calibrations));
-        state.has_uncalibrated_load &= self.is_loading || !self.is_calibration();
+        // The result has been published, so searches no longer need to scan the rows that it covers.
+        let uncovered = &mut table.state.lock().uncovered;
+        if self.is_calibration() {
+            uncovered.finish_calibration(change_count, &table.unlinked);
+        } else if self.is_screening() {
+            uncovered.finish_screening(change_count, &table.unlinked);
+        }
         Progress::Finished
     }
 

@@ -4,6 +4,7 @@
 //! one thread at a time. Each is triggered by a count of changes or queries in proportion to its own
 //! cost, which bounds its share of the CPU.
 
+mod edge_check;
 mod factor_series;
 mod linking;
 mod load_status;
@@ -198,6 +199,9 @@ struct SerialJobs {
     migration: Migration,
     reachability_check: Option<Box<ReachabilityCheck>>,
     measurement: Option<Box<Measurement>>,
+    /// Separate from `measurement`, because searches would scan all rows that are linked during a
+    /// paced calibration.
+    screening: Option<Box<Measurement>>,
 }
 
 impl SerialJobs {
@@ -212,6 +216,11 @@ impl SerialJobs {
         self.measurement
             .take_if(|job| load.defers_measurements || job.is_superseded(load.is_loading));
         if !load.defers_measurements {
+            progress = progress.max(run_job(
+                &mut self.screening,
+                || Measurement::start_screening_if_due(table),
+                |job| job.measure_next_part(table, rows),
+            ));
             progress = progress.max(run_job(
                 &mut self.measurement,
                 || Measurement::start_if_due(table, load.is_loading),

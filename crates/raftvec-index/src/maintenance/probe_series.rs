@@ -16,7 +16,8 @@ use super::probe_kind::{ABSENT_MEAN_KIND_INDEX, PROBE_KINDS, sample_slots};
 use super::screening::{RATIO_SIGNAL_INDEX, Screening};
 use crate::calibration::{
     CALIBRATED_KS, ExtremeRows, GraphVersion, MergedCurves, ProbeCalibration, REGION_SIGNAL_COUNT,
-    ROW_SIGNAL_COUNT, Ramp, SAMPLED_K_INDEX, fit_follow_ups, fit_profile, fit_region_margin,
+    ROW_SIGNAL_COUNT, Ramp, SAMPLED_K_INDEX, find_k_index, fit_follow_ups, fit_profile,
+    fit_region_margin,
 };
 use crate::graph::get_min_beam_width;
 use crate::row_source::RowSource;
@@ -38,7 +39,11 @@ const MAX_FOLLOWED_RECALL: f32 = 0.97;
 /// Divides the sample size.
 const FOLLOW_UP_DIVISOR: usize = 2;
 /// The results for a greater k extend beyond a rare topic, and are expensive to measure.
-const MAX_TOPIC_K_COUNT: usize = 3;
+const MAX_TOPIC_K_COUNT: usize = find_k_index(450) + 1;
+/// Covers k = 100 in a table with deleted rows.
+const PROVISIONAL_K_COUNT: usize = find_k_index(130) + 1;
+/// The indexes of the values of k whose misses get follow-ups, in descending order.
+const FOLLOWED_K_INDEXES: [usize; 2] = [find_k_index(100), SAMPLED_K_INDEX];
 
 /// What the series waits for.
 #[derive(Clone, Copy)]
@@ -65,7 +70,11 @@ pub(super) struct ProbeSeries {
 
 impl ProbeSeries {
     pub fn new(version: GraphVersion, max_width: usize, is_provisional: bool) -> Self {
-        let ks = &CALIBRATED_KS[..CALIBRATED_KS.len() - usize::from(is_provisional)];
+        let ks = if is_provisional {
+            &CALIBRATED_KS[..PROVISIONAL_K_COUNT]
+        } else {
+            &CALIBRATED_KS
+        };
         Self {
             stage: Stage::Start,
             calibration: ProbeCalibration {
@@ -256,7 +265,7 @@ impl ProbeSeries {
     /// first, and follow the misses at that k. Misses at k = 1 are too few to follow.
     fn sample_follow_ups(&mut self, set_index: usize, count: usize) -> Vec<u32> {
         let mut slots = Vec::new();
-        for k_index in (SAMPLED_K_INDEX..MAX_TOPIC_K_COUNT).rev() {
+        for k_index in FOLLOWED_K_INDEXES {
             let candidates = self.list_follow_up_candidates(set_index, k_index);
             let missing_count = get_query_counts(count)[k_index] - slots.len();
             let sample = candidates

@@ -72,8 +72,8 @@ impl ReachabilityCheck {
     }
 
     fn check_nodes(&mut self, table: &Table) -> bool {
-        let max_entry_point_count = 2 * self.in_degrees.len().isqrt();
-        let sample_size = SAMPLES_PER_ENTRY_POINT * max_entry_point_count;
+        let sample_size =
+            SAMPLES_PER_ENTRY_POINT * get_max_entry_point_count(self.in_degrees.len());
         let interval = MIN_SAMPLING_INTERVAL.max((self.in_degrees.len() / sample_size) as u32);
         process_within_budget(&mut self.unchecked_slots, |slot| {
             let is_checked = self.in_degrees[slot as usize] <= MAX_CHECKED_IN_DEGREE
@@ -81,15 +81,26 @@ impl ReachabilityCheck {
             if !is_checked || !table.slots.is_linked(slot) {
                 return 1;
             }
-            let is_cluster_reached = table.pin_graph().ensure_reachable_by_search(slot);
-            if !is_cluster_reached {
-                let mut state = table.state.lock();
-                if state.entry_points.get_slots().len() < max_entry_point_count {
-                    add_entry_point(table, &mut state, slot);
-                }
-            }
+            ensure_reachable(table, slot);
             SEARCH_COST
         })
+    }
+}
+
+fn get_max_entry_point_count(slot_count: usize) -> usize {
+    2 * slot_count.isqrt()
+}
+
+/// Gives the linked `slot` an anchor or makes it an entry point, if a search does not reach it.
+pub(super) fn ensure_reachable(table: &Table, slot: u32) {
+    let is_cluster_reached = table.pin_graph().ensure_reachable_by_search(slot);
+    if !is_cluster_reached {
+        let mut state = table.state.lock();
+        if state.entry_points.get_slots().len()
+            < get_max_entry_point_count(state.slot_count as usize)
+        {
+            add_entry_point(table, &mut state, slot);
+        }
     }
 }
 

@@ -139,13 +139,10 @@ impl Sweep {
         let mut state = table.state.lock();
         (self.phase, self.remaining) = match self.phase {
             Phase::Mark(_) => {
-                state.link_queue.retain(|&slot| {
-                    let is_deleted = deleted.set.contains(slot);
-                    if is_deleted {
-                        table.unlinked.remove(slot);
-                    }
-                    !is_deleted
-                });
+                state
+                    .link_queue
+                    .retain(|&slot| !table.unlinked.remove_if_deleted(slot, &deleted.set));
+                state.uncovered.remove_slots(&deleted.set, &table.unlinked);
                 state.change_count += deleted.slots.len() as u64;
                 self.grace_periods = vec![state.pin.start_grace_period()];
                 (Phase::Drain, 0..0)

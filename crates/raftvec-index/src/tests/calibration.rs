@@ -8,8 +8,8 @@ use super::data::Generator;
 use super::fixture::Fixture;
 use crate::Metric;
 use crate::calibration::{
-    Calibrations, Difficulty, FittedProfile, GraphVersion, MarginProfile, ProbeCalibration,
-    QueryCalibration, QuerySource,
+    CALIBRATED_KS, Calibrations, Difficulty, FittedProfile, GraphVersion, MarginProfile,
+    ProbeCalibration, QueryCalibration, QuerySource,
 };
 use crate::maintenance::link_batch;
 use crate::write_pacer::LinkSample;
@@ -51,7 +51,7 @@ fn new_topic_gives_every_search_the_margin_with_which_it_was_measured() {
         recall: 0.99,
     };
     let mut calibrations = Calibrations::default();
-    let mut profiles = [1.0, 1.0, 0.25, 0.25].map(create_profile);
+    let mut profiles = CALIBRATED_KS.map(|k| create_profile(if k <= 10 { 1.0 } else { 0.25 }));
     for profile in &mut profiles {
         (profile.margins.far.start, profile.margins.far.end) = (2.0, 3.0);
     }
@@ -129,7 +129,7 @@ fn bulk_load_is_unindexed_until_the_calibration_that_it_makes_due() {
 }
 
 /// Makes the write pacer pause every paced calibration for the rest of a test.
-fn start_long_pause(fixture: &Fixture) {
+pub(super) fn start_long_pause(fixture: &Fixture) {
     let (table, time) = (
         fixture.get_current_table(),
         Instant::now() + Duration::from_hours(1),

@@ -143,7 +143,7 @@ impl Fixture {
     }
 
     pub fn reload(&self) -> Self {
-        self.load(&self.save().root).unwrap()
+        self.load(&self.save().encode_root()).unwrap()
     }
 
     fn prepare_vector(&self, vector: &[f32]) -> Vec<f32> {

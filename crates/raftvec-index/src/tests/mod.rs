@@ -6,6 +6,7 @@ mod beam;
 mod calibration;
 mod churn;
 mod concurrency;
+mod coverage;
 mod data;
 mod file;
 mod fixture;

@@ -123,7 +123,7 @@ pub(super) fn save_index(
     let is_deleted_row = |row| row < generation.vectors.next_row_number && !generation.is_live(row);
     let saved = capture.save_without_deleted_rows(&files, &is_deleted_row)?;
     let header = Header::new(view, generation.metadata.id);
-    let root = repository.write_file(&[bytemuck::bytes_of(&header), &saved.root])?;
+    let root = repository.write_file(&[bytemuck::bytes_of(&header), &saved.encode_root()])?;
     let handles = files.handles.into_inner();
     let listed = saved.graph_files.iter().chain(&saved.code_files);
     Ok((root, listed.map(|file| handles[file].clone()).collect()))

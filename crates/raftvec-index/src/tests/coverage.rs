@@ -1,0 +1,142 @@
+//! A search uses the graph only for a k and for rows that a measurement has covered.
+
+use super::calibration::start_long_pause;
+use super::data::{Generator, map_components};
+use super::fixture::Fixture;
+use crate::{Metric, normalize_vector};
+
+const DIMENSION: usize = 128;
+const DOCUMENT_COUNT: usize = 1500;
+
+/// Returns the index as a load finds it after release 0.2.0 has saved it.
+fn reload_without_extension(fixture: &Fixture) -> Fixture {
+    fixture.load(&fixture.save().root).unwrap()
+}
+
+/// Returns the number of rows that every graph search also scans.
+fn count_scanned_rows(fixture: &Fixture) -> usize {
+    fixture.get_current_table().unlinked.list_slots().len()
+}
+
+/// Returns an index of documents with 20 similar passages each, and further passages as queries.
+fn build_documents() -> (Fixture, Vec<Vec<f32>>) {
+    let mut generator = Generator::new(DIMENSION, 1);
+    let centers = generator.sample_gaussian(DOCUMENT_COUNT);
+    let vectors = generator.sample_around(&centers, 20 * DOCUMENT_COUNT, 0.9);
+    let queries = generator.sample_around(&centers, 100, 0.9);
+    (Fixture::build(Metric::Cosine, vectors), queries)
+}
+
+fn assert_recall_beyond_documents(fixture: &Fixture, queries: &[Vec<f32>]) {
+    for k in [10, 22, 25, 30, 50, 70, 100, 160] {
+        fixture.assert_recall(queries, k, None);
+    }
+    let filter = |row| (row as usize / DOCUMENT_COUNT).is_multiple_of(4);
+    fixture.assert_recall(queries, 10, Some(&filter));
+    let filter = |row| row as usize % DOCUMENT_COUNT >= queries.len();
+    fixture.assert_recall(queries, 3, Some(&filter));
+}
+
+#[test]
+fn recall_holds_for_a_k_that_exceeds_the_cluster_of_the_query() {
+    let (fixture, queries) = build_documents();
+    assert_recall_beyond_documents(&fixture, &queries);
+    assert!(fixture.get_beam_width(30).is_some());
+
+    let loaded = reload_without_extension(&fixture);
+    assert_eq!(loaded.index.get_unindexed_count(), 0);
+    assert_eq!(loaded.get_beam_width(11), loaded.get_beam_width(100));
+    assert_recall_beyond_documents(&loaded, &queries);
+    loaded.finish_maintenance();
+    assert!(loaded.get_beam_width(11).unwrap() < loaded.get_beam_width(100).unwrap());
+}
+
+fn sample_with_norm(generator: &mut Generator, count: usize, norm: f32) -> Vec<Vec<f32>> {
+    let mut vectors = generator.sample_clustered(count);
+    vectors
+        .iter_mut()
+        .for_each(|vector| normalize_vector(vector));
+    map_components(vectors, |_, value| norm * value)
+}
+
+#[test]
+fn dot_product_finds_new_rows_with_a_greater_norm() {
+    let mut generator = Generator::with_cluster_count(DIMENSION, 2, 200);
+    let mut fixture = Fixture::build(Metric::Dot, sample_with_norm(&mut generator, 20_000, 1.0));
+    let queries = sample_with_norm(&mut generator, 45, 1.0);
+    // The second step makes a screening due, and the third a calibration.
+    for (count, norm, max_scanned_count) in [(100, 2.0, 100), (900, 1.0, 150), (1000, 2.0, 0)] {
+        fixture.append_vectors(sample_with_norm(&mut generator, count, norm));
+        fixture.finish_maintenance();
+        fixture.assert_recall(&queries, 10, None);
+        assert!(count_scanned_rows(&fixture) <= max_scanned_count);
+        fixture.reload().assert_recall(&queries, 10, None);
+        reload_without_extension(&fixture).assert_recall(&queries, 10, None);
+    }
+}
+
+/// Links the queued rows as two threads do if neither ever finds a row of the other.
+fn link_in_two_components(fixture: &Fixture) {
+    let table = fixture.get_current_table();
+    let slots = Vec::from_iter(table.state.lock().link_queue.iter().copied());
+    while table.state.lock().get_unlinked_count() > 0 {
+        crate::maintenance::link_batch(&table);
+    }
+    let is_second = |slot: u32| slot >= slots[0] && slot.is_multiple_of(3);
+    for slot in 0..table.state.get_counters().slot_count {
+        let list = table.adjacency.lock_list(slot);
+        let mut edges = list.to_vec();
+        edges.retain(|edge| is_second(edge.get_target()) == is_second(slot));
+        list.set_edges(&edges);
+    }
+}
+
+#[test]
+fn new_topic_that_was_linked_in_two_components_is_found_before_and_after_its_screening() {
+    const ROW_COUNT: u64 = 40_000;
+    let mut generator = Generator::with_cluster_count(DIMENSION, 3, 200);
+    let mut sample_source = |count, source_axis| {
+        map_components(
+            sample_with_norm(&mut generator, count, 1.0),
+            |axis, value| value + f32::from(axis == source_axis),
+        )
+    };
+    let mut fixture = Fixture::build(Metric::Cosine, sample_source(ROW_COUNT as usize, 100));
+    fixture.append_vectors(sample_source(900, 101));
+    link_in_two_components(&fixture);
+    let queries = sample_source(150, 101);
+    let assert_topic_is_found = |fixture: &Fixture| {
+        fixture.assert_recall(&queries, 10, None);
+        let missed_rows = fixture.list_unfindable_rows(ROW_COUNT..ROW_COUNT + 900);
+        assert_eq!(missed_rows, [0; 0]);
+    };
+    fixture.finish_maintenance();
+    assert_topic_is_found(&fixture.reload());
+    assert_topic_is_found(&reload_without_extension(&fixture));
+    fixture.assert_recall(&queries, 10, None);
+
+    fixture.append_vectors(sample_source(100, 100));
+    fixture.finish_maintenance();
+    assert_eq!(count_scanned_rows(&fixture), 0);
+    assert_topic_is_found(&fixture);
+}
+
+#[test]
+fn scanned_rows_stay_few_under_churn_while_a_calibration_is_paused() {
+    const ROW_COUNT: usize = 50_000;
+    let mut generator = Generator::new(16, 4);
+    let mut fixture = Fixture::build(Metric::Dot, generator.sample_clustered(ROW_COUNT)).reload();
+    fixture.get_current_table().state.lock().change_count += ROW_COUNT as u64 * 2 / 3;
+    start_long_pause(&fixture);
+    for first_row in (0..2400).step_by(300) {
+        fixture.remove_rows(first_row..first_row + 300);
+        fixture.append_vectors(generator.sample_clustered(300));
+        fixture.remove_rows([fixture.rows.0.len() as u64 - 301]);
+        fixture.finish_maintenance();
+        let table = fixture.get_current_table();
+        let slots = table.unlinked.list_slots();
+        assert!(slots.len() < 1100, "scanned_count={}", slots.len());
+        assert!(slots.iter().all(|&slot| table.slots.is_linked(slot)));
+    }
+    assert!(fixture.index.get_unindexed_count() > 0);
+}
