@@ -178,9 +178,6 @@ impl Restore<'_> {
 
     async fn connect_shards(&self) -> Result<Vec<ShardRestore<'_>>> {
         let mut shards = Vec::new();
-        // A retry of a write that a repair has undone must apply again.
-        let keeps_write_ids =
-            self.record.is_point_in_time && self.repairs.iter().all(is_empty_repair);
         let placements = (0..).zip(&self.collection.shards);
         for ((shard_index, placement), manifest) in placements.zip(&self.record.manifests) {
             let node_id = *placement.node_ids.first().context("a shard has no node")?;
@@ -192,7 +189,7 @@ impl Restore<'_> {
                 snapshot: ShardSnapshot {
                     route: Some(replica.route.clone()),
                     repair: Some(self.repairs[shard_index as usize].clone()),
-                    keeps_write_ids,
+                    keeps_write_ids: self.record.is_point_in_time,
                     max_item_version: self.max_item_version,
                     ..encode_snapshot(&self.record.collection_uuid, manifest)
                 },

@@ -158,13 +158,17 @@ impl DeduplicationTable {
             .insert(result_index, (write_id.sequence, result));
     }
 
-    pub fn replace_results(&mut self, convert_result: impl Fn(&[u8]) -> Bytes) {
+    /// Removes the results for which `convert_result` returns `None`.
+    pub fn replace_results(&mut self, convert_result: impl Fn(&[u8]) -> Option<Bytes>) {
         for (client_id, mut client) in std::mem::take(&mut self.records.clients) {
-            for (_, result) in &mut client.results {
-                *result = convert_result(result);
-            }
+            client.results.retain_mut(|(_, result)| {
+                convert_result(result)
+                    .map(|converted| *result = converted)
+                    .is_some()
+            });
             self.records.clients.insert(client_id, client);
         }
+        *self = Self::from_records(std::mem::take(&mut self.records));
     }
 
     /// Changes the result of a write, if it is still recorded.
@@ -174,7 +178,7 @@ impl DeduplicationTable {
             .and_then(|id| self.records.clients.get_mut(&id));
         let mut results = client.into_iter().flat_map(|client| &mut client.results);
         if let Some((_, recorded)) = results.find(|(recorded, _)| *recorded == sequence) {
-            *recorded = result;
+            *recorded = crate::adoption::copy_annotation(recorded, &result);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Turns the snapshots of one collection into the first snapshots of another.
 
 mod plan;
+mod write_results;
 
 use std::sync::Arc;
 
@@ -8,12 +9,14 @@ use prost::Message;
 use raftvec_api::shard_command::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    ApplyError, CLUSTER_VERSION_1, DeleteTenant, ShardCommand, ShardCommandResult, ShardRepair,
-    Target, TenantPolicy, WriteRequest, shard_command_result,
+    ApplyError, CLUSTER_VERSION_1, DeleteTenant, ShardCommand, ShardRepair, Target, TenantPolicy,
+    WriteRequest,
 };
 use raftvec_snapshot::{Error, FileHandle, Manifest, Repository, Result, SnapshotContents};
 
 pub use self::plan::{ShardMetadata, plan_repairs};
+use self::write_results::adopt_result;
+pub(crate) use self::write_results::copy_annotation;
 use crate::apply::{State, decode_entries};
 use crate::snapshot::restore_state;
 use crate::view::View;
@@ -27,7 +30,8 @@ pub struct Adoption {
     pub log_index: u64,
     /// This shard's result of [`plan_repairs`].
     pub repair: ShardRepair,
-    /// Whether a retry of a write that the snapshot contains is still recognized.
+    /// Whether a retry of a write that the snapshot contains is still recognized, unless `repair`
+    /// undoes that write.
     pub keeps_write_ids: bool,
 }
 
@@ -55,7 +59,9 @@ pub fn adopt_snapshot(
     if adoption.keeps_write_ids {
         let uuid = &config.collection_uuid;
         let deduplication = &mut state.deduplication;
-        deduplication.replace_results(|result| replace_collection_uuid(result, uuid).into());
+        deduplication.replace_results(|result| {
+            adopt_result(result, uuid, &adoption.repair, state.view.format_version)
+        });
     } else {
         state.deduplication.expire_clients(adoption.log_index);
     }
@@ -144,16 +150,4 @@ fn repair_schema(view: &mut View, repair: &ShardRepair) {
     for name in &repair.created_tenants {
         view.create_tenant(name);
     }
-}
-
-/// Makes the token in a recorded result one of the collection `uuid`. Its position stays valid,
-/// because the new log continues at a higher index.
-fn replace_collection_uuid(encoded_result: &[u8], uuid: &str) -> Vec<u8> {
-    let mut result = ShardCommandResult::decode(encoded_result).unwrap_or_default();
-    if let Some(shard_command_result::Kind::Applied(response)) = &mut result.kind
-        && let Some(token) = &mut response.token
-    {
-        uuid.clone_into(&mut token.collection_uuid);
-    }
-    result.encode_to_vec()
 }

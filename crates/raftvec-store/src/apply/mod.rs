@@ -148,8 +148,9 @@ impl State {
                     is_recorded: true,
                     ..error
                 }));
+                let recorded_result = self.view.annotate_result(result.clone(), request);
                 self.deduplication
-                    .record_result(client_id, write_id, log_index, result.clone());
+                    .record_result(client_id, write_id, log_index, recorded_result);
                 Ok(result)
             }
         }

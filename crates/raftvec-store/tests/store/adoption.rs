@@ -35,7 +35,7 @@ pub fn restore_shards(shards: &[Replica; 2], is_point_in_time: bool) -> [Replica
             source_uuid: shard.config.collection_uuid.clone(),
             log_index: 1_000_000,
             repair: repairs[shard.config.shard_index as usize].clone(),
-            keeps_write_ids: false,
+            keeps_write_ids: is_point_in_time,
         };
         let (contents, _handles) = adopt_snapshot(
             shard.config.clone(),
@@ -236,4 +236,37 @@ fn shard_that_adopted_a_schema_without_its_first_generation_reuses_no_id() {
     restored
         .select_route(TENANT, layout_version)
         .assert_recall("v3");
+}
+
+#[test]
+fn repair_forgets_only_the_results_of_the_changes_that_it_undoes() {
+    for format_version in [CLUSTER_VERSION_2, CLUSTER_VERSION_3] {
+        let send_writes = |shard: &mut Replica| {
+            let mut writes = vec![
+                ("", create_payload_index("group")),
+                (TENANT, upsert_ids([1], &["v1"])),
+            ];
+            writes.extend((format_version == CLUSTER_VERSION_3).then(|| (TENANT, delete_ids([2]))));
+            for (number, (tenant, operation)) in (0..).zip(writes) {
+                let write_id = Some(WriteId {
+                    client_id: vec![number; 16].into(),
+                    ..WriteId::default()
+                });
+                shard
+                    .select_tenant(tenant)
+                    .try_write_with_id(operation, write_id)
+                    .unwrap();
+            }
+        };
+        let mut shards = create_shards(&["v1"], true);
+        shards[0].format_version = format_version;
+        send_writes(&mut shards[0]);
+        shards[0].write(delete_ids([1]));
+        shards[0].write(upsert_ids([2], &["v1"]));
+        let [mut restored, _] = restore_shards(&shards, true);
+        assert_eq!(restored.get_description().payload_indexes, []);
+        send_writes(&mut restored);
+        assert_eq!(restored.list_ids(), [2]);
+        assert_eq!(restored.get_description().payload_indexes.len(), 1);
+    }
 }

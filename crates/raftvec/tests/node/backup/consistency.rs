@@ -167,7 +167,11 @@ async fn restore_finishes_a_drop_in_progress_and_recognizes_earlier_write_ids() 
     fixture.run_command("backup passages").await?;
     fixture.run_command("restore --collection retried").await?;
     let restored = fixture.open_session("retried")?.with_tenant("acme");
-    let token = restored.write(upsert, write_id).await?.token.unwrap();
+    let token = restored
+        .write(upsert.clone(), write_id.clone())
+        .await?
+        .token
+        .unwrap();
     assert_eq!(restored.count(None).await?, 19);
     assert_ne!(
         token.collection_uuid,
@@ -179,6 +183,8 @@ async fn restore_finishes_a_drop_in_progress_and_recognizes_earlier_write_ids() 
     fixture.run_command("restore --collection dropped").await?;
     let restored = fixture.open_session("dropped")?.with_tenant("acme");
     assert_eq!(list_generations(&restored).await?, [("v1".into(), true, 0)]);
+    restored.write(upsert, write_id).await?;
+    assert_eq!(restored.count(None).await?, 19);
     let upsert = restored.upsert(create_migrated_items(0..20, &["v1", "v2"]));
     assert_eq!(upsert.await.unwrap_err().code(), ErrorCode::NotFound);
     Ok(())
