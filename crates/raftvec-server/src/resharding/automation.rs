@@ -8,7 +8,7 @@ use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     AddShardsRequest, CLUSTER_VERSION_2, ClusterStatus, Collection, Describe, Description, Error,
-    Result, TenantMoveState, TenantPlacement, require_field,
+    Result, TenantMove, TenantMoveState, TenantPlacement, require_field,
 };
 use raftvec_client::Client;
 use raftvec_resharding::{CollectionLoad, Mobility, Plan, TenantLoad};
@@ -192,18 +192,15 @@ impl Round<'_> {
                         .copied()
                         .unwrap_or_else(Instant::now);
                     schedule.failure_times.insert(key, time);
-                    let is_recent = time.elapsed() < FAILURE_DELAY;
                     (
-                        if is_recent {
-                            Mobility::Blocked
-                        } else {
-                            Mobility::Free
-                        },
+                        select_idle_mobility(Some(&latest), Some(time.elapsed())),
                         layout.shard_indexes,
                     )
                 }
-                Some(latest) if !latest.is_automatic => (Mobility::Pinned, layout.shard_indexes),
-                _ => (Mobility::Free, layout.shard_indexes),
+                latest => (
+                    select_idle_mobility(latest.as_ref(), None),
+                    layout.shard_indexes,
+                ),
             };
             if shard_indexes
                 .iter()
@@ -236,6 +233,19 @@ impl Round<'_> {
     }
 }
 
+/// Only the latest move is recorded. An operator's failed move may have replaced the record of a
+/// finished one, so it pins the tenant too.
+fn select_idle_mobility(
+    latest_move: Option<&TenantMove>,
+    failure_age: Option<Duration>,
+) -> Mobility {
+    match latest_move {
+        _ if failure_age.is_some_and(|age| age < FAILURE_DELAY) => Mobility::Blocked,
+        Some(latest) if !latest.is_automatic => Mobility::Pinned,
+        _ => Mobility::Free,
+    }
+}
+
 /// Fails while a voter of the collection does not serve: its recovery needs the capacity more.
 fn find_full_shards(status: &ClusterStatus, collection: &Collection) -> Result<BTreeSet<u32>> {
     let name = &require_field("spec", collection.spec.as_ref())?.name;
@@ -265,4 +275,28 @@ fn find_full_shards(status: &ClusterStatus, collection: &Collection) -> Result<B
         }
     }
     Ok(full_shards)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_move_of_an_operator_leaves_the_tenant_pinned() {
+        for (is_automatic, failure_age, expected) in [
+            (false, Duration::ZERO, Mobility::Blocked),
+            (false, FAILURE_DELAY, Mobility::Pinned),
+            (true, FAILURE_DELAY, Mobility::Free),
+        ] {
+            let latest = TenantMove {
+                is_automatic,
+                state: TenantMoveState::Failed.into(),
+                ..TenantMove::default()
+            };
+            assert_eq!(
+                select_idle_mobility(Some(&latest), Some(failure_age)),
+                expected
+            );
+        }
+    }
 }
