@@ -85,9 +85,9 @@ async fn check_queries(session: &Session, item_count: u64) -> Result<()> {
 }
 
 /// Overwrites most of the data of each large file that starts with `magic`.
-///
-/// The node saves and removes files meanwhile, so callers retry an error.
 fn damage_files(node: &LocalNode, magic: &[u8]) -> Result<()> {
+    // A running node saves and removes files.
+    node.pause()?;
     let mut file_count = 0;
     for entry in walkdir::WalkDir::new(node.data_directory.join("snapshots")) {
         let path = entry?.into_path();
@@ -99,7 +99,7 @@ fn damage_files(node: &LocalNode, magic: &[u8]) -> Result<()> {
         }
     }
     ensure!(file_count > 0, "no large file starts with magic={magic:?}");
-    Ok(())
+    node.resume()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -139,10 +139,16 @@ async fn damaged_vectors_of_a_running_node_change_no_answer_and_are_repaired() -
     let node_id = cluster.nodes[0].get_status().await?.node.unwrap().id;
     // The first damage is found by a query, and the second by an entry.
     for is_edited in [false, true] {
+        let node = &cluster.nodes[0];
+        // A save fails until the repair has replaced the file that the previous round damaged.
         wait_until(TIMEOUT, || async {
-            damage_files(&cluster.nodes[0], b"RVECVECT")
+            Ok(client
+                .save_snapshots(&node.grpc_address.to_string())
+                .await?)
         })
         .await?;
+        let log_offset = std::fs::read(&node.log_path)?.len();
+        damage_files(node, b"RVECVECT")?;
         if is_edited {
             let ids = (0..item_count)
                 .step_by(item_count as usize / 10)
@@ -155,6 +161,15 @@ async fn damaged_vectors_of_a_running_node_change_no_answer_and_are_repaired() -
         check_queries(&session, item_count).await?;
         let node_session = session.with_read_node(node_id);
         wait_until(TIMEOUT, || check_queries(&node_session, item_count)).await?;
+        wait_until(TIMEOUT, || async {
+            let log = std::fs::read_to_string(&node.log_path)?;
+            ensure!(
+                log[log_offset..].contains("quarantined"),
+                "is_edited={is_edited}: {log}"
+            );
+            Ok(())
+        })
+        .await?;
     }
     let log = std::fs::read_to_string(&cluster.nodes[0].log_path)?;
     ensure!(
@@ -192,10 +207,7 @@ async fn payloads_on_disk_exceed_the_memory_and_survive_damage() -> Result<()> {
     }
     cluster.nodes[0].restart()?;
     cluster.wait_until_ready().await?;
-    wait_until(TIMEOUT, || async {
-        damage_files(&cluster.nodes[0], b"RVECITEM")
-    })
-    .await?;
+    damage_files(&cluster.nodes[0], b"RVECITEM")?;
     let node_session =
         session.with_read_node(cluster.nodes[0].get_status().await?.node.unwrap().id);
     for id in (5..item_count).step_by(50) {
