@@ -6,9 +6,15 @@ use std::time::{Duration, Instant};
 use rustix::process::{Resource, getrlimit};
 
 use crate::cgroup::{Cgroups, find_number};
+use crate::get_core_count;
 
 /// The machine's and the cgroups' statistics take longer to read than those of the process.
 const SHARED_LIMIT_LIFETIME: Duration = Duration::from_millis(200);
+/// Resource limits count the 2 MiB stack of each thread, and a burst of requests starts several
+/// threads for each core.
+const STACK_BYTES_PER_CORE: u64 = 8 << 20;
+/// Those stacks get at most this fraction of a resource limit.
+const STACK_SHARE_DIVISOR: u64 = 6;
 
 #[derive(Clone, Copy)]
 pub(crate) struct MemorySample {
@@ -41,9 +47,10 @@ impl MemoryMeter {
         let used_bytes = get_bytes("RssAnon:") + get_bytes("VmLck:");
         let resource_limits = [(Resource::Data, "VmData:"), (Resource::As, "VmSize:")];
         let resource_limits = resource_limits.into_iter().filter_map(|(resource, field)| {
-            let available_bytes = getrlimit(resource)
-                .current?
-                .saturating_sub(get_bytes(field));
+            let limit_bytes = getrlimit(resource).current?;
+            let stack_bytes = (STACK_BYTES_PER_CORE * get_core_count() as u64)
+                .min(limit_bytes / STACK_SHARE_DIVISOR);
+            let available_bytes = limit_bytes.saturating_sub(get_bytes(field) + stack_bytes);
             Some(used_bytes.saturating_add(available_bytes))
         });
         let limit_bytes = self

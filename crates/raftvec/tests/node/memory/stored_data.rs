@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use raftvec_api::payload_edit::{Change, Selection};
 use raftvec_api::{CollectionSpec, Error, ErrorCode, Filter, GenerationSpec, SetPayload};
@@ -62,16 +62,24 @@ async fn measure_available_bytes(cluster: &LocalCluster) -> Result<u64> {
     Ok(available_bytes)
 }
 
-/// Returns once the only node of `cluster` uses less than a tenth of a core.
+/// Returns once the only node of `cluster` has no runnable index thread in several samples. Their
+/// CPU time would be low on a loaded machine too.
 async fn wait_until_idle(cluster: &LocalCluster) -> Result<()> {
+    let pid = cluster.nodes[0]
+        .get_pid()
+        .context("the node is not running")?;
     wait_until(TIMEOUT, || async {
-        let initial_time = cluster.nodes[0].get_cpu_time()?;
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        let cpu_time = cluster.nodes[0].get_cpu_time()? - initial_time;
-        ensure!(
-            cpu_time < Duration::from_millis(200),
-            "cpu_time={cpu_time:?}"
-        );
+        for _ in 0..4 {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
+                let status =
+                    std::fs::read_to_string(thread?.path().join("stat")).unwrap_or_default();
+                ensure!(
+                    !status.contains("(index-") || !status.contains(") R "),
+                    "an index thread is runnable"
+                );
+            }
+        }
         Ok(())
     })
     .await
