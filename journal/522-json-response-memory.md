@@ -12,6 +12,9 @@ jemalloc keeps freed addresses mapped, and `RLIMIT_DATA` counts them, so a burst
 lower the limit for good. A process that starts under such a limit now sets `retain:false`. Other processes do not,
 because it can exhaust `vm.max_map_count`.
 
+Sixty-four retrieves still aborted a full node under `RLIMIT_DATA`, which also counts the stacks of the threads that
+they start. The budget now leaves 8 MiB of such a limit for each core, at most a sixth, which is lost to data.
+
 **Cost.** Concurrent large reads get 429 sooner than strictly necessary, since an unsent response counts both as usage
 and as a reservation.
 

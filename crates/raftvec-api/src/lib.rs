@@ -10,6 +10,7 @@ mod datetime;
 mod error;
 mod exact_number;
 mod filter_builder;
+mod filter_size;
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {
     tonic::include_proto!("raftvec.v1");

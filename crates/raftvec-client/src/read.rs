@@ -45,6 +45,7 @@ impl Reader<'_> {
     }
 
     async fn read_all_shards(&self, operation: &Operation) -> Result<ReadResponse> {
+        let _reservation = self.route.reserve_filter_copies(operation.find_filter())?;
         let parts = self.split_operation(operation);
         let reads = parts
             .iter()

@@ -20,6 +20,7 @@ impl Writer<'_> {
         operation: &Operation,
     ) -> Result<WriteResponse> {
         let (collection, tenant) = (&self.route.collection, self.route.tenant);
+        let _reservation = self.route.reserve_filter_copies(operation.find_filter())?;
         let mut min_version = 0;
         let mut remainder = None;
         let mut applied_results = PartResults::new();

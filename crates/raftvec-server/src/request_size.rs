@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use memchr::memmem;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use prost_reflect::{DescriptorPool, Kind, MessageDescriptor};
-use raftvec_api::{FILE_DESCRIPTOR_SET, Filter, filter};
+use raftvec_api::{FILE_DESCRIPTOR_SET, Filter};
 
 use crate::tenant_hint::GRPC_FRAME_HEADER_BYTES;
 
@@ -127,18 +127,7 @@ fn skip_json_elements(text: &mut &[u8]) -> usize {
 
 /// Returns what each replica that evaluates `filter` allocates for its values and ids.
 pub fn estimate_filter_bytes(filter: &Filter) -> usize {
-    use filter::Kind;
-    match &filter.kind {
-        Some(Kind::And(list) | Kind::Or(list)) => {
-            list.filters.iter().map(estimate_filter_bytes).sum()
-        }
-        Some(Kind::Not(operand)) => estimate_filter_bytes(operand),
-        Some(Kind::MatchAny(condition) | Kind::MatchExcept(condition)) => {
-            condition.values.len() * MEMORY_PER_FILTER_VALUE_BYTES
-        }
-        Some(Kind::HasId(list)) => list.ids.len() * MEMORY_PER_FILTER_VALUE_BYTES,
-        _ => 0,
-    }
+    filter.count_values() * MEMORY_PER_FILTER_VALUE_BYTES
 }
 
 #[cfg(test)]

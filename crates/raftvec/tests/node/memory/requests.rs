@@ -182,3 +182,21 @@ async fn client_makes_unary_calls_while_the_node_has_no_free_stream() -> Result<
     assert_eq!(session.count(None).await?, 1);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_a_filter_for_many_shards_stay_within_the_limit() -> Result<()> {
+    let (cluster, _) = start_limited_cluster(1).await?;
+    super::stored_data::create_collection(&cluster, "b", 64).await?;
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let body = json!({"filter": {"must": [{"has_id": Value::from_iter(0..200_000)}]}});
+    for route in ["count", "delete"] {
+        let url = format!(
+            "http://{}/collections/b/points/{route}?timeout=120",
+            cluster.nodes[0].http_address
+        );
+        let status = http.post(url).json(&body).send().await?.status();
+        check_peak_usage(&cluster)?;
+        assert_eq!(status, 429);
+    }
+    Ok(())
+}

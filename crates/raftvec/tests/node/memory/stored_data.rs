@@ -18,7 +18,7 @@ use crate::{assert_command_fails, run_command};
 
 const EDITED_ITEM_COUNT: u64 = 1_000;
 
-async fn create_collection(
+pub(super) async fn create_collection(
     cluster: &LocalCluster,
     name: &str,
     shard_count: u32,
