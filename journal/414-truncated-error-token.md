@@ -14,3 +14,8 @@ restore old positions.
 **Cost.** One read, with a timeout of its own, for each such error.
 
 **Tests.** `truncated_error_token_is_replaced_by_current_positions`.
+
+The first fix left out direct gRPC clients that only merge tokens: 6 of 12 of their reads were still stale. The
+truncated token now has the UUID of no collection, so a read that includes it is linearizable
+(`token_that_exceeds_the_headers_loses_all_positions`). Such a client has no position for the error's shard. If its
+next read is on another shard, that response's dependencies can still give it an old one.

@@ -118,7 +118,7 @@ impl From<Error> for Status {
         if let Some(token) = &mut error.token
             && token.encoded_len() > MAX_STATUS_TOKEN_BYTES
         {
-            token.positions.clear();
+            **token = SessionToken::for_linearizable_reads();
         }
         let details = error.encode_to_vec().into();
         Self::with_details(error.code().to_grpc_code(), error.message, details)
@@ -164,6 +164,11 @@ mod tests {
             });
             let token = Error::from(Status::from(error)).token.unwrap();
             assert_eq!(token.positions.len(), expected_count);
+            let request = crate::ReadRequest {
+                tokens: vec![SessionToken::new("uuid", 0, 5), *token],
+                ..Default::default()
+            };
+            assert_ne!(request.get_token_position("uuid", 0), Some(5));
         }
     }
 

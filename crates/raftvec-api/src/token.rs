@@ -35,6 +35,14 @@ impl SessionToken {
         }
     }
 
+    /// Creates a token of no collection, which makes a read linearizable, also among other tokens.
+    pub fn for_linearizable_reads() -> Self {
+        Self {
+            collection_uuid: "unknown".to_owned(),
+            ..Self::default()
+        }
+    }
+
     /// Advances each position to that of `other`. Positions in different collections are
     /// unrelated, so a token with another `collection_uuid` replaces this one.
     pub fn merge(&mut self, other: &Self) {

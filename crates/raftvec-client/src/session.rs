@@ -19,16 +19,6 @@ use crate::client::MAX_TIMEOUT;
 use crate::merge::{extract_count, extract_description, extract_page, extract_query_result};
 use crate::{Client, RequestOptions};
 
-/// The `collection_uuid` of a token that makes a read linearizable, alone or among other tokens.
-const UNKNOWN_COLLECTION_UUID: &str = "unknown";
-
-fn build_linearizable_token() -> SessionToken {
-    SessionToken {
-        collection_uuid: UNKNOWN_COLLECTION_UUID.to_owned(),
-        ..SessionToken::default()
-    }
-}
-
 /// Sends its token with every read, and advances it with every response and error. A read therefore sees
 /// all that the session has written or read before.
 ///
@@ -126,7 +116,7 @@ impl Session {
         match &self.tokens.lock()[..] {
             [] => None,
             [token] => Some(token.clone()),
-            _ => Some(build_linearizable_token()),
+            _ => Some(SessionToken::for_linearizable_reads()),
         }
     }
 
@@ -141,7 +131,7 @@ impl Session {
     /// Makes the next read linearizable, also where the token continues the session. No log
     /// position covers the deletion of a collection, so a session that deletes one must call this.
     pub fn invalidate_token(&self) {
-        self.merge_token(&build_linearizable_token());
+        self.merge_token(&SessionToken::for_linearizable_reads());
     }
 
     /// Makes later reads see everything that `token` covers.
