@@ -12,7 +12,8 @@ use raftvec_api::{
     RecoverClusterResponse, RemoveNodeRequest, RemoveNodeResponse, Result, SaveSnapshotsRequest,
     Topology,
 };
-use tonic::{Response, Status};
+use tonic::metadata::MetadataValue;
+use tonic::{Request, Response, Status};
 
 use crate::grpc::convert_response;
 use crate::outcome::convert_to_refusal;
@@ -26,7 +27,20 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_hours(1);
 
 type Admin = AdminClient<GrpcChannel>;
 
+/// The gRPC metadata key of the id that [`Client::with_request_id`] sets.
+pub const REQUEST_ID_METADATA_KEY: &str = "raftvec-request-id-bin";
+
 impl Client {
+    /// Returns a client for one change of a collection or the cluster. From cluster version 3, the
+    /// calls with the same `request_id`, which has 16 bytes, apply once for at least 15 minutes.
+    #[must_use]
+    pub fn with_request_id(&self, request_id: Option<bytes::Bytes>) -> Self {
+        Self {
+            request_id,
+            ..self.clone()
+        }
+    }
+
     /// Forms a cluster from the started nodes. Repeating it is harmless.
     pub async fn init_cluster(&self) -> Result<InitClusterResponse> {
         let call =
@@ -187,19 +201,25 @@ impl Client {
         .await
     }
 
-    /// Sends a change to any node of the cluster. The catalog does not deduplicate changes, so one
-    /// whose outcome is unknown is not sent again.
+    /// Sends a change to any node of the cluster. The catalog deduplicates only changes with a
+    /// request id, so one whose outcome is unknown is not sent again.
     async fn change_cluster<R: Clone, T, F>(
         &self,
         request: R,
-        call: impl Fn(Admin, R) -> F,
+        call: impl Fn(Admin, Request<R>) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
         let call = &call;
         self.send_change(|node| {
-            let request = request.clone();
+            let mut request = Request::new(request.clone());
+            if let Some(request_id) = &self.request_id {
+                let value = MetadataValue::from_bytes(request_id);
+                request
+                    .metadata_mut()
+                    .insert_bin(REQUEST_ID_METADATA_KEY, value);
+            }
             async move {
                 self.topology.check_node_cluster(&node).await?;
                 self.call_admin(node, CHANGE_TIMEOUT, |admin| call(admin, request))

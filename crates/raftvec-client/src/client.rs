@@ -43,6 +43,7 @@ impl Default for RequestOptions {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) topology: Arc<TopologyCache>,
+    pub(crate) request_id: Option<bytes::Bytes>,
 }
 
 impl Client {
@@ -69,6 +70,7 @@ impl Client {
             .collect();
         Self {
             topology: Arc::new(TopologyCache::new(seeds, connector)),
+            request_id: None,
         }
     }
 

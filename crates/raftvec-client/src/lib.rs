@@ -49,9 +49,11 @@ mod write;
 mod write_id;
 mod write_layouts;
 
+pub use admin::REQUEST_ID_METADATA_KEY;
 pub use client::{Client, RequestOptions};
 pub use connector::NodeConnector;
 pub use grpc::{ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_channel};
 pub use layout_changes::DECLARED_ITEMS_PER_SHARD;
 pub use session::Session;
 pub use shard_caller::ShardCaller;
+pub use write_id::{is_allocated_id, scope_to_layout};

@@ -8,6 +8,14 @@ use raftvec_api::WriteId;
 use raftvec_api::limits::CLIENT_ID_BYTES;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+/// Starts each allocated client id. The other 12 bytes are random.
+const ALLOCATED_ID_PREFIX: [u8; 4] = [0xe5, 0x1c, 0x9a, 0x73];
+
+/// Returns whether a router allocated the id, which it then sends to only one collection UUID.
+pub fn is_allocated_id(write_id: &WriteId) -> bool {
+    write_id.client_id.starts_with(&ALLOCATED_ID_PREFIX)
+}
+
 /// Numbers the writes to one shard. With one sequence for all shards, a write that waits for an
 /// unavailable shard would make every other shard retain the results of all later writes.
 pub(crate) struct WriteIdAllocator {
@@ -23,8 +31,10 @@ struct Sequences {
 
 impl WriteIdAllocator {
     pub fn new() -> Self {
+        let mut client_id = rand::random::<[u8; CLIENT_ID_BYTES]>();
+        client_id[..ALLOCATED_ID_PREFIX.len()].copy_from_slice(&ALLOCATED_ID_PREFIX);
         Self {
-            client_id: Bytes::copy_from_slice(&rand::random::<[u8; CLIENT_ID_BYTES]>()),
+            client_id: Bytes::copy_from_slice(&client_id),
             sequences: Mutex::default(),
         }
     }
@@ -69,7 +79,7 @@ impl Drop for OutstandingWrite<'_> {
 /// A router that lacks a tenant's layout sends the whole batch to the home shard. If that had the
 /// id of the home shard's part of an earlier, partly applied attempt, the shard would acknowledge
 /// the whole batch as a duplicate.
-pub(crate) fn scope_to_layout(write_id: &WriteId, layout_version: u64) -> WriteId {
+pub fn scope_to_layout(write_id: &WriteId, layout_version: u64) -> WriteId {
     let mut scoped_id = write_id.clone();
     if layout_version != 0 {
         let hash = xxh3_128_with_seed(&write_id.client_id, layout_version);

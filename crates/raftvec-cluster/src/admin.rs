@@ -10,8 +10,9 @@ use raftvec_api::{
     NodeStatus, RemoveNodeRequest, RemoveNodeResponse, Result, Topology,
 };
 use raftvec_replication::NodeId;
+use uuid::Uuid;
 
-use crate::catalog::{CatalogState, Command, NodeRecord};
+use crate::catalog::{CatalogState, Command, KeyedCommand, NodeRecord};
 use crate::encoding::Protobuf;
 use crate::leader::list_moves;
 use crate::outages::list_outages;
@@ -104,7 +105,8 @@ impl<S: ShardMachine> ClusterNode<S> {
     }
 
     /// Creates a collection, and returns once every shard accepts writes. Succeeds if a
-    /// collection with the same specification exists.
+    /// collection with the same specification exists. With a request id, it succeeds only if that
+    /// request created the collection, and returns an empty message if it has been deleted since.
     pub async fn create_collection(&self, mut spec: CollectionSpec) -> Result<Collection> {
         spec.validate()?;
         if spec.target_shard_item_count > 0 {
@@ -117,6 +119,19 @@ impl<S: ShardMachine> ClusterNode<S> {
         }
         if (spec.generations.iter()).any(|generation| generation.has_storage_options()) {
             spec.restrict_to_cluster_version(self.fetch_topology().await?.get_cluster_version())?;
+        }
+        if self.request_id.is_some()
+            && let Some(request_id) = self.get_request_id(&*self.fetch_state().await?)
+        {
+            let request = LeaderRequest::CreateCollectionOnce(Protobuf(spec), request_id);
+            let state = self.send_to_leader(request, CREATION_RETRY_TIMEOUT).await?;
+            let uuid =
+                (state.find_request(self.request_id)).and_then(|record| record.collection_uuid);
+            let record = state
+                .collections
+                .values()
+                .find(|record| Some(record.uuid) == uuid);
+            return Ok(record.map(|record| record.to_api()).unwrap_or_default());
         }
         let name = spec.name.clone();
         let request = LeaderRequest::CreateCollection(Protobuf(spec));
@@ -132,7 +147,23 @@ impl<S: ShardMachine> ClusterNode<S> {
             state.extension.cluster_version,
         );
         raftvec_api::check_cluster_version("adding shards", required_version, version)?;
-        let uuid = state.find_collection(&request.collection)?.uuid;
+        let record = state.find_collection(&request.collection)?;
+        let (uuid, shard_count) = (record.uuid, request.shard_count as usize);
+        let is_retry = state.find_request(self.request_id).is_some();
+        // The leader refuses a decrease, which therefore gets no record.
+        if (is_retry || shard_count >= record.shards.len())
+            && self.bind_request(&state, Some(uuid)).await? != Some(uuid)
+        {
+            return Err(Error::failed_precondition(format!(
+                "the idempotency key was used for a deleted collection named {:?}; use a new key",
+                request.collection
+            )));
+        }
+        if is_retry && shard_count < record.shards.len() {
+            let mut collection = record.to_api();
+            collection.shards.truncate(shard_count);
+            return Ok(collection);
+        }
         let addition = LeaderRequest::AddShards(uuid, request.shard_count);
         let state = self
             .send_to_leader(addition, CREATION_RETRY_TIMEOUT)
@@ -155,6 +186,7 @@ impl<S: ShardMachine> ClusterNode<S> {
             .get(&request.name)
             .map(|record| record.uuid)
             .or(tombstone_uuid);
+        let uuid = self.bind_request(&state, uuid).await?;
         if let Some(uuid) = uuid {
             // The UUID keeps a delayed attempt from deleting a later collection of the same name.
             self.send_to_leader(LeaderRequest::DeleteCollection(uuid), CHANGE_RETRY_TIMEOUT)
@@ -181,7 +213,14 @@ impl<S: ShardMachine> ClusterNode<S> {
 
     /// Starts or cancels the move of all replicas off a node.
     pub async fn drain_node(&self, request: DrainNodeRequest) -> Result<DrainNodeResponse> {
-        let node_id = self.fetch_state().await?.find_node_id(&request.name)?;
+        let state = self.fetch_state().await?;
+        let node_id = match state.find_node_id(&request.name) {
+            // The node has been removed since the first attempt.
+            Err(_) if state.find_request(self.request_id).is_some() => {
+                return Ok(DrainNodeResponse::default());
+            }
+            result => result?,
+        };
         let state = self
             .execute_command(Command::SetDraining {
                 node_id,
@@ -207,6 +246,9 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// A removed node exits, so a reachable one must first finish deleting its former replicas.
     pub async fn remove_node(&self, request: RemoveNodeRequest) -> Result<RemoveNodeResponse> {
         let state = self.fetch_state().await?;
+        if state.find_request(self.request_id).is_some() {
+            return Ok(RemoveNodeResponse {});
+        }
         let node_id = state.find_node_id(&request.name)?;
         let check_purged = || async {
             let status = self
@@ -234,7 +276,30 @@ impl<S: ShardMachine> ClusterNode<S> {
         result.map_err(|error| Error::unavailable(error.message))
     }
 
+    /// Returns the `collection_uuid` of the request's first attempt, on which every attempt acts.
+    async fn bind_request(
+        &self,
+        state: &CatalogState,
+        collection_uuid: Option<Uuid>,
+    ) -> Result<Option<Uuid>> {
+        let Some(request_id) = self.get_request_id(state) else {
+            return Ok(collection_uuid);
+        };
+        let request = LeaderRequest::Execute(Command::Keyed(KeyedCommand {
+            request_id,
+            collection_uuid,
+            command: None,
+        }));
+        let state = self.send_to_leader(request, CHANGE_RETRY_TIMEOUT).await?;
+        let record = state.find_request(self.request_id);
+        let record =
+            record.ok_or_else(|| Error::unavailable("the record of request_id has expired"))?;
+        Ok(record.collection_uuid)
+    }
+
     async fn execute_command(&self, command: Command) -> Result<Arc<CatalogState>> {
+        let request_id = self.get_request_id(&*self.get_context().get_state()?);
+        let command = KeyedCommand::wrap_command(request_id, None, command);
         self.send_to_leader(LeaderRequest::Execute(command), CHANGE_RETRY_TIMEOUT)
             .await
     }

@@ -98,6 +98,11 @@ pub trait ShardMachine: StateMachine {
 
     /// Returns the totals of each tenant that had a read recently.
     fn list_tenant_read_totals(&self) -> Vec<(String, ReadTotals)>;
+
+    /// Returns the ids of the recent writes, or `None` if they are unknown. It may block.
+    fn collect_write_ids(&self) -> Option<crate::WriteIdSet> {
+        None
+    }
 }
 
 /// Creates the empty state machine for a collection and a shard index. The collection's

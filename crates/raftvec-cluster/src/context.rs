@@ -13,7 +13,8 @@ use uuid::Uuid;
 
 use crate::ClusterConfig;
 use crate::catalog::CatalogState;
-use crate::membership::Contacts;
+use crate::deleted_writes::DeletedWriteCache;
+use crate::membership::{Contacts, NodeFile};
 
 /// What this process has done to check that its copy of the catalog is not from an old disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +62,9 @@ pub(crate) struct NodeContext {
     pub answered_request_count: AtomicU64,
     /// The size of those requests and their responses.
     pub traffic_bytes: AtomicU64,
+    pub node_file: NodeFile,
+    pub deleted_write_cache: DeletedWriteCache,
+    pub override_file_lock: tokio::sync::Mutex<()>,
 }
 
 impl NodeContext {
@@ -68,6 +72,7 @@ impl NodeContext {
         config: ClusterConfig,
         transport: Arc<dyn Transport>,
         has_stored_replicas: bool,
+        node_file: NodeFile,
     ) -> Self {
         Self {
             config,
@@ -85,6 +90,9 @@ impl NodeContext {
             contact_wakeup: Notify::new(),
             answered_request_count: AtomicU64::new(0),
             traffic_bytes: AtomicU64::new(0),
+            node_file,
+            deleted_write_cache: Mutex::default(),
+            override_file_lock: Default::default(),
         }
     }
 

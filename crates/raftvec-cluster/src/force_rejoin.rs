@@ -49,11 +49,13 @@ impl<S: ShardMachine> ClusterNode<S> {
         // Releases before 0.3.0 reject this request.
         let prepare_node = |&node_id| context.call_node::<()>(node_id, &preparation, PEER_TIMEOUT);
         join_all(node_ids.iter().map(prepare_node)).await;
-        let request = Request::ForceRejoin { group_ids, state };
-        let force_node = |&node_id| context.call_node::<u32>(node_id, &request, PEER_TIMEOUT);
-        let replica_counts = join_all(node_ids.iter().map(force_node)).await;
+        let request = Request::ForceRejoin {
+            group_ids,
+            state: state.clone(),
+        };
+        let node_ids = Vec::from_iter(node_ids);
         Ok(ForceRejoinResponse {
-            replica_count: replica_counts.into_iter().flatten().sum(),
+            replica_count: self.send_override(&state, node_ids, request).await,
         })
     }
 }

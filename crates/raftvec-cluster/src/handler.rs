@@ -49,7 +49,21 @@ impl<S: ShardMachine> PeerHandler<S> {
         if sender_version < context.cluster_version.get() {
             return context.answer_older_node(sender_version, &envelope.request);
         }
-        Ok(match envelope.request {
+        let request = match envelope.request {
+            Request::KeyedOverride(id, request) if context.find_override(id).await.is_none() => {
+                *request
+            }
+            request => request,
+        };
+        Ok(match request {
+            Request::KeyedOverride(..) => encode_result(Ok(0_u32)),
+            Request::FindOverride(id) => encode_result(Ok(context.find_override(id).await)),
+            Request::RecordOverride(id, replica_count) => {
+                encode_result(context.record_override(id, replica_count).await)
+            }
+            Request::ReadDeletedWrites(group_id) => {
+                encode_result(self.node.get_member()?.read_deleted_writes(group_id).await)
+            }
             Request::Probe(sender) => encode_result(Ok(context.handle_probe(sender))),
             Request::Discover => encode_result(Ok(context.describe_waiting_node())),
             Request::Initialize => encode_result(context.initialize_cluster().await),

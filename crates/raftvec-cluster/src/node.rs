@@ -25,6 +25,7 @@ use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica};
 /// One node of a cluster. Clones refer to the same node.
 pub struct ClusterNode<S> {
     shared: Arc<SharedState<S>>,
+    pub(crate) request_id: Option<crate::RequestId>,
 }
 
 struct SharedState<S> {
@@ -39,6 +40,7 @@ impl<S> Clone for ClusterNode<S> {
     fn clone(&self) -> Self {
         Self {
             shared: self.shared.clone(),
+            request_id: self.request_id,
         }
     }
 }
@@ -57,11 +59,13 @@ impl<S: ShardMachine> ClusterNode<S> {
         let stored = node_file.load(&config.name)?;
         let has_stored_replicas = !resources.log_store.list_groups().is_empty();
         let node = Self {
+            request_id: None,
             shared: Arc::new(SharedState {
                 context: Arc::new(NodeContext::new(
                     config,
                     resources.transport.clone(),
                     has_stored_replicas,
+                    node_file.clone(),
                 )),
                 member: OnceLock::new(),
                 fatal_error: SetOnce::new(),
@@ -78,6 +82,24 @@ impl<S: ShardMachine> ClusterNode<S> {
         });
         node.shared.tasks.close();
         Ok(node)
+    }
+
+    /// Returns a handle for one administrative change, which applies once for each `request_id`.
+    #[must_use]
+    pub fn with_request_id(&self, request_id: Option<crate::RequestId>) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            request_id,
+        }
+    }
+
+    /// Returns `None` before cluster version 3, since older nodes cannot record the id.
+    pub(crate) fn get_request_id(
+        &self,
+        state: &crate::catalog::CatalogState,
+    ) -> Option<crate::RequestId> {
+        self.request_id
+            .filter(|_| state.extension.cluster_version >= raftvec_api::CLUSTER_VERSION_3)
     }
 
     /// Returns the handler that the peer server calls for `service`.

@@ -8,7 +8,7 @@ use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::catalog::{CatalogState, Command, NodeRecord};
+use crate::catalog::{CatalogState, Command, NodeRecord, RequestId};
 use crate::encoding::Protobuf;
 use crate::force_rejoin::ReplicaHolders;
 use crate::membership::PeerIdentity;
@@ -59,6 +59,14 @@ pub(crate) enum Request {
         holders: ReplicaHolders,
         state: Arc<CatalogState>,
     },
+    /// Returns `Option<WriteIdSet>`. It and the following requests need cluster version 3.
+    ReadDeletedWrites(GroupId),
+    /// Returns `Option<u32>`, the recorded number of replicas.
+    FindOverride(RequestId),
+    /// Executes a `ForceRejoin` or `VouchForDisks`, or returns 0 if the id is recorded.
+    KeyedOverride(RequestId, Box<Request>),
+    /// Records an override's number of replicas. Returns `()`.
+    RecordOverride(RequestId, u32),
 }
 
 /// A request for the catalog leader. Unless stated otherwise, it returns the resulting
@@ -81,6 +89,8 @@ pub(crate) enum LeaderRequest {
     ReadDemotionEpoch(GroupId),
     /// Has the number of shards that the collection will have.
     AddShards(Uuid, u32),
+    /// Fails if another request has created the collection. Since cluster version 3.
+    CreateCollectionOnce(Protobuf<CollectionSpec>, RequestId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

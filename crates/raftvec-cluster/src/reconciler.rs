@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState, CollectionRecord, Group};
 use crate::context::{CatalogCopy, Freshness};
+use crate::deleted_writes::list_deleted_groups;
 use crate::member::{CatalogReplica, HostedCollection, HostedShard, LocalView, Member};
 use crate::membership::{NodeFile, StoredNode};
 use crate::{ShardFactory, ShardMachine, ShardReplica};
@@ -64,6 +65,7 @@ impl<S: ShardMachine> Reconciler<S> {
         mut saved_version: Option<u64>,
     ) -> Infallible {
         let context = &member.context;
+        let mut deleted_group_ids = None;
         let mut copies = context.catalog.subscribe();
         loop {
             let CatalogCopy { state, freshness } = copies.borrow_and_update().clone();
@@ -88,6 +90,13 @@ impl<S: ShardMachine> Reconciler<S> {
                     self.delete_obsolete_replicas(member, &state).await;
                     let groups = state.list_groups_on_node(self.node_id);
                     self.host.release_damaged_logs(groups.map(|group| group.id));
+                    let group_ids = list_deleted_groups(&state);
+                    if deleted_group_ids.as_ref() != Some(&group_ids) {
+                        match context.expire_deleted_writes(group_ids.clone()).await {
+                            Ok(()) => deleted_group_ids = Some(group_ids),
+                            Err(error) => tracing::warn!(%error, "cannot remove expired write ids"),
+                        }
+                    }
                 }
             }
             let _ = timeout(RETRY_INTERVAL, copies.changed()).await;
@@ -242,7 +251,7 @@ impl<S: ShardMachine> Reconciler<S> {
             self.publish_view(member, state, Freshness::ConfirmedByLeader);
         }
         for group_id in removed_ids {
-            self.delete_replica(group_id).await;
+            self.delete_replica(member, state, group_id).await;
             member.context.contact_wakeup.notify_one();
         }
     }
@@ -259,12 +268,22 @@ impl<S: ShardMachine> Reconciler<S> {
         timeout(MEMBERSHIP_CHECK_TIMEOUT, check).await == Ok(true)
     }
 
-    async fn delete_replica(&mut self, group_id: GroupId) {
-        self.shard_replicas.remove(&group_id);
+    async fn delete_replica(
+        &mut self,
+        member: &Member<S>,
+        state: &CatalogState,
+        group_id: GroupId,
+    ) {
+        let shard = self.shard_replicas.remove(&group_id);
         if group_id == CATALOG_GROUP_ID {
             self.catalog_replica = None;
         }
-        match self.host.remove_replica(group_id).await {
+        let removal = self.host.remove_replica(group_id).await;
+        if let Some(machine) = shard.map(|shard| shard.machine.clone()) {
+            let context = &member.context;
+            context.save_deleted_writes(state, group_id, machine).await;
+        }
+        match removal {
             Ok(()) => {
                 tracing::info!(group_id, "deleted a replica");
                 self.stored_group_ids.lock().remove(&group_id);

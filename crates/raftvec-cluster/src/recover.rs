@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::catalog::CatalogState;
 use crate::member::Member;
-use crate::protocol::{PEER_TIMEOUT, Request};
+use crate::protocol::Request;
 use crate::{ClusterNode, ShardMachine};
 
 /// How long the response waits for the groups to serve.
@@ -39,12 +39,10 @@ impl<S: ShardMachine> ClusterNode<S> {
             CLUSTER_VERSION_2,
             self.get_cluster_version(),
         )?;
-        let (context, request) = (self.get_context(), Request::VouchForDisks);
-        let calls = state
-            .nodes
-            .keys()
-            .map(|&node_id| context.call_node::<u32>(node_id, &request, PEER_TIMEOUT));
-        let replica_count = join_all(calls).await.into_iter().flatten().sum();
+        let node_ids = Vec::from_iter(state.nodes.keys().copied());
+        let replica_count = self
+            .send_override(&state, node_ids, Request::VouchForDisks)
+            .await;
         let deadline = Instant::now() + RECOVER_TIMEOUT;
         loop {
             let outages = self.get_cluster_status().await?.outages;

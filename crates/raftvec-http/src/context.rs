@@ -15,7 +15,7 @@ use raftvec_api::{Error, Result, WriteId, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::error::{HttpError, HttpResult};
 use crate::json::ShardKey;
@@ -105,6 +105,22 @@ impl Context {
     pub fn get_client(&self, action: Action) -> Result<&Client> {
         self.caller.check_action(action)?;
         Ok(&self.state.client)
+    }
+
+    /// Returns the client for the request's one change of a collection or the cluster.
+    pub fn get_admin_client(&self) -> Result<Client> {
+        // The write id omits the collection, which nested routers remove from the path.
+        let request_id = self.write_id.as_ref().map(|id| {
+            let hash = xxh3_128(&[&id.client_id, self.path.collection.as_bytes()].concat());
+            Bytes::copy_from_slice(&hash.to_le_bytes())
+        });
+        Ok(self
+            .get_client(Action::Administer)?
+            .with_request_id(request_id))
+    }
+
+    pub fn has_idempotency_key(&self) -> bool {
+        self.write_id.is_some()
     }
 
     /// Returns `None` on a proxy, and on a node that has not joined a cluster.

@@ -7,6 +7,8 @@ use async_trait::async_trait;
 use raftvec_api as api;
 use raftvec_api::admin_server::Admin;
 use raftvec_auth::{Action, Caller};
+use raftvec_client::REQUEST_ID_METADATA_KEY;
+use raftvec_cluster::RequestId;
 use tonic::{Request, Response};
 
 use crate::ClusterNode;
@@ -36,6 +38,25 @@ pub async fn read_topology(
 pub fn authorize_request<T>(request: Request<T>, action: Action) -> api::Result<T> {
     Caller::from_extensions(request.extensions())?.authorize(action)?;
     Ok(request.into_inner())
+}
+
+impl AdminService {
+    /// Returns the request's message, and a handle that has its request id.
+    fn authorize_change<T>(&self, request: Request<T>) -> api::Result<(ClusterNode, T)> {
+        let value = request.metadata().get_bin(REQUEST_ID_METADATA_KEY).cloned();
+        let message = authorize_request(request, Action::Administer)?;
+        let request_id = value.map(|value| {
+            RequestId::try_from(&*value.to_bytes().unwrap_or_default()).map_err(|_| {
+                api::Error::invalid_argument(format!(
+                    "{REQUEST_ID_METADATA_KEY} is {value:?}; expected 16 bytes"
+                ))
+            })
+        });
+        Ok((
+            self.cluster.with_request_id(request_id.transpose()?),
+            message,
+        ))
+    }
 }
 
 #[async_trait]
@@ -87,24 +108,24 @@ impl Admin for AdminService {
         &self,
         request: Request<api::CollectionSpec>,
     ) -> GrpcResult<api::Collection> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.create_collection(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.create_collection(request).await?.into())
     }
 
     async fn add_shards(
         &self,
         request: Request<api::AddShardsRequest>,
     ) -> GrpcResult<api::Collection> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.add_shards(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.add_shards(request).await?.into())
     }
 
     async fn delete_collection(
         &self,
         request: Request<api::DeleteCollectionRequest>,
     ) -> GrpcResult<api::DeleteCollectionResponse> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.delete_collection(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.delete_collection(request).await?.into())
     }
 
     async fn save_snapshots(
@@ -119,16 +140,16 @@ impl Admin for AdminService {
         &self,
         request: Request<api::DrainNodeRequest>,
     ) -> GrpcResult<api::DrainNodeResponse> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.drain_node(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.drain_node(request).await?.into())
     }
 
     async fn configure_placement(
         &self,
         request: Request<api::ConfigurePlacementRequest>,
     ) -> GrpcResult<api::ConfigurePlacementResponse> {
-        let request = authorize_request(request, Action::Administer)?;
-        self.cluster.configure_placement(request).await?;
+        let (cluster, request) = self.authorize_change(request)?;
+        cluster.configure_placement(request).await?;
         Ok(api::ConfigurePlacementResponse {}.into())
     }
 
@@ -136,23 +157,23 @@ impl Admin for AdminService {
         &self,
         request: Request<api::RemoveNodeRequest>,
     ) -> GrpcResult<api::RemoveNodeResponse> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.remove_node(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.remove_node(request).await?.into())
     }
 
     async fn recover_cluster(
         &self,
         request: Request<api::RecoverClusterRequest>,
     ) -> GrpcResult<api::RecoverClusterResponse> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.recover_cluster(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.recover_cluster(request).await?.into())
     }
 
     async fn force_rejoin(
         &self,
         request: Request<api::ForceRejoinRequest>,
     ) -> GrpcResult<api::ForceRejoinResponse> {
-        let request = authorize_request(request, Action::Administer)?;
-        Ok(self.cluster.force_rejoin(request).await?.into())
+        let (cluster, request) = self.authorize_change(request)?;
+        Ok(cluster.force_rejoin(request).await?.into())
     }
 }

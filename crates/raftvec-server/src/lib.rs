@@ -17,6 +17,7 @@ mod connector;
 mod cost_table;
 mod credentials;
 mod data_service;
+mod deleted_writes;
 mod edit_pressure;
 mod growth_reservation;
 mod grpc_server;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftvec_api::{Collection, ReplicaStatus};
-use raftvec_cluster::ReadTotals;
+use raftvec_cluster::{ReadTotals, WriteIdSet};
 use raftvec_priority::{ThreadPriority, lower_thread_priority};
 use raftvec_replication::{ApplyError, RecoveryWork, SnapshotWriter, StateMachine};
 use raftvec_resources::get_background_thread_count;
@@ -156,6 +156,17 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
             .row_bytes
             .saturating_sub(statistics.evictable_bytes)
             + statistics.index_bytes
+    }
+
+    fn collect_write_ids(&self) -> Option<WriteIdSet> {
+        let shard = &self.shard;
+        let is_loaded = shard
+            .create_token()
+            .positions
+            .values()
+            .any(|&index| index > 0);
+        is_loaded
+            .then(|| WriteIdSet::new(shard.list_client_sequences(), shard.list_layout_versions()))
     }
 
     fn get_read_totals(&self) -> ReadTotals {

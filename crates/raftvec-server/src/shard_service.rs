@@ -15,6 +15,7 @@ use raftvec_mutation::Mutation;
 use raftvec_replication::{DEFAULT_MAX_STALENESS, ProposeError, ReadConsistency, Refusal};
 
 use crate::command_scope::get_read_scope;
+use crate::deleted_writes::check_deleted_writes;
 use crate::metrics::{RequestKind, RequestMetrics};
 use crate::read_executor::{ReadExecutor, ReadyRead};
 use crate::resharding::{admit_move_request, wait_for_move};
@@ -100,6 +101,7 @@ impl ShardService {
             operation.check_cluster_version(get_format_version(&shard))?;
             admit_move_request(&self.cluster, &shard, operation)?;
         }
+        check_deleted_writes(&self.cluster, &shard, &request).await?;
         shard.replica.resume_group(CATCH_UP_TIMEOUT).await;
         if shard.replica.is_disk_full() && !frees_space(&request) {
             return Err(convert_propose_error(ProposeError::Refused(

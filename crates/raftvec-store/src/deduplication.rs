@@ -47,6 +47,14 @@ pub(crate) struct ClientDelta {
 }
 
 impl ClientRecords {
+    /// Returns each client id with its greatest sequence.
+    pub fn list_sequences(&self) -> Vec<(ClientId, u64)> {
+        let clients = self.clients.iter();
+        clients
+            .filter_map(|(client_id, client)| Some((*client_id, client.results.last()?.0)))
+            .collect()
+    }
+
     pub fn compute_delta(&self, previous: &Self) -> ClientDelta {
         ClientDelta {
             clients: MapDelta::compute(&previous.clients, &self.clients),

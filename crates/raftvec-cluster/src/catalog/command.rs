@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use raftvec_api::{
-    CLUSTER_VERSION_1, CLUSTER_VERSION_2, CollectionSpec, ConfigurePlacementRequest, Error, Result,
-    check_cluster_version,
+    CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec,
+    ConfigurePlacementRequest, Error, Result, check_cluster_version,
 };
 use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,9 @@ pub(crate) enum Command {
     },
     AddShards(Uuid, super::ShardAddition),
     ConfigurePlacement(Protobuf<ConfigurePlacementRequest>),
+    Keyed(super::KeyedCommand),
+    /// Removes the retry records of this and earlier catalog versions.
+    ExpireRetryRecords(u64),
 }
 
 impl Command {
@@ -67,6 +70,7 @@ impl Command {
         match self {
             Self::UpdateGroup { updated, .. } if updated.is_extended() => CLUSTER_VERSION_2,
             Self::ConfigurePlacement(_) => CLUSTER_VERSION_2,
+            Self::Keyed(_) | Self::ExpireRetryRecords(_) => CLUSTER_VERSION_3,
             Self::Import(_)
             | Self::RegisterNode { .. }
             | Self::SetDraining { .. }
@@ -125,9 +129,10 @@ impl CatalogState {
                 self.create_collection(uuid, spec, shard_voters)?;
             }
             Command::ActivateCollection(uuid) => self.activate_collection(uuid),
-            Command::AbortCreation(uuid) => {
-                self.collections
-                    .retain(|_, record| record.uuid != uuid || !record.is_creating);
+            Command::AbortCreation(uuid) => self.abort_creation(uuid),
+            Command::Keyed(command) => self.execute_keyed_command(command)?,
+            Command::ExpireRetryRecords(version) => {
+                self.extension.retry_records.expire_records(version)
             }
             Command::DeleteCollection(uuid) => self.delete_collection(uuid),
             Command::RemoveTombstone(uuid) => {
@@ -229,6 +234,10 @@ impl CatalogState {
                 "collection {name:?} is being deleted"
             )));
         }
+        if !spec.0.backup_id.is_empty() {
+            // A backup has the ids of its own writes, and clients may replay the later ones.
+            self.extension.retry_records.deleted_shards.remove(&name);
+        }
         let shards = self.create_groups(shard_voters)?;
         self.collections.insert(
             name,
@@ -266,6 +275,7 @@ impl CatalogState {
     }
 
     fn delete_collection(&mut self, uuid: Uuid) {
+        self.record_deleted_shards(uuid);
         self.extension.new_shards.remove(&uuid);
         self.extension.min_read_replica_counts.remove(&uuid);
         for (name, record) in self

@@ -1,12 +1,12 @@
 //! The encoding of the catalog, which release 0.1.0 can decode exactly while the cluster version is 1.
 //!
 //! That release starts the state with the cluster id, as a string of 16 bytes. From version 2, the
-//! string continues with a [`CatalogExtension`].
+//! string continues with a [`CatalogExtension`], and from version 3 with its `retry_records`.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use raftvec_api::{CLUSTER_VERSION_1, MAX_CLUSTER_VERSION};
+use raftvec_api::{CLUSTER_VERSION_1, CLUSTER_VERSION_3, MAX_CLUSTER_VERSION};
 use raftvec_replication::GroupId;
 use serde::de::Error as _;
 use serde::ser::Error as _;
@@ -29,6 +29,9 @@ pub(crate) struct CatalogExtension {
     pub demotion_epochs: BTreeMap<GroupId, u64>,
     /// The groups that are being added to each collection, by its UUID.
     pub new_shards: BTreeMap<Uuid, Vec<super::Group>>,
+    /// Empty before cluster version 3.
+    #[serde(skip)]
+    pub retry_records: super::RetryRecords,
 }
 
 impl CatalogExtension {
@@ -39,6 +42,7 @@ impl CatalogExtension {
             min_read_replica_counts: BTreeMap::new(),
             demotion_epochs: BTreeMap::new(),
             new_shards: Default::default(),
+            retry_records: Default::default(),
         }
     }
 }
@@ -64,6 +68,10 @@ impl Serialize for CatalogState {
         if self.extension.cluster_version > CLUSTER_VERSION_1 {
             header = postcard::to_extend(&self.extension, header).map_err(S::Error::custom)?;
         }
+        if self.extension.cluster_version >= CLUSTER_VERSION_3 {
+            let records = &self.extension.retry_records;
+            header = postcard::to_extend(records, header).map_err(S::Error::custom)?;
+        }
         EncodedState(header.into(), self).serialize(serializer)
     }
 }
@@ -76,7 +84,13 @@ impl<'de> Deserialize<'de> for CatalogState {
             .ok_or_else(|| D::Error::custom("the cluster id is truncated"))?;
         state.cluster_id = Uuid::from_bytes(*cluster_id);
         if !extension.is_empty() {
-            state.extension = postcard::from_bytes(extension).map_err(D::Error::custom)?;
+            let records;
+            (state.extension, records) =
+                postcard::take_from_bytes(extension).map_err(D::Error::custom)?;
+            if !records.is_empty() {
+                state.extension.retry_records =
+                    postcard::from_bytes(records).map_err(D::Error::custom)?;
+            }
         }
         if state.extension.cluster_version > MAX_CLUSTER_VERSION {
             return Err(D::Error::custom("the cluster version is unsupported"));

@@ -9,7 +9,7 @@ use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
 
 use super::CatalogLeader;
-use crate::catalog::{CatalogState, Command, ShardAddition, Tombstone};
+use crate::catalog::{CatalogState, Command, KeyedCommand, RequestId, ShardAddition, Tombstone};
 use crate::encoding::Protobuf;
 use crate::planner::place_shards;
 use crate::retry::wait_until;
@@ -23,16 +23,24 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
 const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl CatalogLeader {
-    /// Returns a state in which a collection with `spec` is active, or waits for its restore.
+    /// Returns a state in which a collection with `spec` is active, or waits for its restore. If
+    /// an earlier attempt of `request_id` created the collection, it may have been deleted since.
     pub(super) async fn create_collection(
         &self,
         spec: CollectionSpec,
+        request_id: Option<RequestId>,
     ) -> Result<Arc<CatalogState>> {
         let name = &spec.name.clone();
-        self.place_collection(spec).await?;
+        self.place_collection(spec, request_id).await?;
         let find_active_state = || {
             let state = self.context.get_state().ok()?;
-            let record = state.collections.get(name)?;
+            let record = state.collections.get(name);
+            if let Some(request) = state.find_request(request_id)
+                && request.collection_uuid != record.map(|record| record.uuid)
+            {
+                return Some(state);
+            }
+            let record = record?;
             (!record.is_creating || record.is_restoring()).then_some(state)
         };
         wait_until(ACTIVATION_TIMEOUT, || find_active_state().is_some()).await;
@@ -139,10 +147,25 @@ impl CatalogLeader {
         )
     }
 
-    async fn place_collection(&self, spec: CollectionSpec) -> Result<()> {
+    async fn place_collection(
+        &self,
+        spec: CollectionSpec,
+        request_id: Option<RequestId>,
+    ) -> Result<()> {
         let _guard = self.state.placement_lock.lock().await;
         let state = self.read_state(ReadConsistency::Linearizable).await?;
+        if state.find_request(request_id).is_some() {
+            return Ok(());
+        }
         if let Some(existing) = state.collections.get(&spec.name) {
+            if request_id.is_some() {
+                let name = &spec.name;
+                return Err(if existing.is_creating && !existing.is_restoring() {
+                    Error::unavailable(format!("another request is creating collection {name:?}"))
+                } else {
+                    Error::already_exists(format!("collection {name:?} already exists"))
+                });
+            }
             return check_same_spec(spec, &existing.spec.0);
         }
         if let Some(tombstone) = state.tombstones.get(&spec.name) {
@@ -169,14 +192,16 @@ impl CatalogLeader {
         };
         check_capacity(&placed_spec, &state, node_count)?;
 
+        let uuid = Uuid::new_v4();
         let command = Command::CreateCollection {
-            uuid: Uuid::new_v4(),
+            uuid,
             shard_voters: self.select_shard_voters(&state, &placed_spec)?,
             spec: Protobuf(CollectionSpec {
                 item_version_offset: select_version_offset(&spec, &state),
                 ..spec
             }),
         };
+        let command = KeyedCommand::wrap_command(request_id, Some(uuid), command);
         self.commit_command(&command).await.map(drop)
     }
 

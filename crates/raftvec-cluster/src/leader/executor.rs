@@ -10,6 +10,7 @@ use raftvec_replication::{AddressResolver, GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::record_expiry::RecordExpiry;
 use super::{CatalogLeader, RECENT_READ};
 use crate::ShardMachine;
 use crate::catalog::Command;
@@ -50,6 +51,7 @@ pub(crate) async fn run_executor<S: ShardMachine>(member: &Member<S>) -> Infalli
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum JobKey {
     Commands,
+    RecordExpiry,
     Task(GroupId),
     /// Announces a catalog version to a node.
     Announcement(NodeId, u64),
@@ -62,6 +64,7 @@ enum JobKey {
 struct Executor {
     jobs: JoinSet<JobKey>,
     running_keys: BTreeSet<JobKey>,
+    record_expiry: RecordExpiry,
 }
 
 impl Executor {
@@ -98,6 +101,10 @@ impl Executor {
                 JobKey::Commands,
                 commit_commands(leader.clone(), plan.commands, plan.moves),
             );
+        }
+        if let Some(command) = self.record_expiry.plan_expiry(&state) {
+            let job = commit_commands(leader.clone(), vec![command], Default::default());
+            self.start_job(JobKey::RecordExpiry, job);
         }
         for task in plan.tasks {
             self.start_job(

@@ -3,6 +3,7 @@
 mod collections;
 mod executor;
 mod move_log;
+mod record_expiry;
 mod tracker;
 
 use std::sync::Arc;
@@ -76,7 +77,10 @@ impl CatalogLeader {
                 encode_result(self.handle_registration(registration).await)
             }
             LeaderRequest::CreateCollection(spec) => {
-                encode_result(self.create_collection(spec.0).await)
+                encode_result(self.create_collection(spec.0, None).await)
+            }
+            LeaderRequest::CreateCollectionOnce(spec, request_id) => {
+                encode_result(self.create_collection(spec.0, Some(request_id)).await)
             }
             LeaderRequest::DeleteCollection(uuid) => {
                 encode_result(self.delete_collection(uuid).await)

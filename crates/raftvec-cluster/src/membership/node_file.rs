@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use raftvec_api::{Error, MAX_CLUSTER_VERSION, Result};
+use raftvec_api::{CLUSTER_VERSION_3, Error, MAX_CLUSTER_VERSION, Result};
 use raftvec_replication::NodeId;
 use raftvec_snapshot::{FileSystem, read_record, write_record};
 use raftvec_transfer::BlockingExecutor;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogState;
@@ -25,8 +26,12 @@ pub(crate) struct StoredNode {
 #[derive(Clone)]
 pub(crate) struct NodeFile {
     file_system: Arc<dyn FileSystem>,
-    executor: BlockingExecutor,
+    pub executor: BlockingExecutor,
     directory: PathBuf,
+}
+
+fn convert_file_error(error: impl ToString) -> Error {
+    Error::unavailable(error.to_string())
 }
 
 impl NodeFile {
@@ -84,6 +89,42 @@ impl NodeFile {
             }
             result => result,
         }
+    }
+
+    /// Reads the record `name` in the node file's directory.
+    pub async fn read_sibling<T: DeserializeOwned + Send + 'static>(
+        &self,
+        name: String,
+    ) -> Result<Option<T>> {
+        let (file_system, path) = (self.file_system.clone(), self.directory.join(name));
+        let read = move || read_record(&*file_system, &path, CLUSTER_VERSION_3);
+        self.executor.run(read).await.map_err(convert_file_error)
+    }
+
+    /// Replaces the record `name` in the node file's directory.
+    pub async fn write_sibling(
+        &self,
+        name: String,
+        value: impl Serialize + Send + 'static,
+    ) -> Result<()> {
+        let (file_system, path) = (self.file_system.clone(), self.directory.join(name));
+        let write = move || write_record(&*file_system, &path, CLUSTER_VERSION_3, &value);
+        self.executor.run(write).await.map_err(convert_file_error)
+    }
+
+    /// Removes the files in the node file's directory whose names satisfy `predicate`.
+    pub async fn remove_siblings(
+        &self,
+        predicate: impl Fn(&String) -> bool + Send + 'static,
+    ) -> Result<()> {
+        let (file_system, directory) = (self.file_system.clone(), self.directory.clone());
+        let remove = move || {
+            let names = file_system.list_directory(&directory)?.into_iter();
+            names
+                .filter(predicate)
+                .try_for_each(|name| file_system.remove_file(&directory.join(name)))
+        };
+        self.executor.run(remove).await.map_err(convert_file_error)
     }
 
     pub async fn save(&self, stored: StoredNode) -> raftvec_snapshot::Result<()> {

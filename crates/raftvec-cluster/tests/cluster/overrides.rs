@@ -134,3 +134,30 @@ async fn override_is_refused_during_a_restore() {
     sleep(SETTLING_TIME).await;
     assert_eq!(process.get_topology().unwrap().collections, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_a_keyed_override_does_not_override_a_later_outage() {
+    let mut cluster = TestCluster::start_initialized(3).await;
+    let force_with_id = async |cluster: &TestCluster, id_byte| {
+        let request = ForceRejoinRequest {
+            accept_data_loss: true,
+            ..ForceRejoinRequest::default()
+        };
+        let node = cluster
+            .get_any_process()
+            .with_request_id(Some([id_byte; 16]));
+        let response = node.force_rejoin(request).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        (
+            response.replica_count > 0,
+            node.fetch_topology().await.is_ok(),
+        )
+    };
+    assert_eq!(force_with_id(&cluster, 1).await, (false, true));
+    cluster.nodes[0].lose_power().await;
+    wipe_nodes(&mut cluster, &[1, 2]).await;
+    cluster.start_nodes();
+    sleep(SETTLING_TIME).await;
+    assert_eq!(force_with_id(&cluster, 1).await, (false, false));
+    assert_eq!(force_with_id(&cluster, 2).await, (true, true));
+}

@@ -12,10 +12,7 @@ use crate::context::Context;
 use crate::error::HttpResult;
 
 pub async fn init_cluster(context: Context) -> HttpResult {
-    let response = context
-        .get_client(Action::Administer)?
-        .init_cluster()
-        .await?;
+    let response = context.get_admin_client()?.init_cluster().await?;
     let topology = response.topology.unwrap_or_default();
     Ok(context.build_response(json!({
         "cluster_id": topology.cluster_id,
@@ -49,7 +46,7 @@ pub async fn drain_node(context: Context) -> HttpResult {
         cancel,
     };
     let replica_count = context
-        .get_client(Action::Administer)?
+        .get_admin_client()?
         .drain_node(request)
         .await?
         .remaining_replica_count;
@@ -75,7 +72,7 @@ pub async fn configure_placement(context: Context) -> HttpResult {
         min_read_replicas: body.min_read_replicas,
         target_shard_item_count: body.target_shard_item_count,
     };
-    let client = context.get_client(Action::Administer)?;
+    let client = context.get_admin_client()?;
     client.configure_placement(request).await?;
     Ok(context.build_response(true))
 }
@@ -84,10 +81,7 @@ pub async fn remove_node(context: Context) -> HttpResult {
     let request = RemoveNodeRequest {
         name: context.path.name.clone(),
     };
-    context
-        .get_client(Action::Administer)?
-        .remove_node(request)
-        .await?;
+    context.get_admin_client()?.remove_node(request).await?;
     Ok(context.build_response(true))
 }
 
@@ -110,10 +104,7 @@ pub async fn force_rejoin(context: Context) -> HttpResult {
         shard_index,
         accept_data_loss,
     };
-    let response = context
-        .get_client(Action::Administer)?
-        .force_rejoin(request)
-        .await?;
+    let response = context.get_admin_client()?.force_rejoin(request).await?;
     Ok(context.build_response(json!({"replica_count": response.replica_count})))
 }
 
@@ -126,7 +117,7 @@ struct RecoverBody {
 pub async fn recover_cluster(context: Context) -> HttpResult {
     let RecoverBody { no_disk_restored } = context.parse_body()?;
     let response = context
-        .get_client(Action::Administer)?
+        .get_admin_client()?
         .recover_cluster(RecoverClusterRequest { no_disk_restored })
         .await?;
     Ok(context.build_response(response))

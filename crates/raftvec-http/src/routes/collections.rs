@@ -64,7 +64,7 @@ fn parse_generations(vectors: Value) -> Result<Vec<GenerationSpec>> {
 }
 
 pub async fn create_collection(context: Context) -> HttpResult {
-    let client = context.get_client(Action::Administer)?;
+    let client = context.get_admin_client()?;
     let body: CreateBody = context.parse_body()?;
     let spec = CollectionSpec {
         name: context.path.collection.clone(),
@@ -76,7 +76,10 @@ pub async fn create_collection(context: Context) -> HttpResult {
         ..CollectionSpec::default()
     };
     // CreateCollection accepts a repeated specification, but Qdrant's clients expect a conflict.
-    if find_spec(&context).await?.is_some() {
+    // For a request with an id, the catalog distinguishes a conflict from a retry.
+    let is_deduplicated = context.has_idempotency_key()
+        && client.get_topology().await?.get_cluster_version() >= raftvec_api::CLUSTER_VERSION_3;
+    if !is_deduplicated && find_spec(&context).await?.is_some() {
         return Err(
             Error::already_exists(format!("collection {:?} already exists", spec.name)).into(),
         );
@@ -86,7 +89,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
 }
 
 pub async fn delete_collection(context: Context) -> HttpResult {
-    let client = context.get_client(Action::Administer)?;
+    let client = context.get_admin_client()?;
     context.check_no_tenant("delete the collection")?;
     context.invalidate_token();
     let existed = client.delete_collection(&context.path.collection).await?;

@@ -43,7 +43,7 @@ struct ShardCountBody {
 }
 
 pub async fn add_shards(context: Context) -> HttpResult {
-    let client = context.get_client(Action::Administer)?;
+    let client = context.get_admin_client()?;
     let ShardCountBody { shard_count } = context.parse_body()?;
     let request = AddShardsRequest {
         collection: context.path.collection.clone(),

@@ -5,6 +5,7 @@ mod moves;
 mod pipeline;
 mod planning;
 mod purge;
+mod recorded_writes;
 mod statistics;
 
 use std::collections::VecDeque;

@@ -140,7 +140,7 @@ async fn retry_of_an_applied_edit_succeeds_after_its_item_is_deleted() {
             let send_edit = |node_index, key: &str| {
                 send_request(
                     api.build_request(node_index, route, body)
-                        .header("Idempotency-Key", key),
+                        .header("Idempotency-Key", format!("{key}-{shard_count}")),
                 )
             };
             api.call(UPSERT, json!({"points": build_points(0..10)}))

@@ -6,6 +6,7 @@ mod collections;
 mod error_tokens;
 mod extensions;
 mod headers;
+mod idempotency;
 mod large_items;
 mod load_generator;
 mod paging;

@@ -1,0 +1,215 @@
+//! What the catalog keeps to recognize a retried or delayed request. Since cluster version 3.
+
+use std::collections::BTreeMap;
+
+use raftvec_api::{CLUSTER_VERSION_3, Error, Result, check_cluster_version};
+use raftvec_replication::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::{CatalogState, Command};
+
+/// Every node has a copy of the records.
+const MAX_REQUEST_COUNT: usize = 20_000;
+
+/// Identifies an administrative request in all its attempts.
+pub type RequestId = [u8; 16];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RetryRecords {
+    pub requests: BTreeMap<RequestId, RequestRecord>,
+    /// By collection name.
+    pub deleted_shards: BTreeMap<String, Vec<DeletedShard>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RequestRecord {
+    /// The first catalog version with the record.
+    version: u64,
+    /// The collection that the request created, deleted or extended.
+    pub collection_uuid: Option<Uuid>,
+}
+
+/// A shard whose former voters keep the ids of its last writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DeletedShard {
+    /// The first catalog version with the record.
+    version: u64,
+    pub group_id: GroupId,
+    pub node_ids: Vec<NodeId>,
+}
+
+/// Applies `command` and records `request_id`, unless that is recorded already.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct KeyedCommand {
+    pub request_id: RequestId,
+    pub collection_uuid: Option<Uuid>,
+    pub command: Option<Box<Command>>,
+}
+
+impl KeyedCommand {
+    /// Returns `command` itself if `request_id` is `None`.
+    pub fn wrap_command(
+        request_id: Option<RequestId>,
+        collection_uuid: Option<Uuid>,
+        command: Command,
+    ) -> Command {
+        match request_id {
+            Some(request_id) => Command::Keyed(Self {
+                request_id,
+                collection_uuid,
+                command: Some(Box::new(command)),
+            }),
+            None => command,
+        }
+    }
+}
+
+impl RetryRecords {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.deleted_shards.is_empty()
+    }
+
+    pub(super) fn expire_records(&mut self, through_version: u64) {
+        self.requests
+            .retain(|_, record| record.version > through_version);
+        self.deleted_shards.retain(|_, shards| {
+            shards.retain(|shard| shard.version > through_version);
+            !shards.is_empty()
+        });
+    }
+}
+
+impl CatalogState {
+    pub fn find_request(&self, request_id: Option<RequestId>) -> Option<RequestRecord> {
+        let records = &self.extension.retry_records;
+        records.requests.get(&request_id?).copied()
+    }
+
+    pub(super) fn execute_keyed_command(&mut self, keyed: KeyedCommand) -> Result<()> {
+        let cluster_version = self.extension.cluster_version;
+        check_cluster_version("request_id", CLUSTER_VERSION_3, cluster_version)?;
+        let requests = &mut self.extension.retry_records.requests;
+        if requests.contains_key(&keyed.request_id) {
+            return Ok(());
+        }
+        if requests.len() >= MAX_REQUEST_COUNT {
+            return Err(Error::overloaded(format!(
+                "the catalog has reached its limit of {MAX_REQUEST_COUNT} idempotency keys"
+            )));
+        }
+        let record = RequestRecord {
+            version: self.version + 1,
+            collection_uuid: keyed.collection_uuid,
+        };
+        requests.insert(keyed.request_id, record);
+        match keyed.command.map(|command| *command) {
+            // The record would name a collection that was never created.
+            Some(Command::CreateCollection { spec, .. })
+                if self.collections.contains_key(&spec.0.name) =>
+            {
+                let message = format!("collection {:?} already exists", spec.0.name);
+                Err(Error::already_exists(message))
+            }
+            Some(command) => self.execute_command(command),
+            None => Ok(()),
+        }
+    }
+
+    /// Also removes the record of the request, so that its retry starts the creation again.
+    pub(super) fn abort_creation(&mut self, uuid: Uuid) {
+        let previous_count = self.collections.len();
+        self.collections
+            .retain(|_, record| record.uuid != uuid || !record.is_creating);
+        if self.collections.len() < previous_count {
+            let requests = &mut self.extension.retry_records.requests;
+            requests.retain(|_, record| record.collection_uuid != Some(uuid));
+        }
+    }
+
+    /// Must precede the removal of the collection `uuid`.
+    pub(super) fn record_deleted_shards(&mut self, uuid: Uuid) {
+        let record = self
+            .list_active_collections()
+            .find(|record| record.uuid == uuid);
+        if let Some(record) = record.cloned()
+            && self.extension.cluster_version >= CLUSTER_VERSION_3
+        {
+            let shards = record.shards.iter().map(|group| DeletedShard {
+                version: self.version + 1,
+                group_id: group.id,
+                node_ids: group.list_possible_voters().collect(),
+            });
+            let deleted_shards = &mut self.extension.retry_records.deleted_shards;
+            let entry = deleted_shards.entry(record.spec.0.name);
+            entry.or_default().extend(shards);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftvec_api::{CLUSTER_VERSION_2, CollectionSpec};
+    use raftvec_transport::{decode_message, encode_message};
+
+    use super::*;
+    use crate::catalog::NodeRecord;
+    use crate::encoding::Protobuf;
+
+    const UUID: Uuid = Uuid::from_u128(1);
+
+    fn create_state() -> CatalogState {
+        CatalogState::new([(1, NodeRecord::default())].into(), vec![1])
+    }
+
+    fn build_creation() -> Command {
+        Command::CreateCollection {
+            uuid: UUID,
+            spec: Protobuf(CollectionSpec::default()),
+            shard_voters: vec![vec![1]],
+        }
+    }
+
+    fn build_keyed_creation() -> Command {
+        KeyedCommand::wrap_command(Some([7; 16]), Some(UUID), build_creation())
+    }
+
+    fn apply_change(state: CatalogState, command: Command) -> CatalogState {
+        state.apply_command(command).unwrap().unwrap()
+    }
+
+    fn create_and_delete_collection(state: CatalogState, creation: Command) -> CatalogState {
+        let activation = Command::ActivateCollection(UUID);
+        let commands = [creation, activation, Command::DeleteCollection(UUID)];
+        commands.into_iter().fold(state, apply_change)
+    }
+
+    #[test]
+    fn records_are_encoded_and_expire_by_version() {
+        let state = create_and_delete_collection(create_state(), build_keyed_creation());
+        assert_eq!(decode_message(&encode_message(&state)).as_ref(), Ok(&state));
+        assert_eq!(state.apply_command(build_keyed_creation()), Ok(None));
+        let deletion_version = state.version;
+        let state = apply_change(state, Command::ExpireRetryRecords(deletion_version - 1));
+        assert!(state.extension.retry_records.requests.is_empty());
+        let state = apply_change(state, Command::ExpireRetryRecords(deletion_version));
+        assert!(state.extension.retry_records.is_empty());
+    }
+
+    #[test]
+    fn retry_restarts_an_aborted_creation() {
+        let abort = Command::AbortCreation(UUID);
+        let commands = [build_keyed_creation(), abort, build_keyed_creation()];
+        let state = commands.into_iter().fold(create_state(), apply_change);
+        assert_eq!(state.collections.len(), 1);
+    }
+
+    #[test]
+    fn cluster_version_2_has_no_records() {
+        let mut state = create_state();
+        state.extension.cluster_version = CLUSTER_VERSION_2;
+        assert!(state.apply_command(build_keyed_creation()).is_err());
+        let state = create_and_delete_collection(state, build_creation());
+        assert!(state.extension.retry_records.is_empty());
+    }
+}

@@ -1,0 +1,31 @@
+//! Refuses the retry of a write that a deleted collection of the same name has answered.
+
+use raftvec_api::sharding::get_tenant;
+use raftvec_api::{Error, Result, WriteRequest};
+use raftvec_client::{is_allocated_id, scope_to_layout};
+
+use crate::{ClusterNode, ShardReplica};
+
+/// Success would be wrong too: a caller that refills the new collection under its earlier ids would
+/// lose those writes without an error.
+pub async fn check_deleted_writes(
+    cluster: &ClusterNode,
+    shard: &ShardReplica,
+    request: &WriteRequest,
+) -> Result<()> {
+    let write_id = request.write_id.as_ref().filter(|id| !is_allocated_id(id));
+    let (Some(write_id), Some(spec)) = (write_id, &shard.collection.spec) else {
+        return Ok(());
+    };
+    for write_ids in Box::pin(cluster.fetch_deleted_writes(&spec.name)).await? {
+        let mut versions = write_ids.list_layout_versions(get_tenant(&request.target));
+        if versions.any(|version| write_ids.contains_id(&scope_to_layout(write_id, version))) {
+            return Err(Error::failed_precondition(format!(
+                "the idempotency key or write_id was used for a deleted collection named {:?}; \
+                 use a new one",
+                spec.name
+            )));
+        }
+    }
+    Ok(())
+}

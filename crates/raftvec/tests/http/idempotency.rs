@@ -1,0 +1,136 @@
+//! `Idempotency-Key` on collection and cluster routes, and across a collection's re-creation.
+
+use serde_json::{Value, json};
+
+use crate::api::*;
+
+const CREATE: &str = "PUT /collections/c";
+const DELETE: &str = "DELETE /collections/c";
+const UPSERT: &str = "PUT /collections/c/points";
+const COUNT: &str = "POST /collections/c/points/count";
+
+async fn send_keyed(api: &Api, node_index: usize, route: &str, body: &Value) -> Reply {
+    let request = api.build_request(node_index, route, body);
+    send_request(request.header("Idempotency-Key", "key")).await
+}
+
+#[tokio::test]
+async fn keyed_creation_and_deletion_apply_once() {
+    let api = Api::start().await;
+    let configuration = build_configuration("Dot");
+    for node_index in 0..2 {
+        let reply = send_keyed(&api, node_index, CREATE, &configuration).await;
+        assert_eq!(reply.get_result(), true);
+    }
+    let reply = send_keyed(&api, 0, CREATE, &build_configuration("Euclid")).await;
+    reply.assert_error(409, &["already exists"]);
+    assert_eq!(
+        send_keyed(&api, 0, DELETE, &json!({})).await.get_result(),
+        true
+    );
+    assert_eq!(
+        send_keyed(&api, 2, CREATE, &configuration)
+            .await
+            .get_result(),
+        true
+    );
+    assert_eq!(
+        api.call("GET /collections/c/exists", "").await["exists"],
+        false
+    );
+
+    api.call(CREATE, &configuration).await;
+    api.call(UPSERT, json!({"points": build_points(0..5)}))
+        .await;
+    assert_eq!(
+        send_keyed(&api, 1, DELETE, &json!({})).await.get_result(),
+        true
+    );
+    assert_eq!(api.call(COUNT, "").await["count"], 5);
+
+    let route = "DELETE /collections/other";
+    assert_eq!(
+        send_keyed(&api, 0, route, &json!({})).await.get_result(),
+        false
+    );
+    api.call("PUT /collections/other", &configuration).await;
+    assert_eq!(
+        send_keyed(&api, 1, route, &json!({})).await.get_result(),
+        false
+    );
+    assert_eq!(
+        api.call("GET /collections/other/exists", "").await["exists"],
+        true
+    );
+}
+
+#[tokio::test]
+async fn keyed_cluster_changes_apply_once() {
+    let configuration = json!({"vectors": {"size": 2, "distance": "Dot"}, "replication_factor": 1});
+    let api = Api::start().await;
+    let status = api.call("GET /raftvec/cluster", "").await;
+    let node_name = status["nodes"][2]["node"]["name"].as_str().unwrap();
+    let drain_route = format!("POST /raftvec/cluster/nodes/{node_name}/drain");
+    let placement_route = "POST /raftvec/cluster/placement";
+    for (route, field, value, pointer) in [
+        (placement_route, "paused", true, "/is_balancing_paused"),
+        (&drain_route, "cancel", false, "/nodes/2/draining"),
+    ] {
+        for (node_index, expected) in [(0, true), (1, false)] {
+            send_keyed(&api, node_index, route, &json!({field: value}))
+                .await
+                .get_result();
+            let request = api.build_request(node_index, "GET /raftvec/cluster", "");
+            let status = send_request(request).await.get_result();
+            assert_eq!(status.pointer(pointer), Some(&json!(expected)), "{route}");
+            api.call(route, json!({field: !value})).await;
+        }
+    }
+
+    let (route, body) = (
+        "POST /raftvec/collections/c/add-shards",
+        json!({"shard_count": 2}),
+    );
+    api.call(CREATE, &configuration).await;
+    assert_eq!(send_keyed(&api, 0, route, &body).await.get_result(), body);
+    api.call(route, json!({"shard_count": 3})).await;
+    assert_eq!(send_keyed(&api, 1, route, &body).await.get_result(), body);
+    api.call(DELETE, "").await;
+    api.call(CREATE, &configuration).await;
+    send_keyed(&api, 2, route, &body)
+        .await
+        .assert_error(409, &["deleted collection"]);
+}
+
+#[tokio::test]
+async fn keyed_write_does_not_apply_again_to_a_recreated_collection() {
+    let mut configuration = build_configuration("Dot");
+    configuration["sharding_method"] = "custom".into();
+    let api = Api::start_with_collection(configuration.clone()).await;
+    let declaration = json!({"shard_key": "declared", "shards_number": 2});
+    api.call("PUT /collections/c/shards", declaration).await;
+    let build_body =
+        |tenant, point_count| json!({"shard_key": tenant, "points": build_points(0..point_count)});
+    let tenants = ["declared", "implicit"];
+    for tenant in tenants {
+        send_keyed(&api, 0, UPSERT, &build_body(tenant, 10))
+            .await
+            .get_result();
+    }
+    for shard_count in [2, 1] {
+        api.call(DELETE, "").await;
+        configuration["shard_number"] = shard_count.into();
+        api.call(CREATE, &configuration).await;
+        for tenant in tenants {
+            let reply = send_keyed(&api, 1, UPSERT, &build_body(tenant, 10)).await;
+            reply.assert_error(409, &["deleted collection"]);
+            send_keyed(&api, 2, UPSERT, &build_body(tenant, shard_count))
+                .await
+                .get_result();
+            assert_eq!(
+                api.call(COUNT, json!({"shard_key": tenant})).await["count"],
+                shard_count
+            );
+        }
+    }
+}
