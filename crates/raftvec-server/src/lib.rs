@@ -36,6 +36,7 @@ mod proxy;
 mod purge_task;
 mod read_executor;
 mod read_usage;
+mod record_quota;
 mod request_size;
 mod resharding;
 mod scheduler;

@@ -18,6 +18,7 @@ use crate::command_scope::get_read_scope;
 use crate::deleted_writes::check_deleted_writes;
 use crate::metrics::{RequestKind, RequestMetrics};
 use crate::read_executor::{ReadExecutor, ReadyRead};
+use crate::record_quota::check_record_quota;
 use crate::resharding::{admit_move_request, wait_for_move};
 use crate::scheduler::Scheduler;
 use crate::vector_load::measure_vector_load;
@@ -102,6 +103,7 @@ impl ShardService {
             admit_move_request(&self.cluster, &shard, operation)?;
         }
         check_deleted_writes(&self.cluster, &shard, &request).await?;
+        check_record_quota(&shard, &request).await?;
         shard.replica.resume_group(CATCH_UP_TIMEOUT).await;
         if shard.replica.is_disk_full() && !frees_space(&request) {
             return Err(convert_propose_error(ProposeError::Refused(

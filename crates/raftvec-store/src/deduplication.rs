@@ -1,12 +1,18 @@
 //! Records the results of recent writes, so that a retry or a delayed request never applies twice.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use imbl::OrdMap;
 use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::{Error, ErrorCode, Result, WriteId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::collections::MapDelta;
+
+/// A tenant may have this many records for each free entry of the table.
+const TENANT_RECORDS_PER_FREE_ENTRY: usize = 9;
 
 type ClientId = [u8; CLIENT_ID_BYTES];
 
@@ -16,6 +22,9 @@ struct ClientRecord {
     lowest_outstanding_sequence: u64,
     /// Encoded results by ascending sequence number, from `lowest_outstanding_sequence`.
     results: Vec<(u64, Bytes)>,
+    /// Of the tenant of the client's first write. It is 0 in a record from a snapshot.
+    #[serde(skip)]
+    tenant_hash: u64,
 }
 
 impl ClientRecord {
@@ -82,6 +91,8 @@ pub(crate) struct DeduplicationTable {
     /// The limit counts results rather than bytes, because the length of an error message may
     /// differ between releases that must make the same decisions.
     result_count: usize,
+    /// By `tenant_hash`. They differ between replicas, so apply must not depend on them.
+    tenant_record_counts: BTreeMap<u64, usize>,
 }
 
 impl DeduplicationTable {
@@ -91,6 +102,7 @@ impl DeduplicationTable {
         Self {
             records,
             result_count,
+            tenant_record_counts: BTreeMap::new(),
         }
     }
 
@@ -138,21 +150,42 @@ impl DeduplicationTable {
         Ok(Admission::New(client_id))
     }
 
+    pub fn check_quota(
+        &self,
+        tenant: &str,
+        write_id: &WriteId,
+        max_result_count: usize,
+    ) -> Result<()> {
+        let free_count = max_result_count.saturating_sub(self.result_count);
+        let is_known = ClientId::try_from(&*write_id.client_id)
+            .is_ok_and(|id| self.records.clients.contains_key(&id));
+        match self.tenant_record_counts.get(&xxh3_64(tenant.as_bytes())) {
+            Some(&count) if !is_known && count >= free_count * TENANT_RECORDS_PER_FREE_ENTRY => {
+                Err(Error::overloaded(format!(
+                    "tenant {tenant:?} has reached its limit of {count} records in the deduplication table"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn record_result(
         &mut self,
+        tenant: &str,
         client_id: ClientId,
         write_id: &WriteId,
         log_index: u64,
         result: Bytes,
     ) {
-        let client = self
-            .records
-            .clients
-            .entry(client_id)
-            .or_insert_with(|| ClientRecord {
+        let client = self.records.clients.entry(client_id).or_insert_with(|| {
+            let tenant_hash = xxh3_64(tenant.as_bytes());
+            *self.tenant_record_counts.entry(tenant_hash).or_default() += 1;
+            ClientRecord {
                 results: Vec::with_capacity(1),
+                tenant_hash,
                 ..ClientRecord::default()
-            });
+            }
+        });
         client.last_write_index = log_index;
         client.lowest_outstanding_sequence = client
             .lowest_outstanding_sequence
@@ -207,7 +240,11 @@ impl DeduplicationTable {
             .filter_map(|id| self.records.clients.remove(id))
         {
             self.result_count -= client.results.len();
+            if let Some(count) = self.tenant_record_counts.get_mut(&client.tenant_hash) {
+                *count = count.saturating_sub(1);
+            }
         }
+        self.tenant_record_counts.retain(|_, count| *count > 0);
         self.records.expired_index = self.records.expired_index.max(through_index);
     }
 

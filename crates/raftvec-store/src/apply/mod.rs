@@ -142,6 +142,16 @@ impl State {
                     Err(error) if error.is_deferred || error.code() == ErrorCode::Unavailable => {
                         return Err(error);
                     }
+                    // Layout versions never fall, so this refusal is final without a record.
+                    Err(error)
+                        if self.view.format_version >= raftvec_api::CLUSTER_VERSION_3
+                            && is_layout_retired(request, &error) =>
+                    {
+                        return Err(Error {
+                            is_recorded: true,
+                            ..error
+                        });
+                    }
                     result => result,
                 };
                 let result = encode_result(result.map_err(|error| Error {
@@ -149,8 +159,13 @@ impl State {
                     ..error
                 }));
                 let recorded_result = self.view.annotate_result(result.clone(), request);
-                self.deduplication
-                    .record_result(client_id, write_id, log_index, recorded_result);
+                self.deduplication.record_result(
+                    get_tenant(&request.target),
+                    client_id,
+                    write_id,
+                    log_index,
+                    recorded_result,
+                );
                 Ok(result)
             }
         }
@@ -296,4 +311,10 @@ fn encode_result(result: Result<WriteResponse>) -> Bytes {
     use shard_command_result::Kind;
     let kind = Some(result.map_or_else(Kind::Refused, Kind::Applied));
     ShardCommandResult { kind }.encode_to_vec().into()
+}
+
+fn is_layout_retired(request: &WriteRequest, error: &Error) -> bool {
+    let versions = request.target.as_ref().zip(error.layout.as_ref());
+    error.code() == ErrorCode::StaleLayout
+        && versions.is_some_and(|(target, layout)| target.get_layout_version() < layout.version)
 }

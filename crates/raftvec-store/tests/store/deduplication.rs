@@ -141,3 +141,29 @@ fn full_table_refuses_new_clients_and_evicts_nothing() {
     let observed_index = replica.shard.get_applied_index();
     upsert_one(&mut replica, create_id(19, 2, 2, observed_index)).unwrap();
 }
+
+#[test]
+fn record_quota_leaves_space_for_other_tenants() {
+    let mut replica = Replica::from_config(ShardConfig {
+        max_recorded_result_count: 20,
+        ..create_config(&["a"])
+    });
+    let check_quota = |replica: &Replica, tenant, client| {
+        let write_id = create_id(client, 1, 1, 0).unwrap();
+        let result = replica.shard.check_record_quota(tenant, &write_id);
+        result.map_err(|error| error.code())
+    };
+    for client in 0..18 {
+        assert_eq!(check_quota(&replica, TENANT, client), Ok(()));
+        upsert_one(&mut replica, create_id(client, 1, 1, 0)).unwrap();
+    }
+    assert!(replica.shard.needs_record_quota());
+    assert_eq!(
+        check_quota(&replica, TENANT, 18),
+        Err(ErrorCode::Overloaded)
+    );
+    assert_eq!(check_quota(&replica, TENANT, 17), Ok(()));
+    assert_eq!(check_quota(&replica, "other", 18), Ok(()));
+    expire_clients(&mut replica, 5);
+    assert_eq!(check_quota(&replica, TENANT, 18), Ok(()));
+}

@@ -302,3 +302,23 @@ fn restore_keeps_the_changes_that_a_frozen_added_shard_has_ignored() {
     assert!(description.has_explicit_tenants);
     assert_eq!(description.payload_indexes.len(), 1);
 }
+
+#[test]
+fn refusal_of_a_retired_layout_is_final_without_a_record() {
+    let mut collection = Collection::new();
+    let coordinator = collection.request_move(&[1]).unwrap();
+    collection.run_attempt(coordinator).unwrap();
+    let write_id = WriteId {
+        client_id: vec![1; 16].into(),
+        ..WriteId::default()
+    };
+    let source = &mut collection.shards[0];
+    let error = source
+        .try_write_with_id(delete_ids([1]), Some(write_id))
+        .unwrap_err();
+    assert_eq!(
+        (error.code(), error.is_recorded),
+        (ErrorCode::StaleLayout, true)
+    );
+    assert_eq!(source.shard.get_client_count(), 0);
+}
