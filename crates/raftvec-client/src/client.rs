@@ -103,8 +103,11 @@ impl Client {
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };
-        self.check_filter_version(operation.find_filter(), options.timeout)
-            .await?;
+        self.check_version(
+            |version| operation.check_cluster_version(version),
+            options.timeout,
+        )
+        .await?;
         let allows_all_tenants = operation.changes_schema();
         let caller_write_id = request.write_id.as_ref();
         if caller_write_id.is_some() && self.topology.connector.has_scoped_write_ids() {
@@ -209,15 +212,28 @@ impl Client {
         let Some(condition) = filter.and_then(Filter::find_version_2_condition) else {
             return Ok(());
         };
+        let check = |version| check_cluster_version(condition, CLUSTER_VERSION_2, version);
+        self.check_version(check, timeout).await
+    }
+
+    /// Calls `check` with the cluster version, because an older node ignores unknown fields.
+    async fn check_version(
+        &self,
+        check: impl Fn(u32) -> Result<()>,
+        timeout: Duration,
+    ) -> Result<()> {
+        if check(raftvec_api::CLUSTER_VERSION_1).is_ok() {
+            return Ok(());
+        }
         let cached = self.topology.get_cached();
-        if cached.is_some_and(|topology| topology.get_cluster_version() >= CLUSTER_VERSION_2) {
+        if cached.is_some_and(|topology| check(topology.get_cluster_version()).is_ok()) {
             return Ok(());
         }
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
         let topology = timeout_at(deadline, Box::pin(self.topology.fetch(false)))
             .await
             .map_err(|_| create_topology_timeout(timeout))??;
-        check_cluster_version(condition, CLUSTER_VERSION_2, topology.get_cluster_version())
+        check(topology.get_cluster_version())
     }
 
     /// Calls `execute`, and again whenever it reveals a tenant's layout or a deleted collection.

@@ -366,3 +366,20 @@ async fn write_to_closing_connection(config: GrpcConfig) -> ErrorCode {
     );
     result.unwrap_err().code()
 }
+
+#[tokio::test(start_paused = true)]
+async fn operation_of_a_later_cluster_version_is_not_sent() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    cluster.topology.lock().cluster_version = CLUSTER_VERSION_1;
+    let kind = Some(Kind::Add(GenerationSpec {
+        name: "v2".into(),
+        dimension: 2,
+        metric: Metric::Dot.into(),
+        datatype: Datatype::Float16.into(),
+        ..GenerationSpec::default()
+    }));
+    let operation = Operation::ChangeGeneration(GenerationChange { kind });
+    let error = session.write(operation, None).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+    assert!(cluster.writes.lock().is_empty());
+}
