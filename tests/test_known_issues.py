@@ -1,0 +1,102 @@
+"""Expected failures: the README's known issues that have no script in known_issues/."""
+
+import time
+
+import numpy as np
+import pytest
+from local_cluster import run_cluster, wait_until
+
+pytestmark = pytest.mark.xfail(reason="a known issue of the README")
+
+
+@pytest.fixture
+def path(http, collection):
+    """The URL path of a collection, which is deleted afterwards."""
+    yield f"/collections/{collection}"
+    http.delete(f"/collections/{collection}")
+
+
+def create_collection(http, path, dimension):
+    body = {"vectors": {"size": dimension, "distance": "Euclid"}}
+    http.put(path, json=body).raise_for_status()
+
+
+def test_approximate_pages_repeat_no_id(http, path):
+    create_collection(http, path, 128)
+    rng = np.random.default_rng(1)
+    centers = rng.normal(size=(16, 128))
+
+    def generate_vectors(count):
+        return (rng.normal(size=(count, 16)) @ centers).round(2).tolist()
+
+    for first_id in range(0, 60_000, 2_000):
+        batch = {"ids": list(range(first_id, first_id + 2_000)), "vectors": generate_vectors(2_000)}
+        http.put(f"{path}/points", json={"batch": batch}).raise_for_status()
+    wait_until(lambda: http.get(path).json()["result"]["status"] == "green")
+    for vector in generate_vectors(200):
+        searches = [{"query": vector, "offset": offset} for offset in range(0, 50, 10)]
+        response = http.post(f"{path}/points/query/batch", json={"searches": searches})
+        assert (
+            len({hit["id"] for page in response.json()["result"] for hit in page["points"]}) == 50
+        )
+
+
+def test_small_page_at_a_large_offset_is_not_too_large(http, path):
+    create_collection(http, path, 1)
+    for first_id in range(0, 1_000, 50):
+        ids = range(first_id, first_id + 50)
+        points = [{"id": id_, "vector": [id_], "payload": {"text": "x" * 100_000}} for id_ in ids]
+        http.put(f"{path}/points", json={"points": points}).raise_for_status()
+    query = {"query": [0], "limit": 10, "offset": 900, "with_payload": True}
+    response = http.post(f"{path}/points/query", json=query)
+    assert response.is_success, response.text
+
+
+def test_catalog_recovers_when_a_demoted_voter_restores_the_majority(binary, tmp_path):
+    with run_cluster(binary, tmp_path) as cluster, cluster.nodes[0].connect() as http:
+        create_collection(http, "/collections/first", 1)
+        cluster.nodes[1].kill()
+        time.sleep(25)  # A catalog voter is demoted after 15 s.
+        cluster.nodes[2].kill()
+        cluster.nodes[1].start()
+        body = {"vectors": {"size": 1, "distance": "Dot"}, "replication_factor": 1}
+        response = http.put("/collections/second", json=body, params={"timeout": 20})
+        deadline = time.monotonic() + 20
+        while not response.is_success and time.monotonic() < deadline:
+            time.sleep(1)
+            response = http.put("/collections/second", json=body, params={"timeout": 20})
+        assert response.is_success, response.text
+
+
+def test_stateful_set_waits_for_stalled_replicas(pytestconfig):
+    assert "/readyz?full=true" in (pytestconfig.rootpath / "deploy/kubernetes.yaml").read_text()
+
+
+def test_node_without_keys_refuses_a_foreign_host(http):
+    assert http.get("/collections", headers={"host": "foreign.example"}).is_client_error
+
+
+def test_key_file_with_a_read_error_revokes_its_keys(binary, tmp_path):
+    key, key_path = "k" * 40, tmp_path / "keys"
+    key_path.write_text(key)
+    arguments = [f"--api-key-file={key_path}"]
+    with (
+        run_cluster(binary, tmp_path, arguments=arguments, admin_key=key) as cluster,
+        cluster.nodes[0].connect(key) as http,
+    ):
+        # A link to itself fails every read with ELOOP.
+        (tmp_path / "link").symlink_to(key_path)
+        (tmp_path / "link").replace(key_path)
+        time.sleep(10)
+        assert http.get("/collections").status_code == 401
+
+
+def test_status_counts_the_refusals_of_an_incomplete_generation(http, path):
+    parameters = {"size": 1, "distance": "Dot"}
+    http.put(path, json={"vectors": {"v1": parameters}}).raise_for_status()
+    points = [{"id": 1, "vector": {"v1": [1]}}]
+    http.put(f"{path}/points", json={"points": points}).raise_for_status()
+    http.put(f"/raftvec{path}/generations/v2", json=parameters).raise_for_status()
+    response = http.post(f"{path}/points/query", json={"query": [1], "using": "v2"})
+    code = response.json()["status"]["code"]
+    assert code in http.get("/raftvec/cluster").text
