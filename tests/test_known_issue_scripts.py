@@ -31,7 +31,7 @@ def list_scripts():
     ]
 
 
-def run_script(script, script_index, binary):
+def run_script(script, script_index, binary, environment):
     """Returns the exit status, which is None after a timeout, and the output."""
     cores = sorted(os.sched_getaffinity(0))
     first_index = script_index * CORES_PER_SCRIPT
@@ -46,7 +46,7 @@ def run_script(script, script_index, binary):
             command,
             stdout=log,
             stderr=log,
-            env=os.environ | {"TMPDIR": directory},
+            env=environment | {"TMPDIR": directory},
             start_new_session=True,
         ) as process,
     ):
@@ -65,9 +65,15 @@ def results(request, binary):
     scripts = [
         item.callspec.params["script"] for item in items if not item.get_closest_marker("skip")
     ]
+    build_command = [request.config.rootpath / "scripts/build-previous-release"]
+    release_directory = subprocess.check_output(build_command, text=True).strip()
+    environment = os.environ | {
+        "RAFTVEC_OLD_BINARY": f"{release_directory}/raftvec-0.1.0",
+        "RAFTVEC_VERSION_2_BINARY": f"{release_directory}/raftvec-0.2.0",
+    }
     with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 2)) as executor:
         yield {
-            script: executor.submit(run_script, script, script_index, binary)
+            script: executor.submit(run_script, script, script_index, binary, environment)
             for script_index, script in enumerate(scripts)
         }
         executor.shutdown(cancel_futures=True)
