@@ -1,4 +1,4 @@
-# 606: An unreadable sector that stopped every start
+# 606: An unreadable sector that stops every start (open)
 
 Found by the independent test of storage.
 
@@ -8,12 +8,14 @@ The node exited at each start with "pread: pread".
 
 ## Cause
 
-Every I/O error counted as an inaccessible directory.
+Every I/O error counts as an inaccessible directory.
 
 ## Fix
 
-If the device fails a read four times, and again in a second attempt 3 s later, the log is moved aside unchanged. It is kept until the node has caught up (journal 603), so an outage of the device that outlasts this destroys nothing. The message names the file.
+The message now names the file, and the node still does not start.
+
+The failed attempt moved the log aside if two starts, 3 s apart, could not read it. The independent test of that fix then failed all reads for 6 s, as an outage of network storage does, and the node gave up an intact log. No delay separates the two cases. A safe repair needs the peers' evidence that they hold every group.
 
 ## Tests
 
-`log_that_stays_unreadable_is_moved_aside_unchanged`
+`unreadable_log_stops_the_start_with_its_file_name_and_stays_intact`

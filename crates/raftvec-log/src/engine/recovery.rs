@@ -6,13 +6,11 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use raft_engine::ReadableSize;
 use raft_engine::env::FileSystem;
 
 use super::Engine;
-use super::file_reader::is_damage;
 use super::file_system::GuardedFileSystem;
 use super::log_files::list_log_files;
 use super::stored_record::read_record;
@@ -23,13 +21,9 @@ const LOCK_FILE: &str = "LOCK";
 const ENGINE_DIRECTORY: &str = "engine";
 /// Holds each log that could not be opened, in a numbered directory, until the node has caught up.
 pub(super) const DAMAGED_DIRECTORY: &str = "damaged";
-/// An unreadable file is damaged if it is still unreadable after this time.
-const UNREADABLE_FILE_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) enum OpenError {
     Damaged(String),
-    /// The device has reported an error for a file.
-    Unreadable(String),
     /// The files may be intact, so they must be left alone.
     Inaccessible(LogError),
 }
@@ -61,12 +55,7 @@ pub(super) fn open_or_replace_engine<F: FileSystem>(
 ) -> Result<(Engine<F>, Vec<GroupRecord>)> {
     let attach_path = LogError::attach_path(&config.directory);
     let mut result = open_engine(config, file_system.clone());
-    if let Err(OpenError::Unreadable(reason)) = &result {
-        tracing::warn!(reason, "cannot read the log; retrying");
-        std::thread::sleep(UNREADABLE_FILE_DELAY);
-        result = open_engine(config, file_system.clone());
-    }
-    if let Err(OpenError::Damaged(reason) | OpenError::Unreadable(reason)) = &result {
+    if let Err(OpenError::Damaged(reason)) = &result {
         let damaged_directory = config.directory.join(DAMAGED_DIRECTORY);
         create_directory(&damaged_directory).map_err(&attach_path)?;
         let mut paths = (1_u64..).map(|number| damaged_directory.join(number.to_string()));
@@ -81,9 +70,7 @@ pub(super) fn open_or_replace_engine<F: FileSystem>(
         result = open_engine(config, file_system);
     }
     result.map_err(|error| match error {
-        OpenError::Damaged(reason) | OpenError::Unreadable(reason) => {
-            attach_path(io::Error::other(reason))
-        }
+        OpenError::Damaged(reason) => attach_path(io::Error::other(reason)),
         OpenError::Inaccessible(error) => error,
     })
 }
@@ -113,10 +100,9 @@ fn open_engine<F: FileSystem>(
     let result = catch_unwind(AssertUnwindSafe(|| {
         Engine::open_with_file_system(engine_config, file_system.clone())
     }));
-    match file_system.take_read_error() {
-        Some(error) if is_damage(&error) => return Err(OpenError::Unreadable(error.to_string())),
-        Some(error) => return Err(attach_path(error).into()),
-        None => {}
+    // A bad sector cannot be told from an outage of the device, which may affect all replicas.
+    if let Some(error) = file_system.take_read_error() {
+        return Err(attach_path(error).into());
     }
     let engine = result
         .map_err(|payload| classify_panic(&*payload, &directory))?

@@ -121,18 +121,16 @@ async fn start_that_fails_at_any_file_operation_loses_no_entry() {
 }
 
 #[tokio::test]
-async fn log_that_stays_unreadable_is_moved_aside_unchanged() {
+async fn unreadable_log_stops_the_start_with_its_file_name_and_stays_intact() {
     let machine = create_rewritten_machine(FILE_BYTES).await;
     let file_system = FaultyFileSystem::default();
     // Only the threads that read the files at the start have no name.
     file_system.lock_state().fault_injector = Some(Box::new(|| {
         (std::thread::current().name().map(drop)).ok_or(Errno::IO.into())
     }));
-    let store = LogStore::open_with_file_system(&machine.config, file_system, || ()).unwrap();
-    assert!(store.list_groups().is_empty());
-    store.close();
-    let damaged_log = machine.config.directory.join("damaged/1");
-    replace_directory(&damaged_log, &machine.get_engine_directory());
+    let result = LogStore::open_with_file_system(&machine.config, file_system, || ());
+    let message = result.err().unwrap().to_string();
+    assert!(message.contains("engine/000000"), "{message}");
     assert_entries(&machine.open_group(), 0..ENTRY_COUNT).await;
 }
 
