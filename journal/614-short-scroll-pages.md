@@ -12,8 +12,10 @@ A shard ends a page at 8 MiB. Qdrant fills it, so its clients need not read `nex
 
 ## Fix
 
-The HTTP route repeats the scroll until `limit`. Past 64 MiB it refuses, as a retrieve does. A short page there was considered, since it suits clients that page correctly, but `get_nodes` would again lose items silently. Those clients must lower `limit`.
+The first fix repeated the scroll until `limit`, as proposed. The independent test of it found pages with half of an atomic batch, since they joined several reads of one shard. The route now sets `Scroll.fills_page`, and each shard answers in one read. A query without a vector had the same mistake. A short page from an older node is refused.
+
+Past 64 MiB the route refuses, as a retrieve does. A short page there was considered, since it suits clients that page correctly, but `get_nodes` would again lose items silently. Those clients must lower `limit`.
 
 ## Tests
 
-`scroll_page_is_full_or_refused`
+`scroll_page_is_full_or_refused`, `large_scroll_page_shows_all_of_a_batch_or_none`

@@ -111,6 +111,7 @@ fn build_scroll(options: &ExportOptions) -> Scroll {
             .as_deref()
             .map(|name| !Filter::has_vector(name)),
         projection: Some(Projection::new(true, options.missing.is_none())),
+        fills_page: false,
     }
 }
 

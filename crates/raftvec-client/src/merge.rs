@@ -8,7 +8,7 @@ use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{
     Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, Query, QueryResult,
-    ReadResponse, Result, SessionToken, TenantStatus, WriteResponse,
+    ReadResponse, Result, Scroll, SessionToken, TenantStatus, WriteResponse,
 };
 
 const MAX_PAGE_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -129,7 +129,7 @@ pub(crate) fn merge_read_results(
         }
         Operation::Scroll(scroll) => {
             let pages = responses.map(extract_page).collect::<Result<_>>()?;
-            ReadResult::Page(merge_scroll_pages(pages, scroll.limit as usize))
+            ReadResult::Page(merge_scroll_pages(pages, scroll)?)
         }
         Operation::ExportRows(_) => return Err(Error::invalid_argument("target.route is missing")),
         Operation::Count(_) => ReadResult::Count(responses.map(extract_count).sum::<Result<_>>()?),
@@ -185,7 +185,7 @@ fn order_by_ids(pages: Vec<ItemPage>, ids: &[ItemId]) -> ItemPage {
     }
 }
 
-fn merge_scroll_pages(pages: Vec<ItemPage>, limit: usize) -> ItemPage {
+fn merge_scroll_pages(pages: Vec<ItemPage>, scroll: &Scroll) -> Result<ItemPage> {
     // From this id on, some shard has items that it did not return.
     let first_unread_id = pages.iter().filter_map(|page| page.next_id.clone()).min();
     let mut items: Vec<_> = pages.into_iter().flat_map(|page| page.items).collect();
@@ -194,17 +194,23 @@ fn merge_scroll_pages(pages: Vec<ItemPage>, limit: usize) -> ItemPage {
     let mut page_bytes = 0;
     let item_count = items
         .iter()
-        .take(limit)
+        .take(scroll.limit as usize)
         .take_while(|item| {
             page_bytes += item.encoded_len();
-            page_bytes <= MAX_PAGE_BYTES
+            scroll.fills_page || page_bytes <= MAX_PAGE_BYTES
         })
         .count();
+    if page_bytes > MAX_MESSAGE_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "the response for limit={} exceeds {MAX_MESSAGE_BYTES} bytes; request fewer results, or omit payloads or vectors",
+            scroll.limit
+        )));
+    }
     let next_id = items
         .drain(item_count..)
         .next()
         .map_or(first_unread_id, |item| item.id);
-    ItemPage { items, next_id }
+    Ok(ItemPage { items, next_id })
 }
 
 pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {

@@ -341,6 +341,7 @@ impl Session {
             limit,
             filter: Some(!Filter::has_vector(generation)),
             projection: Some(Projection::new(true, false)),
+            fills_page: false,
         })
         .await
     }

@@ -190,6 +190,7 @@ impl HitSource {
             limit: count,
             filter,
             projection: Some(self.projection.clone()),
+            fills_page: true,
         };
         let items = read_full_page(session, scroll).await?.items;
         Ok(Vec::from_iter(items.into_iter().map(|item| Hit {

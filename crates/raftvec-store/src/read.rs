@@ -216,7 +216,7 @@ impl View {
         let limit = scroll.limit as usize;
         let matches = filter.iter_matches_from(start_id, limit).take(limit + 1);
         for location in self.prefetch_projected_data(matches, scroll.projection.as_ref()) {
-            if page.items.len() == limit || size.bytes >= SCROLL_PAGE_BYTES {
+            if page.items.len() == limit || !scroll.fills_page && size.bytes >= SCROLL_PAGE_BYTES {
                 page.next_id = Some(self.items.get_key(location).id.to_message());
                 break;
             }

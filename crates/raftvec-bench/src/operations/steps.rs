@@ -112,6 +112,7 @@ impl Run {
                         limit,
                         filter: subset.filter.clone(),
                         projection: Some(PROJECTION),
+                        fills_page: false,
                     };
                     let page = timer.time_request(tenant.session.scroll(scroll)).await?;
                     tenant.check_items(&page.items, expected_ids)?;

@@ -96,6 +96,7 @@ pub async fn scroll_points(context: Context) -> HttpResult {
         limit: body.limit.unwrap_or(DEFAULT_SCROLL_LIMIT),
         filter: body.filter.map(Into::into),
         projection: Some(selection.to_projection()),
+        fills_page: true,
     };
     let page = read_full_page(&tenant.session, scroll).await?;
     let page = selection.format_page(page, &tenant);

@@ -50,5 +50,41 @@ async fn scroll_page_is_full_or_refused() {
     let page = api.call(route, json!({"limit": 20})).await;
     assert_eq!(list_ids(&page["points"]), json!(Vec::from_iter(0..20)));
     assert_eq!(page["next_page_offset"], 20);
-    (api.send(route, json!({"limit": 70})).await).assert_error(400, &["limit=70"]);
+    (api.send(route, json!({"limit": 70})).await)
+        .assert_error(400, &["exceeds", "request fewer results"]);
+}
+
+#[tokio::test]
+async fn large_scroll_page_shows_all_of_a_batch_or_none() {
+    let api = Api::start_with_collection(json!({"vectors": {"size": 2, "distance": "Dot"}})).await;
+    let upsert_payload = async |ids: &[u64], payload: serde_json::Value| {
+        let points = ids
+            .iter()
+            .map(|id| json!({"id": id, "vector": [0, 0], "payload": payload}));
+        api.call(
+            "PUT /collections/c/points",
+            json!({"points": Vec::from_iter(points)}),
+        )
+        .await;
+    };
+    upsert_payload(
+        &Vec::from_iter(0..20),
+        json!({"body": "x".repeat(1_000_000)}),
+    )
+    .await;
+    let write_revisions = async {
+        for revision in 0_u64.. {
+            upsert_payload(&[0, 19], json!({"revision": revision})).await;
+        }
+    };
+    let read_pages = async {
+        for _ in 0..10 {
+            let page = api
+                .call("POST /collections/c/points/scroll", json!({"limit": 20}))
+                .await;
+            let [first, last] = [0, 19].map(|index| &page["points"][index]["payload"]["revision"]);
+            assert_eq!(first, last);
+        }
+    };
+    tokio::select! { () = write_revisions => {}, () = read_pages => {} }
 }

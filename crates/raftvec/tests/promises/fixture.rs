@@ -284,6 +284,7 @@ pub async fn list_items(session: &Session) -> Result<Vec<Item>> {
                 limit: 300,
                 filter: None,
                 projection: Some(WHOLE_ITEM),
+                fills_page: false,
             })
             .await?;
         items.extend(page.items);

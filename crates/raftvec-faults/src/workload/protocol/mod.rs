@@ -144,6 +144,7 @@ pub fn encode_lookup(tenant: &Tenant, lookup: &Lookup) -> ReadOperation {
             limit,
             filter: encode_filter(filter),
             projection,
+            fills_page: false,
         }),
         Lookup::Count(filter) => ReadOperation::Count(api::Count {
             filter: encode_filter(filter),

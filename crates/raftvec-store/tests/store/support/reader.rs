@@ -57,6 +57,7 @@ impl Reader {
             limit,
             filter,
             projection: FULL_PROJECTION,
+            fills_page: false,
         };
         let mut pages = Vec::new();
         while pages.is_empty() || scroll.start_id.is_some() {
