@@ -16,4 +16,4 @@ After a failed copy the store finds the unreadable entries, and their replicas s
 
 ## Tests
 
-`corrupt_entry_delays_an_erasure_until_it_is_trimmed_and_costs_no_other_entry`, and `corrupt_idle_entry_blocks_log_purge.py` on real nodes
+`corrupt_entry_delays_an_erasure_until_it_is_trimmed_and_costs_no_other_entry`. The replica's part was checked only with the finder's script.

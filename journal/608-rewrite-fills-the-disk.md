@@ -16,4 +16,4 @@ With less free space than twice the live entries, the store copies and deletes o
 
 ## Tests
 
-`log_rewrite_fills_disk.py`, which needs root
+The finder's script, which needs root, passes. The independent test of the fix found a remainder, which is open: entries that are copied early become garbage in the rewrite queue, and only a complete copy of that queue frees it. `tests/known_issues/storage/rewrite_queue_garbage_fills_disk.py` shows it.

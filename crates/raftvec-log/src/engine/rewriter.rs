@@ -170,7 +170,9 @@ impl<F: FileSystem> Rewriter<'_, F> {
     }
 
     fn run_rewrite(&self, rewrite: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let result = rewrite();
+        let mut result = Err(io::Error::other("the log has failed"));
+        // The process must exit before the caller's locks admit the writer.
+        self.failure.catch_panic(|| result = rewrite());
         if result.is_err() {
             self.undo_rotation(LogQueue::Rewrite);
         }

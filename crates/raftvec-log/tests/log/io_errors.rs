@@ -1,9 +1,9 @@
 //! Failed file operations while the log opens, rotates, rewrites and erases its files.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
 
 use raftvec_log::LogStore;
 use rustix::io::Errno;
@@ -92,6 +92,41 @@ async fn erasure_that_fails_at_any_file_operation_loses_no_entry() {
             assert_entries(&killed.open_group(), 0..ENTRY_COUNT + 1).await;
         }
     }
+}
+
+#[tokio::test]
+async fn nothing_is_written_between_a_failed_directory_sync_and_the_exit() {
+    let machine = create_rewritten_machine(FILE_BYTES).await;
+    let file_system = FaultyFileSystem::default();
+    let (exit_sender, exits) = mpsc::channel();
+    let (resume_sender, resumptions) = mpsc::channel::<()>();
+    let resumptions = parking_lot::Mutex::new(resumptions);
+    let exit_process = move || {
+        _ = exit_sender.send(());
+        _ = resumptions.lock().recv();
+    };
+    let store = LogStore::open_with_file_system(&machine.config, file_system.clone(), exit_process)
+        .unwrap();
+    let mut log = store.open_group(create_identity(1)).ok();
+    let directory = machine.get_engine_directory();
+    let moved_directory = directory.with_extension("moved");
+    let paths = (directory.clone(), moved_directory.clone());
+    // Once the new file's header is synced, the directory disappears and a write is waiting.
+    file_system.lock_state().observer = Some(Box::new(move |files| {
+        let mut synced_files = files.values().flat_map(|file| &file.synced);
+        if let Some(log) = log.take_if(|_| synced_files.any(|bytes| bytes.len() < 100)) {
+            std::fs::rename(&paths.0, &paths.1).unwrap();
+            log.append(ENTRY_COUNT, vec![create_payload(ENTRY_COUNT)], || ())
+                .unwrap();
+        }
+    }));
+    store.request_erasure();
+    exits.recv().unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    std::fs::rename(moved_directory, directory).unwrap();
+    let killed = copy_machine(&machine, &file_system);
+    drop(resume_sender);
+    assert_entries(&killed.open_group(), 0..ENTRY_COUNT).await;
 }
 
 #[tokio::test]
