@@ -14,6 +14,8 @@ The condition meant "has no value", and arrays are flattened without their nulls
 
 From cluster version 3 it tests a conversion in which an array with any element is one value. Counting only the nulls in arrays would still have matched `[[]]`, which Qdrant does not. A shard compiles filters for the version that its log has reached, so older deletes replay as before.
 
+The independent test of the fix restored a backup of version 2 and deleted at once, before the idle shard had adopted version 3. A leader now raises the version of its log before it evaluates the filter of a write. Reads keep the old meaning until the periodic entry that raises it.
+
 The reference model of the property test had the same mistake, and now follows the documented rule.
 
 Cost: `is_empty` has an automatic index of its own, and no longer uses the declared one.

@@ -12,7 +12,7 @@ serde_json keeps the last value, and the payload scanner visits each.
 
 ## Fix
 
-HTTP and unrouted gRPC writes refuse such filters and payloads. The common validation does not, because moves and restores must copy the items that are already stored. The Rust client sends routed writes, and is not checked. Cost: each new payload is parsed once more.
+HTTP and unrouted gRPC writes refuse such filters and payloads. The common validation does not, because moves and restores must copy the items that are already stored. The Rust client sends routed writes, and is not checked. The first version missed conditional upserts in gRPC, which the independent test of the fix found. Cost: each new payload is parsed once more.
 
 ## Tests
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer};
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::payload_edit::Change;
 use crate::write_request::Operation;
-use crate::{Error, Result};
+use crate::{ConditionalUpsert, Error, Result, Upsert};
 
 /// Fails if an object in `json` repeats a key. Other defects are left to the caller's parser.
 pub fn check_unique_keys(json: &[u8]) -> serde_json::Result<()> {
@@ -33,9 +33,10 @@ impl Operation {
     /// Applies [`check_payload_keys`] to every payload that the operation stores.
     pub fn check_payload_keys(&self) -> Result<()> {
         match self {
-            Self::Upsert(upsert) => {
-                (upsert.items.iter()).try_for_each(|item| check_payload_keys(&item.payload))
-            }
+            Self::Upsert(Upsert { items })
+            | Self::ConditionalUpsert(ConditionalUpsert { items, .. }) => items
+                .iter()
+                .try_for_each(|item| check_payload_keys(&item.payload)),
             Self::EditPayload(edit) => match &edit.change {
                 Some(Change::Set(set)) => check_payload_keys(&set.payload),
                 Some(Change::Overwrite(payload)) => check_payload_keys(payload),
@@ -92,5 +93,29 @@ impl<'de> Visitor<'de> for UniqueKeys {
             }
         }
         Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Item;
+
+    #[test]
+    fn both_kinds_of_upsert_refuse_a_repeated_key() {
+        let items = vec![Item {
+            payload: r#"{"a": 1, "a": 2}"#.into(),
+            ..Item::default()
+        }];
+        let conditional = ConditionalUpsert {
+            items: items.clone(),
+            ..ConditionalUpsert::default()
+        };
+        for operation in [
+            Operation::Upsert(Upsert { items }),
+            Operation::ConditionalUpsert(conditional),
+        ] {
+            assert!(operation.check_payload_keys().is_err());
+        }
     }
 }

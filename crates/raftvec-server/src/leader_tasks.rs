@@ -94,7 +94,7 @@ pub fn list_led_shards(cluster: &ClusterNode) -> Vec<Arc<ShardReplica>> {
 }
 
 /// An expiry through index 0 expires no client.
-async fn propose_noop(shard: &ShardReplica) {
+pub async fn propose_noop(shard: &ShardReplica) {
     propose_expiry(shard, 0).await;
 }
 

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::edit_pressure::wait_for_step_memory;
 use crate::growth_reservation::{GrowthReservation, reserve_on_voters};
 use crate::leader_tasks::list_led_shards;
+use crate::leader_tasks::propose_noop;
 use crate::memory::{estimate_growth_bytes, reserve_request};
 use crate::request_size::estimate_filter_bytes;
 use crate::scheduler::{Flow, Scheduler, Work};
@@ -58,6 +59,16 @@ async fn propose_planned_write(
         .as_ref()
         .and_then(Shard::find_write_filter);
     let _filter_reservation = reserve_request(filter.map_or(0, estimate_filter_bytes))?;
+    // A filter has the meaning of the version that the log has reached.
+    let is_outdated = || shard.machine.shard.get_format_version() < get_format_version(shard);
+    if is_outdated() {
+        propose_noop(shard).await;
+        if is_outdated() {
+            return Err(Error::unavailable(
+                "the shard is adopting the cluster version",
+            ));
+        }
+    }
     let mut prepared = prepare_write(shard, scheduler, &request, None).await?;
     let has_plans = get_format_version(shard) >= CLUSTER_VERSION_2;
     if !has_plans || !prepared.plan.is_bulk {
