@@ -50,8 +50,9 @@ impl DemotionArbiter for NodeContext {
         };
         let mut groups = state.iter().flat_map(|state| state.list_groups());
         freshness >= required_freshness
-            && groups
-                .any(|group| group.id == group_id && group.voters.iter().eq(self.node_id.get()))
+            && self.node_id.get().is_some_and(|&node_id| {
+                groups.any(|group| group.id == group_id && group.may_be_single_voter(node_id))
+            })
     }
 
     fn get_known_epoch(&self, group_id: GroupId) -> u64 {

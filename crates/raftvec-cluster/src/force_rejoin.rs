@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftvec_api::{Error, ForceRejoinRequest, ForceRejoinResponse, NodeStatus, Result};
-use raftvec_replication::{GroupId, NodeId};
+use raftvec_api::{
+    CLUSTER_VERSION_3, Error, ForceRejoinRequest, ForceRejoinResponse, NodeStatus, Result,
+};
+use raftvec_replication::{AddressResolver, GroupId, NodeId};
 
-use crate::catalog::{CatalogState, Group};
+use crate::catalog::{CATALOG_GROUP_ID, CatalogState, Group};
 use crate::member::Member;
 use crate::protocol::{PEER_TIMEOUT, Request};
 use crate::retry::retry_until;
@@ -48,7 +50,21 @@ impl<S: ShardMachine> ClusterNode<S> {
         // Every possible catalog leader gets the newest copy before any replica stops waiting.
         // Releases before 0.3.0 reject this request.
         let prepare_node = |&node_id| context.call_node::<()>(node_id, &preparation, PEER_TIMEOUT);
-        join_all(node_ids.iter().map(prepare_node)).await;
+        let results = join_all(node_ids.iter().map(prepare_node)).await;
+        for (&node_id, result) in node_ids.iter().zip(results) {
+            // As the catalog leader, an older release would not skip the lost versions.
+            if let Err(error) = result
+                && request.collection.is_empty()
+            {
+                return Err(Error::failed_precondition(format!(
+                    "node {:?} did not accept the override of the catalog, which needs release \
+                     0.3.0 on every running node with a catalog replica; upgrade it if it is \
+                     older, and repeat the command ({})",
+                    context.get_node_name(node_id),
+                    error.message
+                )));
+            }
+        }
         let request = Request::ForceRejoin {
             group_ids,
             state: state.clone(),
@@ -134,9 +150,22 @@ impl<S: ShardMachine> Member<S> {
         }
     }
 
-    /// Returns how many of the groups' local replicas were waiting. `state` is not installed,
-    /// because releases before 0.3.0 send it with a version that no quorum has committed.
-    pub fn force_rejoin(&self, group_ids: &[GroupId], state: &CatalogState) -> u32 {
+    /// Returns how many of the groups' local replicas were waiting.
+    ///
+    /// Fails for the catalog if `sender_version` is below 3. Such a sender skips the lost versions in
+    /// `state`, which is unsafe to install without a quorum, and an older leader would not skip them.
+    pub fn force_rejoin(
+        &self,
+        group_ids: &[GroupId],
+        state: &CatalogState,
+        sender_version: u32,
+    ) -> Result<u32> {
+        if sender_version < CLUSTER_VERSION_3 && group_ids.contains(&CATALOG_GROUP_ID) {
+            let message = "refused an override of the catalog from a release before 0.3.0; \
+                           upgrade the running nodes and repeat the command";
+            tracing::warn!(sender_version, "{message}");
+            return Err(Error::failed_precondition(message));
+        }
         let mut replica_count = 0;
         for group in state.list_groups() {
             if group_ids.contains(&group.id)
@@ -152,6 +181,6 @@ impl<S: ShardMachine> Member<S> {
                 "an operator overrode the rejoin rule; acknowledged writes may be lost"
             );
         }
-        replica_count
+        Ok(replica_count)
     }
 }

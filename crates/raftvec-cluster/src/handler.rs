@@ -81,7 +81,8 @@ impl<S: ShardMachine> PeerHandler<S> {
                 )
             }
             Request::ForceRejoin { group_ids, state } => {
-                encode_result(Ok(self.node.get_member()?.force_rejoin(&group_ids, &state)))
+                let member = self.node.get_member()?;
+                encode_result(member.force_rejoin(&group_ids, &state, sender_version))
             }
             Request::PrepareOverride { holders, state } => {
                 self.node.get_member()?.prepare_override(holders, &state);

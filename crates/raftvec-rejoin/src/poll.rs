@@ -89,7 +89,10 @@ impl<L: Clone + Ord> Poll<'_, L> {
             self.check_replies(&self.config.known_voters)?;
         }
         self.check_data_loss()?;
-        if members.len() == 1 && self.config.is_single_voter_unverified {
+        let is_voter = [members, &self.config.known_voters]
+            .iter()
+            .any(|node_ids| node_ids.contains(&self.config.node_id));
+        if members.len() == 1 && is_voter && self.config.is_single_voter_unverified {
             return Err(WaitReason::UnverifiedSingleVoter);
         }
         Ok(())

@@ -22,7 +22,8 @@ pub struct RejoinConfig {
     pub may_skip_members: bool,
     /// Whether an operator has stated that no disk of the group was restored or rolled back.
     pub are_disks_vouched_for: bool,
-    /// Whether `known_voters` is only this node, and may be as old as the disk.
+    /// Whether `known_voters` is only this node or omits it, and no verified placement has it as
+    /// the only voter.
     pub is_single_voter_unverified: bool,
     /// Nodes that have a replica, whether they vote or not. Only the override polls them.
     pub replica_holders: BTreeSet<NodeId>,

@@ -39,7 +39,8 @@ pub trait DemotionArbiter: Send + Sync + 'static {
     /// Tries to commit an epoch greater than `epoch`.
     async fn revoke_epoch(&self, group_id: GroupId, epoch: u64);
 
-    /// Returns whether a placement that is newer than this node's disk has it as the only voter.
+    /// Returns whether a placement that is newer than this node's disk has it as the only voter,
+    /// before or after its pending move.
     fn is_verified_single_voter(&self, group_id: GroupId) -> bool;
 }
 

@@ -123,6 +123,11 @@ impl Group {
             .collect()
     }
 
+    /// Returns whether `node_id` is the only voter, now or if the pending move completes.
+    pub fn may_be_single_voter(&self, node_id: NodeId) -> bool {
+        self.voters == [node_id] || self.get_voters_after_move() == [node_id]
+    }
+
     /// Returns the members as they will be if the pending move completes.
     pub fn get_members_after_move(&self) -> Vec<NodeId> {
         let mut members = self.get_voters_after_move();

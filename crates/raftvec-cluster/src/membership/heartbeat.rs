@@ -132,7 +132,7 @@ impl<S: ShardMachine> Member<S> {
                 round.check_cluster_id(state.cluster_id)?;
             }
             context.raise_freshness(Freshness::ComparedWithPeers);
-            if state.catalog_group.voters == [self.node_id]
+            if state.catalog_group.may_be_single_voter(self.node_id)
                 && context.get_freshness() < Freshness::ComparedWithAllPeers
                 && self.probe_all_peers(&state).await
             {

@@ -1,9 +1,14 @@
 //! The override destroys no intact replica.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use raftvec_api::{CollectionSpec, ErrorCode, ForceRejoinRequest, Result};
+use raftvec_transport::{Handler, Service, TransportError, decode_message};
 use tokio::time::sleep;
+use uuid::Uuid;
 
 use crate::read_replicas::{get_placement, set_replica_counts};
 use crate::test_cluster::{TestCluster, create_spec};
@@ -160,4 +165,56 @@ async fn retry_of_a_keyed_override_does_not_override_a_later_outage() {
     sleep(SETTLING_TIME).await;
     assert_eq!(force_with_id(&cluster, 1).await, (false, false));
     assert_eq!(force_with_id(&cluster, 2).await, (true, true));
+}
+
+/// Rejects the cluster requests that release 0.2.0 cannot decode.
+struct Version2Handler(Arc<dyn Handler>);
+
+#[async_trait]
+impl Handler for Version2Handler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        const REQUEST_VARIANT_COUNT: u32 = 8;
+        let (_cluster_id, variant_index): (Option<Uuid>, u32) = decode_message(&request)?;
+        if variant_index >= REQUEST_VARIANT_COUNT {
+            let message = format!("variant_index {variant_index} is unknown");
+            return Err(TransportError::Rejected(message));
+        }
+        self.0.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_override_is_refused_until_every_running_replica_is_upgraded() {
+    let mut cluster = TestCluster::start_initialized(3).await;
+    cluster.kill_nodes([2]).await;
+    sleep(SETTLING_TIME).await;
+    for index in 0..5 {
+        let name = format!("lost{index}");
+        cluster.create_collection(&name, 1, 2).await;
+        cluster.delete_collection(&name).await.unwrap();
+    }
+    cluster.kill_nodes([1]).await;
+    wipe_nodes(&mut cluster, &[0]).await;
+    cluster.nodes[2].start();
+    let handler = Version2Handler(cluster.get_process(2).get_handler(Service::Cluster));
+    let address = &cluster.nodes[2].config.peer_address;
+    let network = &cluster.network;
+    network.register_handler(address, Service::Cluster, Arc::new(handler));
+    sleep(SETTLING_TIME).await;
+    let error = force_rejoin(&cluster, "").await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+    assert!(error.message.contains("n002"), "{error}");
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.find_catalog_leader(), None);
+
+    cluster.kill_nodes([2]).await;
+    cluster.nodes[2].start();
+    sleep(SETTLING_TIME).await;
+    force_rejoin(&cluster, "").await.unwrap();
+    sleep(SETTLING_TIME).await;
+    let collection = cluster.create_collection("items", 1, 2).await;
+    cluster.start_nodes();
+    sleep(SETTLING_TIME).await;
+    cluster.wait_until_healthy().await;
+    assert_eq!(cluster.check_reads(&collection, 0).await, 2);
 }

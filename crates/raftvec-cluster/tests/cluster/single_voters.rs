@@ -5,8 +5,9 @@ use std::time::Duration;
 use raftvec_api::RecoverClusterRequest;
 use tokio::time::sleep;
 
-use crate::read_replicas::set_replica_counts;
+use crate::read_replicas::{get_placement, set_replica_counts};
 use crate::test_cluster::TestCluster;
+use crate::test_node::DiskImage;
 
 const SETTLING_TIME: Duration = Duration::from_secs(15);
 
@@ -76,4 +77,42 @@ async fn recover_command_resumes_a_single_voter_without_the_catalog() {
     };
     process.recover_cluster(request).await.unwrap();
     assert_eq!(cluster.check_reads(&collection, 0).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlisted_old_replica_does_not_replace_a_voter_with_an_empty_disk() {
+    let mut cluster = TestCluster::new(5, 3, 0);
+    for node in &mut cluster.nodes {
+        node.config.rack.clear();
+    }
+    cluster.initialize().await;
+    // The first collection occupies the catalog's nodes.
+    cluster.create_collection("other", 1, 3).await;
+    let collection = cluster.create_collection("items", 1, 1).await;
+    let source = collection.shards[0].node_ids[0] as usize - 1;
+    let old_disk = cluster.nodes[source].copy_disk();
+    cluster.drain_node(source).await;
+    cluster.write_to_all_shards(&collection).await;
+    let target = get_placement(&cluster).node_ids[0] as usize - 1;
+    assert!(source >= 3 && target >= 3);
+    let intact_disk = cluster.nodes[target].copy_disk();
+    for index in [source, target] {
+        cluster.nodes[index].lose_power().await;
+    }
+    for (index, disk) in [(source, old_disk), (target, DiskImage::create_empty())] {
+        cluster.nodes[index].restart_with_disk(disk).await;
+    }
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.check_reads(&collection, 0).await, 0);
+    assert!(!cluster.try_write(&collection, 0).await);
+    let status = cluster.get_any_process().get_cluster_status().await;
+    assert!(status.unwrap().outages[0].needs_operator);
+
+    cluster.nodes[target].lose_power().await;
+    cluster.nodes[target].restart_with_disk(intact_disk).await;
+    cluster.wait_until_healthy().await;
+    let is_deleted = async || cluster.nodes[source].count_shard_logs() == 0;
+    cluster
+        .wait_until("the old replica is deleted", is_deleted)
+        .await;
 }

@@ -84,9 +84,11 @@ fn create_config(group: &Group) -> RejoinConfig {
         may_initialize,
     } = group.placement.lock().clone();
     let arbiter = group.host.demotion_arbiter.as_ref();
+    let is_one_of_several_voters =
+        known_voters.len() > 1 && known_voters.contains(&group.host.node_id);
     RejoinConfig {
         node_id: group.host.node_id,
-        is_single_voter_unverified: known_voters.iter().eq([&group.host.node_id])
+        is_single_voter_unverified: !is_one_of_several_voters
             && arbiter.is_some_and(|arbiter| !arbiter.is_verified_single_voter(group.group_id)),
         replica_holders: group.replica_holders.lock().clone(),
         contacting_leader: *group.contacting_leader.lock(),

@@ -7,6 +7,7 @@ mod archive;
 mod backups;
 mod checked_client;
 mod contents;
+mod override_during_upgrade;
 mod releases;
 mod replay;
 mod snapshots;
