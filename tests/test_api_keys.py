@@ -88,6 +88,12 @@ def test_every_route_needs_its_role_and_tenant(node, admin, collection):
     assert TENANT not in metrics
 
 
+def test_refusal_before_the_body_announces_that_the_connection_closes(node):
+    with node.connect() as client:
+        response = client.put("/collections/c", json={})
+    assert (response.status_code, response.headers.get("connection")) == (401, "close")
+
+
 def test_request_without_a_tenant_applies_to_the_only_tenant_of_its_key(admin, other_tenant, path):
     points = [{"id": n, "vector": [9, 9], "payload": {"owner": TENANT}} for n in range(5)]
     upsert = admin.put(f"{path}/points", json={"shard_key": TENANT, "points": points})

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::header::CONNECTION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
@@ -38,7 +39,8 @@ impl Protocol {
                 raftvec_api::REPLICA_REFUSALS.record_error(&error);
                 tonic::Status::from(error).into_http()
             }
-            Self::Http => HttpError(error).into_response(),
+            // hyper closes a connection whose request body is unread, without telling the client.
+            Self::Http => ([(CONNECTION, "close")], HttpError(error)).into_response(),
         }
     }
 }
