@@ -153,8 +153,11 @@ pub struct MemoryBudget {
     limit_bytes: AtomicU64,
     small_request_bytes: AtomicU64,
     small_response_bytes: AtomicU64,
-    /// Includes large responses.
     large_request_bytes: AtomicU64,
+    /// [`MAX_REQUEST_TOTAL_BYTES`] does not apply, because clients decide how long responses last.
+    large_response_bytes: AtomicU64,
+    /// Serializes additions to `large_request_bytes` and `large_response_bytes`, which share memory.
+    large_reservation_lock: Mutex<()>,
     growth_bytes: AtomicU64,
 }
 
@@ -172,6 +175,8 @@ impl MemoryBudget {
             small_request_bytes: 0.into(),
             small_response_bytes: 0.into(),
             large_request_bytes: 0.into(),
+            large_response_bytes: 0.into(),
+            large_reservation_lock: Mutex::new(()),
             growth_bytes: 0.into(),
         }
     }
@@ -196,8 +201,9 @@ impl MemoryBudget {
             _ if byte_count <= MAX_SMALL_RESPONSE_BYTES => share / 2,
             _ => 0,
         };
-        reserve_bytes(&self.small_response_bytes, byte_count, capacity, 0)
-            .or_else(|_| self.reserve_large_request(byte_count, 0))
+        reserve_bytes(&self.small_response_bytes, byte_count, capacity, 0).or_else(|_| {
+            self.reserve_remaining_memory(&self.large_response_bytes, byte_count, u64::MAX, 0)
+        })
     }
 
     /// Reserves memory for a request in progress.
@@ -258,14 +264,34 @@ impl MemoryBudget {
         byte_count: u64,
         held_bytes: u64,
     ) -> Result<Reservation<'_>, MemoryRefusal> {
+        // A request that exceeds the total by itself runs alone.
+        let max_total_bytes = MAX_REQUEST_TOTAL_BYTES.max(held_bytes + byte_count);
+        let total = &self.large_request_bytes;
+        self.reserve_remaining_memory(total, byte_count, max_total_bytes, held_bytes)
+    }
+
+    /// `total` is `large_request_bytes` or `large_response_bytes`.
+    fn reserve_remaining_memory<'a>(
+        &self,
+        total: &'a AtomicU64,
+        byte_count: u64,
+        max_total_bytes: u64,
+        held_bytes: u64,
+    ) -> Result<Reservation<'a>, MemoryRefusal> {
         let status = self.measure_status(byte_count);
         let growth_bytes = self
             .get_reserved_growth_bytes()
             .min(status.get_available_bytes());
         let remaining_bytes = status.get_remaining_bytes().saturating_sub(growth_bytes);
-        // A request that exceeds the total by itself runs alone.
-        let capacity = remaining_bytes.min(MAX_REQUEST_TOTAL_BYTES.max(held_bytes + byte_count));
-        reserve_bytes(&self.large_request_bytes, byte_count, capacity, held_bytes)
+        let capacity = remaining_bytes.min(max_total_bytes);
+        let _guard = self.large_reservation_lock.lock();
+        let reservation = reserve_bytes(total, byte_count, capacity, held_bytes)?;
+        let reserved_bytes =
+            self.large_request_bytes.load(Relaxed) + self.large_response_bytes.load(Relaxed);
+        if reserved_bytes > remaining_bytes {
+            return Err(MemoryRefusal::Busy);
+        }
+        Ok(reservation)
     }
 
     fn measure_status(&self, requested_bytes: u64) -> MemoryStatus {
@@ -413,6 +439,19 @@ mod tests {
         assert_eq!(count_responses(create_budget(900, 800), MIB / 2), 25);
         assert_eq!(count_responses(create_budget(900, 800), MIB), 0);
         assert_eq!(count_responses(create_budget(700, 800), MIB / 2), 125);
+    }
+
+    #[test]
+    fn responses_share_the_memory_with_requests_but_not_the_request_total() {
+        let budget = create_budget(0, 8_192);
+        let responses = Vec::from_iter((0..2_000).map_while(|_| budget.reserve_response(MIB).ok()));
+        let request = budget.reserve_request(MAX_REQUEST_TOTAL_BYTES).unwrap();
+        assert_eq!(responses.len(), 2_000);
+        assert_eq!(budget.reserve_request(MIB).unwrap_err(), Busy);
+        assert_eq!(budget.reserve_response(5_680 * MIB).unwrap_err(), Busy);
+        drop(request);
+        let _response = budget.reserve_response(5_680 * MIB).unwrap();
+        assert_eq!(budget.reserve_request(MIB).unwrap_err(), Busy);
     }
 
     #[test]
