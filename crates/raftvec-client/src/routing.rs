@@ -199,13 +199,7 @@ impl<'a> Route<'a> {
         &self,
         filter: Option<&raftvec_api::Filter>,
     ) -> Result<raftvec_resources::Reservation<'static>> {
-        /// A value in a shard's part, in the request of an attempt, and in its encoding.
-        const MEMORY_PER_VALUE_BYTES: usize = 64;
-        let value_count =
-            filter.map_or(0, |filter| filter.count_values()) * self.shard_indexes.len();
-        raftvec_resources::get_memory_budget()
-            .reserve_response((value_count * MEMORY_PER_VALUE_BYTES) as u64)
-            .map_err(|refusal| Error::overloaded(refusal.to_string()))
+        crate::reserve_filter_copies(filter, self.shard_indexes.len())
     }
 
     /// Gives each of the tenant's shards a copy of `operation`.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::{Error, Filter, Hit, ItemId, Metric, Projection, Query, Result, Scroll, Vector};
-use raftvec_client::Session;
+use raftvec_client::{Session, reserve_filter_copies};
 
 use crate::full_page::read_full_page;
 use crate::tenant_session::TenantSession;
@@ -103,6 +103,8 @@ impl HitSource {
         if self.tenants.len() == 1 {
             return self.find_tenant_hits(0, count, condition).await;
         }
+        let concurrent_count = self.tenants.len().min(CONCURRENT_TENANT_COUNT);
+        let _reservation = reserve_filter_copies(self.filter.as_ref(), concurrent_count)?;
         let mut parts = stream::iter(0..self.tenants.len())
             .map(|tenant_index| self.find_tenant_hits(tenant_index, count, condition))
             .buffered(CONCURRENT_TENANT_COUNT);

@@ -6,6 +6,7 @@ use axum::response::{AppendHeaders, IntoResponse};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
 use raftvec_api::{Error, Result};
+use raftvec_resources::{Reservation, get_memory_budget};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -108,21 +109,35 @@ fn parse_searches(context: &Context) -> Result<Vec<Search>> {
     Ok(searches)
 }
 
+/// Returns the result of `search`, and a reservation of its size. A full node still admits small
+/// reads, so only these reservations bound the results that batches accumulate.
+async fn execute_batched_search(search: Search) -> Result<(SearchResult, Reservation<'static>)> {
+    let result = search.execute().await?;
+    let reservation = get_memory_budget()
+        .reserve_response(measure_records(&result.points) as u64)
+        .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
+    Ok((result, reservation))
+}
+
 async fn execute_batch<T: Serialize + Send + 'static>(
     context: Context,
     format_result: fn(SearchResult) -> T,
 ) -> HttpResult {
     let (context, searches) = context.convert_body(parse_searches).await?;
     let mut executions = stream::iter(searches)
-        .map(Search::execute)
+        .map(execute_batched_search)
         .buffered(CONCURRENT_SEARCH_COUNT);
     let (mut results, mut headers, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
-    while let Some(result) = executions.try_next().await? {
-        byte_count += measure_records(&result.points);
+    let mut reservations = Vec::new();
+    while let Some((result, reservation)) = executions.try_next().await? {
+        byte_count += reservation.get_byte_count() as usize;
+        reservations.push(reservation);
         check_result_size(byte_count)?;
         headers.extend(build_generation_header(result.generation.as_deref()));
         results.push(format_result(result));
     }
+    // The measured usage includes `results`, and the JSON gets its own reservations.
+    drop(reservations);
     let response = context.build_large_response(byte_count, results).await?;
     Ok((AppendHeaders(headers), response).into_response())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use futures::stream;
 use prost::Message;
@@ -14,12 +14,13 @@ use raftvec_api::{
     write_request,
 };
 use raftvec_client::build_channel;
-use raftvec_harness::LocalNode;
+use raftvec_harness::{LocalNode, wait_until};
+use reqwest::{Method, Response};
 use serde_json::{Value, json};
 use tonic::transport::Channel;
 
 use super::{
-    PAYLOAD_BYTES, check_peak_usage, start_limited_cluster, start_nodes, upsert_batch,
+    PAYLOAD_BYTES, TIMEOUT, check_peak_usage, start_limited_cluster, start_nodes, upsert_batch,
     upsert_payloads,
 };
 
@@ -199,4 +200,77 @@ async fn copies_of_a_filter_for_many_shards_stay_within_the_limit() -> Result<()
         assert_eq!(status, 429);
     }
     Ok(())
+}
+
+/// Sends `body` to `/collections/{path}` on `node`.
+async fn send_json(node: &LocalNode, method: Method, path: &str, body: &Value) -> Result<Response> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let url = format!(
+        "http://{}/collections/{path}?timeout=120",
+        node.http_address
+    );
+    Ok(http.request(method, url).json(body).send().await?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_long_filter_strings_stay_within_the_limit() -> Result<()> {
+    let (cluster, session) = start_limited_cluster(1).await?;
+    upsert_payloads(
+        &session,
+        2_000,
+        |_| json!({"text": "x".repeat(PAYLOAD_BYTES)}),
+    )
+    .await?;
+    let node = &cluster.nodes[0];
+    super::stored_data::create_collection(&cluster, "b", 64).await?;
+    let spec = json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1, "sharding_method": "custom"});
+    send_json(node, Method::PUT, "c", &spec)
+        .await?
+        .error_for_status()?;
+    let tenants = Value::from_iter((0..16).map(|index| format!("tenant{index}")));
+    for (value_count, expected_status) in [(10, 200), (4_000, 429)] {
+        let values = Value::from_iter((0..value_count).map(|index| format!("{index:01000}")));
+        let filter = json!({"must": [{"key": "url", "match": {"any": values}}]});
+        let query = json!({"query": [1, 1], "filter": filter, "shard_key": tenants});
+        for (path, body) in [
+            ("c/points/query", query),
+            ("b/points/count", json!({"filter": filter})),
+        ] {
+            let status = send_json(node, Method::POST, path, &body).await?.status();
+            check_peak_usage(&cluster).context(path)?;
+            assert_eq!(status, expected_status, "{path}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn results_of_concurrent_query_batches_stay_within_the_limit() -> Result<()> {
+    let (cluster, session) = start_limited_cluster(1).await?;
+    upsert_payloads(&session, 10, |_| json!({"text": "x".repeat(6_000)})).await?;
+    let send_batch = async |search_count| {
+        let search = json!({"query": [1, 2], "limit": 10, "with_payload": true});
+        let body = json!({"searches": vec![search; search_count]});
+        send_json(
+            &cluster.nodes[0],
+            Method::POST,
+            "a/points/query/batch",
+            &body,
+        )
+        .await
+    };
+    let responses = try_join_all((0..16).map(|_| send_batch(1_000))).await?;
+    check_peak_usage(&cluster)?;
+    for response in responses {
+        assert!(
+            matches!(response.status().as_u16(), 200 | 429),
+            "{response:?}"
+        );
+    }
+    wait_until(TIMEOUT, || async {
+        let body: Value = send_batch(100).await?.error_for_status()?.json().await?;
+        assert_eq!(body["result"].as_array().map(Vec::len), Some(100));
+        Ok(())
+    })
+    .await
 }
