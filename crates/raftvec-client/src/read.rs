@@ -38,6 +38,12 @@ impl Reader<'_> {
             return merge_read_results(operation, Box::pin(self.read_all_tenants(operation)).await);
         }
         if let [shard_index] = self.route.shard_indexes[..] {
+            if let Operation::Query(query) = operation
+                && query.effective_k.is_some()
+            {
+                let operation = Box::new(Operation::Query(build_shard_query(query, 1)));
+                return self.read_shard(shard_index, &operation).await;
+            }
             return self.read_shard(shard_index, operation).await;
         }
         // Boxed, so that the future of a read from one shard is small.

@@ -366,3 +366,19 @@ async fn generation_that_one_shard_lacks_is_described_as_incomplete() {
         Ok(build_description(20, false, 11))
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn effective_k_of_a_caller_is_ignored_on_one_shard() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_reads(|_| Ok(read_response::Result::Query(QueryResult::default())))
+        .open_session();
+    let query = Query {
+        effective_k: Some(1),
+        ..build_query(100)
+    };
+    session.query(query).await.unwrap();
+    assert_eq!(
+        cluster.reads.lock()[0].request.operation,
+        Some(read_request::Operation::Query(build_query(100)))
+    );
+}
