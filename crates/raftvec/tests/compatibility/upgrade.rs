@@ -312,3 +312,30 @@ async fn check_upgrade(release: Release) -> Result<()> {
     println!("checked {} writes", write_counts.sum::<u64>());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn tenant_creation_at_cluster_version_1_is_recorded() -> Result<()> {
+    let previous = find_release_binary(RELEASE_0_1.name)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(&previous, 3)).await?;
+    cluster
+        .connect()?
+        .create_collection(build_spec(COLLECTION))
+        .await?;
+    let node = &mut cluster.nodes[0];
+    node.terminate().await?;
+    node.binary = BINARY.into();
+    node.start()?;
+    node.wait_until_ready().await?;
+    let address = node.http_address;
+    let url = format!("http://{address}/collections/{COLLECTION}/shards?timeout=60");
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    for _ in 0..2 {
+        let request = client.put(&url).header("content-type", "application/json");
+        let response = request.body(r#"{"shard_key": "acme"}"#).send().await?;
+        response.error_for_status()?;
+    }
+    let describe = raftvec_api::Describe { list_tenants: true };
+    let description = open_session(&cluster)?.describe(describe).await?;
+    Ok(description.check_tenant_listed("acme")?)
+}
