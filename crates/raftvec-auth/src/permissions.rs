@@ -68,6 +68,7 @@ impl<'a> Action<'a> {
                 Operation::DeclareTenant(_)
                 | Operation::ChangeGeneration(GenerationChange {
                     kind: Some(Kind::Activate(_) | Kind::Deactivate(_)),
+                    ..
                 }),
             ) => (Role::Admin, Some(tenant)),
             // The other operations change the collection's schema, whatever tenant they name.

@@ -57,7 +57,7 @@ impl Writer<'_> {
         &self,
         operation: &WriteOperation,
     ) -> Result<WriteResponse> {
-        check_change_for_all_tenants(self.route, operation).await?;
+        let required_generations = check_change_for_all_tenants(self.route, operation).await?;
         let mut write_id = self.caller_write_id.cloned();
         let mut earlier_results = Vec::new();
         loop {
@@ -65,7 +65,9 @@ impl Writer<'_> {
                 caller_write_id: write_id.as_ref(),
                 ..*self
             };
-            let results = writer.write_shards_with_schema(operation).await;
+            let results = writer
+                .write_shards_with_schema(operation, &required_generations)
+                .await;
             let tokens = (results.iter())
                 .map(|(index, result)| (*index, result.as_ref().ok().map(|part| &part.token)));
             let is_final = !has_missed_move(self.route, tokens);
@@ -84,14 +86,20 @@ impl Writer<'_> {
     ///
     /// A retry gets the recorded responses, and so reaches the shards of the first attempt. With the
     /// router's shard count, it would apply again on a shard that has adopted a later schema.
-    async fn write_shards_with_schema(&self, operation: &WriteOperation) -> PartResults {
+    async fn write_shards_with_schema(
+        &self,
+        operation: &WriteOperation,
+        required_generations: &[String],
+    ) -> PartResults {
         let collection = &self.route.collection;
         let route = &self
             .route
             .with_layout(get_initial_layout(&collection.spec, ""));
         let writer = Writer { route, ..*self };
         let mut shard_indexes = BTreeSet::from_iter(route.shard_indexes.iter().copied());
-        let (mut results, other_operation) = writer.order_on_first_shard(operation).await;
+        let (mut results, other_operation) = writer
+            .order_on_first_shard(operation, required_generations)
+            .await;
         loop {
             let responses = results
                 .iter()

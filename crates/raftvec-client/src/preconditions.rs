@@ -3,7 +3,7 @@
 //! Each shard repeats these checks when it applies its part. Only a concurrent change can still
 //! make shards disagree, and the write is then reported as partly applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raftvec_api::generation_change::Kind;
@@ -50,14 +50,15 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
 }
 
 /// Checks a change for all tenants, also on the shards that the router has yet to learn of.
+/// Returns the names of the generations that an unforced drop relies on.
 pub(crate) async fn check_change_for_all_tenants(
     route: &Route<'_>,
     operation: &Operation,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let Some(kind @ (Kind::Activate(name) | Kind::Drop(name) | Kind::ForceDrop(name))) =
         get_generation_change(operation)
     else {
-        return Ok(());
+        return Ok(Vec::new());
     };
     let is_drop = !matches!(kind, Kind::Activate(_));
     let mut parts = describe_all_tenants(
@@ -69,23 +70,24 @@ pub(crate) async fn check_change_for_all_tenants(
     .await?;
     parts.retain(|part| !part.lacks_schema);
     if parts.len() == 1 {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let merged = merge_descriptions(&parts);
     if !is_drop {
-        return check_activation(&merged, name);
+        return check_activation(&merged, name).map(|()| Vec::new());
     }
     parts
         .iter()
         .try_for_each(|part| check_inactive(part, name))?;
     if matches!(kind, Kind::ForceDrop(_)) {
-        return Ok(());
+        return Ok(Vec::new());
     }
+    let mut required_names = BTreeSet::new();
     // A split tenant needs one generation that is complete on all its shards.
-    parts
-        .iter()
-        .chain([&merged])
-        .try_for_each(|part| check_redundant(part, name))
+    for part in parts.iter().chain([&merged]) {
+        required_names.extend(select_covering_generations(part, &parts[0], name)?);
+    }
+    Ok(required_names.into_iter().map(str::to_owned).collect())
 }
 
 fn check_activation(description: &Description, name: &str) -> Result<()> {
@@ -255,19 +257,37 @@ fn check_inactive(description: &Description, name: &str) -> Result<()> {
     )))
 }
 
-fn check_redundant(description: &Description, name: &str) -> Result<()> {
-    let check_tenant = |tenant, item_count, generations| {
-        let missing_counts = iter_generations(generations)
-            .map(|(spec, status)| (spec.name.as_str(), status.missing_count));
-        check_generation_redundant(name, tenant, item_count, missing_counts)
-    };
+/// Returns another complete generation for each tenant that has vectors in `name`, or an error.
+/// A generation that `first_shard` lacks does not count, because its drop has begun.
+fn select_covering_generations<'a>(
+    description: &'a Description,
+    first_shard: &Description,
+    name: &str,
+) -> Result<BTreeSet<&'a str>> {
     // The implicit tenant of a collection without tenants is not listed.
-    if description.tenants.is_empty() {
-        return check_tenant("", description.item_count, &description.generations);
+    let implicit_tenant = ("", description.item_count, &description.generations);
+    let tenants = (description.tenants.iter())
+        .map(|tenant| (&*tenant.name, tenant.item_count, &tenant.generations))
+        .chain(description.tenants.is_empty().then_some(implicit_tenant));
+    let mut names = BTreeSet::new();
+    for (tenant, item_count, generations) in tenants {
+        let mut candidates = Vec::from_iter(iter_generations(generations).filter(|(spec, _)| {
+            spec.name == name || find_generation(&first_shard.generations, &spec.name).is_ok()
+        }));
+        let missing_counts =
+            (candidates.iter()).map(|(spec, status)| (spec.name.as_str(), status.missing_count));
+        check_generation_redundant(name, tenant, item_count, missing_counts)?;
+        if find_generation(generations, name)
+            .is_ok_and(|(_, status)| status.missing_count < item_count)
+        {
+            // An active generation is the least likely to be dropped concurrently.
+            candidates.sort_by_key(|(_, status)| !status.active);
+            let covering = (candidates.into_iter())
+                .find(|(spec, status)| spec.name != name && status.missing_count == 0);
+            names.extend(covering.map(|(spec, _)| spec.name.as_str()));
+        }
     }
-    let mut tenants = description.tenants.iter();
-    tenants
-        .try_for_each(|tenant| check_tenant(&tenant.name, tenant.item_count, &tenant.generations))
+    Ok(names)
 }
 
 fn iter_generations(

@@ -7,6 +7,7 @@ use raftvec_api::{
     PayloadIndexSpec, Result, TenantLayout, WriteResponse, payload_index_change,
 };
 
+use crate::preconditions::check_change_for_all_tenants;
 use crate::read::{describe_all_tenants, describe_shards};
 use crate::routing::Route;
 use crate::write::{PartResults, Writer};
@@ -21,6 +22,7 @@ pub(crate) fn get_generation_change(operation: &Operation) -> Option<&Kind> {
 fn build_addition(spec: GenerationSpec) -> Operation {
     Operation::ChangeGeneration(GenerationChange {
         kind: Some(Kind::Add(spec)),
+        ..Default::default()
     })
 }
 
@@ -30,16 +32,26 @@ impl Writer<'_> {
     pub(crate) async fn order_on_first_shard(
         &self,
         operation: &Operation,
+        required_generations: &[String],
     ) -> (PartResults, Result<Operation>) {
         let Some(kind @ (Kind::Add(_) | Kind::Rename(_) | Kind::Drop(_) | Kind::ForceDrop(_))) =
             get_generation_change(operation)
         else {
             return (Vec::new(), Ok(operation.clone()));
         };
-        let result = self.write_shard(0, operation).await;
+        let first_operation = Operation::ChangeGeneration(GenerationChange {
+            kind: Some(kind.clone()),
+            required_generations: required_generations.to_vec(),
+        });
+        let result = self.write_shard(0, &first_operation).await;
         let other_operation = match (&result, kind) {
             (Err(error), _) => Err(error.clone()),
             (Ok(_), Kind::Add(spec)) => self.fetch_stored_spec(spec).await.map(build_addition),
+            // Shard 0 ignores `required_generations` until its log reaches cluster version 3.
+            (Ok(_), Kind::Drop(_)) if !required_generations.is_empty() => {
+                let check = Box::pin(check_change_for_all_tenants(self.route, operation));
+                check.await.map(|_| operation.clone())
+            }
             (Ok(_), _) => Ok(operation.clone()),
         };
         (vec![(0, result)], other_operation)

@@ -34,6 +34,8 @@ pub struct Session {
     has_linearizable_reads: bool,
     /// One for each collection UUID, until a response shows which collection is the current one.
     tokens: Arc<Mutex<Vec<SessionToken>>>,
+    /// See [`Self::with_retained_tokens`].
+    retained_tokens: Arc<[SessionToken]>,
 }
 
 impl Session {
@@ -49,6 +51,7 @@ impl Session {
             max_staleness_ms: None,
             has_linearizable_reads: false,
             tokens: Arc::default(),
+            retained_tokens: Arc::default(),
         }
     }
 
@@ -101,6 +104,15 @@ impl Session {
         session
     }
 
+    /// Returns a copy that merges one of `tokens` into each later token of the same collection.
+    /// Until then they have no effect, so they may be of any collections.
+    #[must_use]
+    pub fn with_retained_tokens(&self, tokens: Vec<SessionToken>) -> Self {
+        let mut session = self.clone();
+        session.retained_tokens = tokens.into();
+        session
+    }
+
     /// Returns the session's tenant, which is empty if it has none.
     pub fn get_tenant(&self) -> &str {
         &self.target.tenant
@@ -142,6 +154,11 @@ impl Session {
             .position(|known| known.collection_uuid == token.collection_uuid);
         let mut merged = index.map_or_else(|| token.clone(), |index| tokens.remove(index));
         merged.merge(token);
+        for retained in &*self.retained_tokens {
+            if retained.collection_uuid == token.collection_uuid {
+                merged.merge(retained);
+            }
+        }
         tokens.push(merged);
     }
 
@@ -276,7 +293,10 @@ impl Session {
         change: generation_change::Kind,
     ) -> Result<WriteResponse> {
         self.write(
-            WriteOperation::ChangeGeneration(GenerationChange { kind: Some(change) }),
+            WriteOperation::ChangeGeneration(GenerationChange {
+                kind: Some(change),
+                ..Default::default()
+            }),
             None,
         )
         .await

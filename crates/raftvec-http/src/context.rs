@@ -306,8 +306,7 @@ fn apply_query_parameters(session: &Session, parts: &Parts, body_bytes: usize) -
 }
 
 fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> Result<Session> {
-    let mut session = state.client.open_session(collection);
-    merge_request_tokens(headers, &session)?;
+    let mut session = merge_request_tokens(headers, state.client.open_session(collection))?;
     // A response also has old positions of other shards, which must not weaken the next read.
     if session
         .get_token()

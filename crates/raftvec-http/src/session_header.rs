@@ -1,15 +1,22 @@
 //! The session token in requests, and in every response that can reveal state, errors included.
+//!
+//! The header also carries the session's tokens of other collections. Without them, an old position
+//! in a later response, such as a moved tenant's dependency, would replace the session's own.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::Request;
 use axum::http::{Extensions, HeaderMap};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use raftvec_api::Result;
+use raftvec_api::{Result, SessionToken};
 use raftvec_client::Session;
 
 const SESSION_HEADER: &str = "x-raftvec-session";
+/// These bound the tokens of other collections, and so the size of the header.
+const MAX_OTHER_TOKEN_COUNT: usize = 16;
+const MAX_OTHER_POSITION_COUNT: usize = 128;
 
 type SessionSlot = Arc<OnceLock<Session>>;
 
@@ -17,9 +24,16 @@ type SessionSlot = Arc<OnceLock<Session>>;
 pub(crate) async fn attach_token(mut request: Request, next: Next) -> Response {
     let slot = SessionSlot::default();
     request.extensions_mut().insert(slot.clone());
+    // The route reports a malformed token.
+    let request_tokens = parse_request_tokens(request.headers()).unwrap_or_default();
     let response = next.run(request).await;
     let token = slot.get().and_then(Session::get_token);
-    let header = token.map(|token| [(SESSION_HEADER, token.to_string())]);
+    let header = token.map(|token| {
+        [(
+            SESSION_HEADER,
+            format_header(&token, request_tokens.retained),
+        )]
+    });
     (header, response).into_response()
 }
 
@@ -29,13 +43,70 @@ pub(crate) fn register_session(extensions: &Extensions, session: &Session) {
         .get_or_init(|| session.clone());
 }
 
-pub(crate) fn merge_request_tokens(headers: &HeaderMap, session: &Session) -> Result<()> {
+/// Returns `session` with the tokens in `headers`.
+pub(crate) fn merge_request_tokens(headers: &HeaderMap, mut session: Session) -> Result<Session> {
+    let RequestTokens { current, retained } = parse_request_tokens(headers)?;
+    if has_overflowed(&retained) {
+        session = session.with_linearizable_reads();
+    } else if !retained.is_empty() {
+        session = session.with_retained_tokens(retained);
+    }
+    for token in &current {
+        session.merge_token(token);
+    }
+    Ok(session)
+}
+
+#[derive(Default)]
+struct RequestTokens {
+    /// The token of each header value.
+    current: Vec<SessionToken>,
+    /// One merged token for each collection that the session has used.
+    retained: Vec<SessionToken>,
+}
+
+fn parse_request_tokens(headers: &HeaderMap) -> Result<RequestTokens> {
+    let mut current = Vec::new();
+    let mut tokens_by_uuid = BTreeMap::<_, SessionToken>::new();
     for value in headers.get_all(SESSION_HEADER) {
         let list = String::from_utf8_lossy(value.as_bytes());
         let texts = list.split(',').map(str::trim);
         for text in texts.filter(|text| !text.is_empty()) {
-            session.merge_token(&text.parse()?);
+            let (token, mut tokens) = SessionToken::parse_with_other_tokens(text)?;
+            if !token.positions.is_empty() {
+                tokens.push(token.clone());
+            }
+            current.push(token);
+            for token in tokens {
+                let entry = tokens_by_uuid.entry(token.collection_uuid.clone());
+                entry
+                    .and_modify(|known| known.merge(&token))
+                    .or_insert(token);
+            }
         }
     }
-    Ok(())
+    Ok(RequestTokens {
+        current,
+        retained: tokens_by_uuid.into_values().collect(),
+    })
+}
+
+/// Returns whether the session has discarded positions, so that its reads must stay linearizable.
+fn has_overflowed(retained_tokens: &[SessionToken]) -> bool {
+    retained_tokens
+        .iter()
+        .any(|token| token.positions.is_empty())
+}
+
+fn format_header(token: &SessionToken, mut other_tokens: Vec<SessionToken>) -> String {
+    let had_overflowed = has_overflowed(&other_tokens);
+    other_tokens.retain(|other| other.collection_uuid != token.collection_uuid);
+    let position_count: usize = other_tokens.iter().map(|other| other.positions.len()).sum();
+    if had_overflowed
+        || other_tokens.len() > MAX_OTHER_TOKEN_COUNT
+        || position_count > MAX_OTHER_POSITION_COUNT
+    {
+        other_tokens = vec![SessionToken::for_linearizable_reads()];
+    }
+    token.format_with_other_tokens(other_tokens)
 }

@@ -18,6 +18,7 @@ impl Operation {
             _ if cluster_version >= CLUSTER_VERSION_2 => return Ok(()),
             Self::ChangeGeneration(crate::GenerationChange {
                 kind: Some(crate::generation_change::Kind::Add(spec)),
+                ..
             }) => return spec.check_cluster_version(cluster_version),
             Self::CreateTenant(_) => "creating a tenant",
             Self::SetTenantPolicy(_) => "a tenant policy",

@@ -67,7 +67,10 @@ async fn addition_gives_the_other_shards_the_spec_of_shard_zero() {
     assert_eq!(
         cluster.writes.lock()[1].request.operation,
         Some(write_request::Operation::ChangeGeneration(
-            GenerationChange { kind }
+            GenerationChange {
+                kind,
+                ..Default::default()
+            }
         ))
     );
 }
@@ -100,5 +103,39 @@ async fn change_that_leaves_the_shards_different_is_not_acknowledged() {
         ] {
             assert_eq!(result.err().map(|error| error.code()), expected_code);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_does_not_rely_on_a_generation_that_shard_zero_has_dropped() {
+    // Shard 0 drops v2 before the first check, or between that and the write.
+    for (drop_read_index, expected_code, expected_write_count) in [
+        (0, ErrorCode::FailedPrecondition, 0),
+        (2, ErrorCode::OutcomeUnknown, 1),
+    ] {
+        let (cluster, session) = MockCluster::new(2)
+            .script_reads(move |call| {
+                let shard_index = call.route.shard_index;
+                let mut description = build_description(shard_index.into(), false, 0);
+                if shard_index == 1 || call.index < drop_read_index {
+                    let mut status = description.generations[0].clone();
+                    status.spec.as_mut().unwrap().name = "v2".into();
+                    description.generations.push(status);
+                }
+                Ok(ReadResult::Description(description))
+            })
+            .open_session();
+        let result = session.change_generation(Kind::Drop("v1".into())).await;
+        assert_eq!(result.unwrap_err().code(), expected_code);
+        let expected_operation = write_request::Operation::ChangeGeneration(GenerationChange {
+            kind: Some(Kind::Drop("v1".into())),
+            required_generations: vec!["v2".into()],
+        });
+        let writes = cluster.writes.lock();
+        let operations = writes.iter().map(|call| call.request.operation.clone());
+        assert_eq!(
+            Vec::from_iter(operations),
+            vec![Some(expected_operation); expected_write_count]
+        );
     }
 }

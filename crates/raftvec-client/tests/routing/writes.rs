@@ -378,7 +378,10 @@ async fn operation_of_a_later_cluster_version_is_not_sent() {
         datatype: Datatype::Float16.into(),
         ..GenerationSpec::default()
     }));
-    let operation = Operation::ChangeGeneration(GenerationChange { kind });
+    let operation = Operation::ChangeGeneration(GenerationChange {
+        kind,
+        ..Default::default()
+    });
     let error = session.write(operation, None).await.unwrap_err();
     assert_eq!(error.code(), ErrorCode::FailedPrecondition);
     assert!(cluster.writes.lock().is_empty());

@@ -21,7 +21,10 @@ async fn change_generation(
     shard_key: Option<ShardKey>,
     kind: Kind,
 ) -> HttpResult {
-    let change = GenerationChange { kind: Some(kind) };
+    let change = GenerationChange {
+        kind: Some(kind),
+        ..Default::default()
+    };
     execute_write(context, shard_key, Operation::ChangeGeneration(change)).await
 }
 

@@ -198,7 +198,10 @@ fn create_spec(name: &str) -> GenerationSpec {
 }
 
 fn change_generation(kind: Change) -> Operation {
-    Operation::ChangeGeneration(GenerationChange { kind: Some(kind) })
+    Operation::ChangeGeneration(GenerationChange {
+        kind: Some(kind),
+        ..Default::default()
+    })
 }
 
 #[derive(Default)]

@@ -3,8 +3,8 @@
 use raftvec_api::generation_change::Kind;
 use raftvec_api::limits::MAX_GENERATION_COUNT;
 use raftvec_api::{
-    Error, GenerationChange, GenerationSpec, Result, check_complete, check_generation_redundant,
-    require_field,
+    CLUSTER_VERSION_3, Error, GenerationChange, GenerationSpec, Result, check_complete,
+    check_generation_redundant, require_field,
 };
 
 use crate::generation::check_generation_spec;
@@ -26,7 +26,10 @@ impl View {
             }
             Kind::Activate(name) => self.set_active_for_tenant(tenant_name, name, true),
             Kind::Deactivate(name) => self.set_active_for_tenant(tenant_name, name, false),
-            Kind::Drop(name) => self.drop_generation(name, false),
+            Kind::Drop(name) => {
+                self.check_required_generations(name, &change.required_generations)?;
+                self.drop_generation(name, false)
+            }
             Kind::ForceDrop(name) => self.drop_generation(name, true),
         }
     }
@@ -114,6 +117,22 @@ impl View {
         tenant.coverages[generation_index].is_active = is_active;
         self.tenants.insert(tenant_name, tenant);
         Ok(())
+    }
+
+    /// Of two drops that rely on each other's generation, this refuses the later one, even if the
+    /// tenants that need either are on other shards.
+    fn check_required_generations(&self, name: &str, required_names: &[String]) -> Result<()> {
+        let is_dropped = |name: &str| self.dropped_generations.contains(name);
+        if self.format_version < CLUSTER_VERSION_3 || is_dropped(name) {
+            return Ok(());
+        }
+        match required_names.iter().find(|name| is_dropped(name)) {
+            Some(required_name) => Err(Error::failed_precondition(format!(
+                "generation {name:?} cannot be dropped: generation {required_name:?}, which \
+                 covered its items, was dropped concurrently"
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn drop_generation(&mut self, name: &str, accepts_data_loss: bool) -> Result<()> {

@@ -251,3 +251,47 @@ async fn write_without_a_majority_is_503_and_never_applies() {
     api.cluster.wait_until_ready().await.unwrap();
     assert_eq!(api.call(COUNT, "").await["count"], 30);
 }
+
+#[tokio::test]
+async fn session_keeps_its_positions_across_requests_to_another_collection() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    api.call("PUT /collections/other", build_configuration("Dot"))
+        .await;
+    let upsert = api
+        .send(UPSERT, json!({"points": build_points(0..20)}))
+        .await;
+    let mut header = upsert.get_header(SESSION).to_owned();
+    let write_token: SessionToken = header.parse().unwrap();
+    assert!(write_token.positions.len() > 1);
+    for (route, body) in [
+        ("POST /collections/other/points/count", json!({})),
+        ("POST /collections/other/points/count", json!({})),
+        ("POST /collections/c/points", json!({"ids": [1]})),
+    ] {
+        let reply = send_request(api.build_request(0, route, body).header(SESSION, &header)).await;
+        reply.get_result();
+        reply.get_header(SESSION).clone_into(&mut header);
+    }
+    let token: SessionToken = header.parse().unwrap();
+    let mut expected_token = token.clone();
+    expected_token.merge(&write_token);
+    assert_eq!(token, expected_token);
+}
+
+#[tokio::test]
+async fn session_with_too_many_collections_keeps_linearizable_reads() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let tokens = (0..17).map(|index| SessionToken::new(format!("uuid{index}"), 0, 1).to_string());
+    let mut header = Vec::from_iter(tokens).join(",");
+    for _ in 0..2 {
+        let request = api.build_request(0, COUNT, json!({}));
+        let reply = send_request(request.header(SESSION, &header)).await;
+        reply.get_result();
+        let (mut token, other_tokens) =
+            SessionToken::parse_with_other_tokens(reply.get_header(SESSION)).unwrap();
+        assert_eq!(other_tokens, [SessionToken::for_linearizable_reads()]);
+        // A session read would never reach this position.
+        token.positions.insert(0, 1 << 40);
+        header = token.format_with_other_tokens(other_tokens);
+    }
+}

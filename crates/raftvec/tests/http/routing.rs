@@ -186,7 +186,10 @@ async fn drop_finishes_after_an_addition_that_reached_only_shard_zero() {
         metric: Metric::Dot.into(),
         ..GenerationSpec::default()
     }));
-    let addition = write_request::Operation::ChangeGeneration(GenerationChange { kind });
+    let addition = write_request::Operation::ChangeGeneration(GenerationChange {
+        kind,
+        ..Default::default()
+    });
     let caller = raftvec_client::ShardCaller::new(&client, "c", uuid, "")
         .await
         .unwrap();
@@ -220,4 +223,36 @@ async fn activation_of_a_deleted_tenant_refuses_a_drop_on_every_shard() {
         .assert_error(409, &["deleted tenant", "for all tenants"]);
     api.call(DEACTIVATE_V2, json!({})).await;
     api.call(DROP_V2, "").await;
+}
+
+#[tokio::test]
+async fn shard_zero_refuses_the_second_of_two_drops_that_rely_on_each_other() {
+    use raftvec_api::{ErrorCode, GenerationChange, generation_change, write_request};
+    let parameters = json!({"size": 2, "distance": "Dot"});
+    let vectors = json!({"v1": parameters, "v2": parameters, "v3": parameters});
+    let api = Api::start_with_collection(json!({"vectors": vectors})).await;
+    for name in ["v1", "v2"] {
+        let route = format!("POST /raftvec/collections/c/generations/{name}/deactivate");
+        api.call(&route, json!({})).await;
+    }
+    let client = api.cluster.connect().unwrap();
+    let uuid = &client.refresh_topology().await.unwrap().collections[0].uuid;
+    let caller = raftvec_client::ShardCaller::new(&client, "c", uuid, "")
+        .await
+        .unwrap();
+    for (name, required_name, expected_code) in [
+        ("v1", "v2", None),
+        ("v2", "v1", Some(ErrorCode::FailedPrecondition)),
+        ("v2", "v3", None),
+        ("v1", "v2", None),
+    ] {
+        let operation = write_request::Operation::ChangeGeneration(GenerationChange {
+            kind: Some(generation_change::Kind::Drop(name.into())),
+            required_generations: vec![required_name.into()],
+        });
+        let result = caller
+            .write(0, &operation, std::time::Duration::from_mins(1))
+            .await;
+        assert_eq!(result.err().map(|error| error.code()), expected_code);
+    }
 }

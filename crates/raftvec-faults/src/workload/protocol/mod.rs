@@ -80,8 +80,12 @@ fn build_items(
 }
 
 pub fn encode_change(tenant: &Tenant, write_id: WriteId, change: &Change) -> WriteOperation {
-    let change_generation =
-        |step| WriteOperation::ChangeGeneration(api::GenerationChange { kind: Some(step) });
+    let change_generation = |step| {
+        WriteOperation::ChangeGeneration(api::GenerationChange {
+            kind: Some(step),
+            ..Default::default()
+        })
+    };
     match *change {
         Change::Upsert {
             ref keys,

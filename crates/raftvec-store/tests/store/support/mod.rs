@@ -105,7 +105,10 @@ pub fn backfill_ids(ids: impl IntoIterator<Item = u64>, version: u64, generation
 }
 
 pub fn change_generation(change: Change) -> Write {
-    Write::ChangeGeneration(GenerationChange { kind: Some(change) })
+    Write::ChangeGeneration(GenerationChange {
+        kind: Some(change),
+        ..Default::default()
+    })
 }
 
 pub fn create_payload_index(key: &str) -> Write {

@@ -50,6 +50,7 @@ impl Fixture {
             }),
             operation: Some(Operation::ChangeGeneration(GenerationChange {
                 kind: Some(change),
+                ..Default::default()
             })),
             ..WriteRequest::default()
         };
