@@ -1,5 +1,7 @@
 //! Refuses the retry of a write that a deleted collection of the same name has answered.
 
+use std::collections::BTreeSet;
+
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Error, Result, WriteRequest};
 use raftvec_client::{is_allocated_id, scope_to_layout};
@@ -17,9 +19,13 @@ pub async fn check_deleted_writes(
     let (Some(write_id), Some(spec)) = (write_id, &shard.collection.spec) else {
         return Ok(());
     };
-    for write_ids in Box::pin(cluster.fetch_deleted_writes(&spec.name)).await? {
-        let mut versions = write_ids.list_layout_versions(get_tenant(&request.target));
-        if versions.any(|version| write_ids.contains_id(&scope_to_layout(write_id, version))) {
+    let sets = Box::pin(cluster.fetch_deleted_writes(&spec.name)).await?;
+    // Only the home shard stores a declared layout's version, which scopes the ids on all shards.
+    let tenant = get_tenant(&request.target);
+    let versions = sets.iter().flat_map(|set| set.list_layout_versions(tenant));
+    for version in BTreeSet::from_iter(versions) {
+        let scoped_id = scope_to_layout(write_id, version);
+        if sets.iter().any(|set| set.contains_id(&scoped_id)) {
             return Err(Error::failed_precondition(format!(
                 "the idempotency key or write_id was used for a deleted collection named {:?}; \
                  use a new one",

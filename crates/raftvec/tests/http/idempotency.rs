@@ -134,3 +134,31 @@ async fn keyed_write_does_not_apply_again_to_a_recreated_collection() {
         }
     }
 }
+
+#[tokio::test]
+async fn recreated_collection_refuses_keys_from_every_shard_of_a_declared_tenant() {
+    let mut configuration = build_configuration("Dot");
+    configuration["sharding_method"] = "custom".into();
+    let api = Api::start_with_collection(configuration.clone()).await;
+    let declaration = json!({"shard_key": "declared", "shards_number": 2});
+    api.call("PUT /collections/c/shards", declaration).await;
+    let upsert = json!({"shard_key": "declared", "points": build_points(0..20)});
+    api.call(UPSERT, &upsert).await;
+    // Each deletion has one item, so only that item's shard records its key.
+    let route = "POST /collections/c/points/delete";
+    let deletions = (0..20).map(|item_id| json!({"shard_key": "declared", "points": [item_id]}));
+    for deletion in deletions.clone() {
+        send_keyed(&api, 0, route, &deletion).await.get_result();
+    }
+
+    // The tenant is not declared again, so the retries are scoped to a different layout version.
+    api.call(DELETE, "").await;
+    api.call(CREATE, &configuration).await;
+    api.call(UPSERT, &upsert).await;
+    for deletion in deletions {
+        let reply = send_keyed(&api, 1, route, &deletion).await;
+        reply.assert_error(409, &["deleted collection"]);
+    }
+    let result = api.call(COUNT, json!({"shard_key": "declared"})).await;
+    assert_eq!(result["count"], 20);
+}
