@@ -12,9 +12,16 @@ that the purged text is in the archive and then leaves the disk.
 That binary reports version 0.1.0, so the writer now takes the release's name from `RAFTVEC_RELEASE`. A purge and a
 backup both save snapshots, so the writer copies the directory first and reads the expected contents after a restart.
 
-**Upgrades.** The rolling upgrade runs from both releases. During each restart it also sends the three writes whose
+**Upgrades.** The rolling upgrade runs from both releases. During each restart it also sends the writes whose
 effect changes at cluster version 3, and it compares digests in the mixed cluster and at the end. Its snapshots hide
 most replays, so `replay.rs` keeps one node without a snapshot. After the upgrade that node replays the whole log, and
 must agree with the node whose state the old binary computed. No API returns digests, so the tests load snapshots.
 
-**Cost.** A second release is built, with the first one's compiled dependencies. The four tests run concurrently.
+The writes are a delete by `is_empty` over `[null]`, a vector update that lists an id twice, and a delete by a range over
+a datetime with 12 fractional digits. The test requires the new effect of the first two at version 3. The third has no
+new effect yet, so only the digests check it.
+
+**Cost.** A second release is built, with the first one's compiled dependencies.
+
+**Open.** `scripts/test` does not run `replay.rs`. Its node saves a snapshot despite the large recovery budget, so 15 of
+18 runs failed the precondition `snapshot_index == 0`. No run found unequal digests.

@@ -11,8 +11,6 @@ use crate::writer::build_items;
 pub struct WriteEffects {
     keeps_array_of_null: bool,
     drops_stale_generation: bool,
-    /// `None` at cluster version 1, which has no datetime ranges.
-    matches_long_fraction: Option<bool>,
 }
 
 impl WriteEffects {
@@ -21,7 +19,6 @@ impl WriteEffects {
         Self {
             keeps_array_of_null: is_version_3,
             drops_stale_generation: is_version_3,
-            matches_long_fraction: (cluster_version >= CLUSTER_VERSION_2).then_some(is_version_3),
         }
     }
 }
@@ -44,14 +41,14 @@ pub async fn send_versioned_writes(
         anyhow::Ok(session.delete_by_filter(filter).await?.affected_count == 1)
     };
     let keeps_array_of_null = !delete_if_matching(null_id, Filter::is_empty("tags")).await?;
-    let mut matches_long_fraction = None;
+    // Release 0.2.0 cannot parse 12 fractional digits, so its entries must never match them.
     if cluster_version >= CLUSTER_VERSION_2 {
         let kind = Some(filter::Kind::DatetimeRange(DatetimeRangeCondition {
             key: "updated_at".into(),
             gte: Some("2026-01-01T00:00:00Z".into()),
             ..DatetimeRangeCondition::default()
         }));
-        matches_long_fraction = Some(delete_if_matching(datetime_id, Filter { kind }).await?);
+        delete_if_matching(datetime_id, Filter { kind }).await?;
     }
 
     let items = [(1, &["v1", "v2"][..]), (2, &["v1"])]
@@ -69,6 +66,5 @@ pub async fn send_versioned_writes(
     Ok(WriteEffects {
         keeps_array_of_null,
         drops_stale_generation: updated_items[0].vectors.len() == 1,
-        matches_long_fraction,
     })
 }
