@@ -23,5 +23,4 @@ new effect yet, so only the digests check it.
 
 **Cost.** A second release is built, with the first one's compiled dependencies.
 
-**Open.** `scripts/test` does not run `replay.rs`. Its node saves a snapshot despite the large recovery budget, so 15 of
-18 runs failed the precondition `snapshot_index == 0`. No run found unequal digests.
+**Failed attempt.** A large recovery budget does not keep the node of `replay.rs` from saving. See journal 662.

@@ -2,7 +2,7 @@
 //! rebuilding it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use crate::TIMEOUT;
 use crate::contents::Contents;
 use crate::writer::{GRAPH_TENANT, SHARD_COUNT};
 
-const CATALOG_GROUP_ID: u64 = 0;
+pub const CATALOG_GROUP_ID: u64 = 0;
 
 pub fn check_snapshots(data_directory: &Path, expected: &Contents) -> Result<()> {
     let mut repositories = open_repositories(data_directory, expected)?;
@@ -68,6 +68,18 @@ pub async fn compute_digests(
     .await
 }
 
+/// Returns the snapshot directories by group id.
+pub fn list_group_directories(data_directory: &Path) -> Result<BTreeMap<u64, PathBuf>> {
+    let mut directories = BTreeMap::new();
+    for entry in data_directory.join("snapshots").read_dir()? {
+        let entry = entry?;
+        if let Some(group_id) = entry.file_name().to_string_lossy().strip_prefix("group-") {
+            directories.insert(group_id.parse()?, entry.path());
+        }
+    }
+    Ok(directories)
+}
+
 /// Returns the repositories by group id, which ascends with the shard index.
 fn open_repositories(
     data_directory: &Path,
@@ -75,14 +87,9 @@ fn open_repositories(
 ) -> Result<BTreeMap<u64, Repository>> {
     let cluster_id = u128::from_str_radix(&contents.cluster_id.replace('-', ""), 16)?;
     let mut repositories = BTreeMap::new();
-    for entry in data_directory.join("snapshots").read_dir()? {
-        let entry = entry?;
-        if let Some(group_id) = entry.file_name().to_string_lossy().strip_prefix("group-") {
-            let group_id = group_id.parse()?;
-            let repository =
-                Repository::open(Arc::new(OsFileSystem), &entry.path(), cluster_id, group_id)?;
-            repositories.insert(group_id, repository);
-        }
+    for (group_id, path) in list_group_directories(data_directory)? {
+        let repository = Repository::open(Arc::new(OsFileSystem), &path, cluster_id, group_id)?;
+        repositories.insert(group_id, repository);
     }
     ensure!(repositories.len() == contents.positions.len() + 1);
     Ok(repositories)
