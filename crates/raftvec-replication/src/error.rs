@@ -97,6 +97,10 @@ pub(crate) enum Failure {
     /// The replica starts again from its disk.
     #[error("{0}")]
     Recoverable(String),
+    /// An operation on the snapshot directory failed without evidence of damage, such as with
+    /// `EMFILE`. The replica starts again from its disk.
+    #[error("{0}")]
+    SnapshotIo(String),
     /// The log store is closed, or the disk belongs to another cluster or format version.
     #[error("{0}")]
     Fatal(String),
@@ -125,9 +129,10 @@ impl From<LogError> for Failure {
 
 impl From<raftvec_snapshot::Error> for Failure {
     fn from(error: raftvec_snapshot::Error) -> Self {
-        use raftvec_snapshot::Error::{UnsupportedVersion, WrongGroup};
+        use raftvec_snapshot::Error::{Io, UnsupportedVersion, WrongGroup};
         match error {
             UnsupportedVersion { .. } | WrongGroup { .. } => Self::Fatal(error.to_string()),
+            Io { .. } => Self::SnapshotIo(error.to_string()),
             _ => Self::Recoverable(error.to_string()),
         }
     }

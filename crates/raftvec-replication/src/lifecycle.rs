@@ -51,7 +51,7 @@ impl Supervisor {
             instance_token.cancel();
             self.stop_instance().await;
             match result {
-                Some(Err(Failure::Recoverable(reason))) => {
+                Some(Err(Failure::Recoverable(reason) | Failure::SnapshotIo(reason))) => {
                     tracing::warn!(reason, "restarting the replica");
                 }
                 Some(Err(Failure::Fatal(reason))) => {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rustix::io::Errno;
+
 use crate::{Error, Result};
 
 /// A query may be waiting, and a quarantined file keeps its bytes.
@@ -15,6 +17,7 @@ pub(crate) const RECORD_DELAYS: &[Duration] = &[
 
 /// Repeats a `read` that reports damage or `EIO`, once for each of `delays`. Only `EIO` waits for
 /// the delay. If it persists it means unreadable sectors, which is damage that a new copy repairs.
+/// `EBADMSG` and `EUCLEAN`, which ext4 and XFS return for corrupt metadata, count as `EIO`.
 pub(crate) fn confirm_damage<T>(
     delays: &[Duration],
     mut read: impl FnMut() -> Result<T>,
@@ -24,7 +27,10 @@ pub(crate) fn confirm_damage<T>(
         match (read(), delays.next()) {
             (Err(Error::Damaged { .. }), Some(_)) => {}
             (Err(Error::Io { path, source }), delay)
-                if rustix::io::Errno::from_io_error(&source) == Some(rustix::io::Errno::IO) =>
+                if matches!(
+                    Errno::from_io_error(&source),
+                    Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+                ) =>
             {
                 std::thread::sleep(*delay.ok_or_else(|| Error::damaged(&path, source))?);
             }

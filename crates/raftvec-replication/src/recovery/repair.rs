@@ -25,7 +25,8 @@ impl LocalState {
         snapshots.find(|snapshot| snapshot.manifest().last_applied_index == index)
     }
 
-    /// Also returns the position of the state machine.
+    /// Also returns the position of the state machine. A [`Failure::SnapshotIo`] is not an outcome,
+    /// because the next source would remove this snapshot. The next instance loads it again.
     pub(super) async fn load_snapshot(
         &self,
         snapshot: &Snapshot,

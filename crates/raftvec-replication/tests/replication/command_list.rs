@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftvec_replication::{ApplyError, RecoveryWork, SnapshotWriter, StateMachine};
-use raftvec_snapshot::{Manifest, Repository, Result, SnapshotContents, SnapshotFile};
+use raftvec_snapshot::{Error, Manifest, Repository, Result, SnapshotContents, SnapshotFile};
+use rustix::io::Errno;
 
 /// Like sealed segments, full files are identical in all snapshots of all replicas.
 pub const COMMANDS_PER_FILE: usize = 10;
@@ -17,6 +18,8 @@ pub struct CommandList {
     pub applied_count: Mutex<usize>,
     /// The log index of each snapshot that this process began to restore.
     pub restored_indexes: Mutex<Vec<u64>>,
+    /// Each restore removes the last of these errors and fails with it.
+    pub restore_errors: Mutex<Vec<Errno>>,
     /// Derived data that differs between replicas.
     pub index: Mutex<Option<Bytes>>,
     pub recovery_work: Arc<Mutex<RecoveryWork>>,
@@ -87,6 +90,12 @@ impl StateMachine for CommandList {
         self.restored_indexes
             .lock()
             .push(manifest.last_applied_index);
+        if let Some(error) = self.restore_errors.lock().pop() {
+            return Err(Error::Io {
+                path: repository.get_file_path(&manifest.contents.files[0].file),
+                source: error.into(),
+            });
+        }
         for entry in &manifest.contents.files {
             let bytes = repository.load_file(&entry.file).map(|file| file.bytes);
             if entry.is_derived {

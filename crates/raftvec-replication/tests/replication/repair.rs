@@ -9,6 +9,7 @@ use raftvec_log::LogDiskImage;
 use raftvec_replication::{ClusterId, NodeId, ReplicationConfig};
 use raftvec_snapshot::{FileRef, SimulatedFileSystem};
 use raftvec_transport::{Handler, Service, TransportError};
+use rustix::io::Errno;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, GROUP_ID};
@@ -41,6 +42,27 @@ async fn damaged_newest_snapshot_falls_back_to_the_previous_one_without_peers() 
     assert_repaired(&cluster, 1, "snapshot").await;
     assert_eq!(*cluster.nodes[&1].state.applied_count.lock(), 18);
     cluster.write_until_trimmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_that_lacks_a_resource_is_retried_and_discards_no_snapshot() {
+    for (voter_count, error) in [(1, Errno::MFILE), (3, Errno::NOMEM)] {
+        for failure_count in [1, 2, 20] {
+            let mut cluster = start_with_snapshots(voter_count).await;
+            let expected_paths = cluster.list_files(1, "");
+            let snapshot_index = cluster.get_status(1).snapshot_index;
+            cluster.restart_node(1).await;
+            let state = &cluster.nodes[&1].state;
+            *state.restore_errors.lock() = vec![error; failure_count];
+            cluster.assert_converged().await;
+            assert_eq!(cluster.list_files(1, ""), expected_paths);
+            assert_eq!(
+                *state.restored_indexes.lock(),
+                vec![snapshot_index; failure_count + 1]
+            );
+            assert_eq!(cluster.get_status(1).repair_count, 0);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

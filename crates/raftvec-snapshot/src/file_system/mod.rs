@@ -81,7 +81,7 @@ pub trait WritableFile: Send + Sync {
 
     /// Makes the content durable.
     ///
-    /// After a failure the file must be discarded: reads may still return the unsynced bytes, and
+    /// After a failure the unsynced bytes must be written again: reads may still return them, and
     /// a second call may succeed without writing them.
     fn sync(&mut self) -> io::Result<()>;
 }

@@ -12,7 +12,6 @@ use super::file_name::FileName;
 use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository, Role, Snapshot};
 use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
-use crate::file_system::remove_or_warn;
 use crate::{Block, Error, FileRef, Manifest, Result};
 
 /// A download needs the disk's whole throughput, so it syncs less often than a save.
@@ -75,6 +74,7 @@ impl Repository {
         }
         let handle = self.pin_file(*file);
         let directory = self.lock_directory();
+        self.rename_quarantined_file(file)?;
         let output = SyncingFile::open(self.file_system(), path.clone(), SYNC_INTERVAL_BYTES)?;
         drop(directory);
         if self.is_directory_sync_due(file) {
@@ -89,8 +89,8 @@ impl Repository {
                 missing_blocks,
             }),
         };
-        // A process can stop between a failed sync and the removal of the file. Its blocks then
-        // verify from the page cache, but no later sync stores them unless they are written again.
+        // After a failed sync, blocks verify from the page cache, but no later sync stores them
+        // unless they are written again.
         // An unreadable block counts as missing, because overwriting it can repair the sector.
         for index in 0..file.get_block_count() {
             if let Ok(Some(block)) = self.read_valid_block(&path, file, index) {
@@ -133,7 +133,8 @@ impl PartialFile {
     /// # Errors
     ///
     /// After [`Error::Damaged`] the file is unchanged, and another copy of the block may be
-    /// written. Any other error removes the file.
+    /// written. After any other error the file must be opened again. It is never removed, because
+    /// a quarantined file can be the only copy.
     pub fn write_block(&self, block_index: u64, block: &Block) -> Result<()> {
         let file = self.handle.file_ref();
         if !block.is_valid(&file, block_index) {
@@ -141,10 +142,9 @@ impl PartialFile {
             return Err(Error::damaged(&path, Defect::Block(block_index)));
         }
         let mut state = self.state.lock();
-        self.write_or_remove(&mut state.output, |output| {
-            output.write_at(file.get_block_offset(block_index), &block.data)?;
-            output.write_at(file.get_checksum_offset(block_index), &block.checksum)
-        })?;
+        let output = &mut state.output;
+        output.write_at(file.get_block_offset(block_index), &block.data)?;
+        output.write_at(file.get_checksum_offset(block_index), &block.checksum)?;
         state.missing_blocks.remove(&block_index);
         Ok(())
     }
@@ -156,10 +156,8 @@ impl PartialFile {
         if !state.missing_blocks.is_empty() {
             return Err(Error::MissingFile { file });
         }
-        self.write_or_remove(&mut state.output, |output| {
-            output.write_at(file.get_trailer_offset(), TRAILER)?;
-            output.sync()
-        })?;
+        state.output.write_at(file.get_trailer_offset(), TRAILER)?;
+        state.output.sync()?;
         let _directory = self.repository.lock_directory();
         // A local writer or a concurrent download may have completed the same file. In a backup,
         // a damaged copy keeps its name until it is replaced here.
@@ -168,20 +166,5 @@ impl PartialFile {
                 .commit_file(state.output.path(), &self.handle)?;
         }
         Ok(self.handle.clone())
-    }
-
-    /// Removes the file at its first failure. After a failed sync its blocks would still verify
-    /// from the page cache, and a resumed download would accept them although they are not durable.
-    fn write_or_remove(
-        &self,
-        output: &mut SyncingFile,
-        write: impl FnOnce(&mut SyncingFile) -> Result<()>,
-    ) -> Result<()> {
-        let is_removed = output.has_failed();
-        let result = write(output);
-        if result.is_err() && !is_removed {
-            remove_or_warn(self.repository.file_system(), output.path());
-        }
-        result
     }
 }

@@ -71,6 +71,8 @@ struct Shared {
 struct State {
     /// Files that have a `.data` name and are not known to be damaged.
     files: BTreeSet<FileRef>,
+    /// Quarantined files that still have their `.data` name.
+    pending_renames: BTreeSet<FileRef>,
     pins: PinTable,
     snapshots: BTreeMap<ManifestId, Snapshot>,
     download: Option<Snapshot>,
@@ -226,7 +228,9 @@ impl Repository {
         self.file_system()
             .rename(source_path, &path)
             .with_path(&path)?;
-        self.lock_state().files.insert(handle.file_ref());
+        let mut state = self.lock_state();
+        state.files.insert(handle.file_ref());
+        state.pending_renames.remove(&handle.file_ref());
         Ok(())
     }
 }

@@ -188,11 +188,17 @@ impl Repository {
 /// writer of the same content sees the file as absent, and renames its copy only after the
 /// removal because it needs the directory lock.
 fn take_garbage(state: &mut State, names: &[String]) -> Vec<FileName> {
-    let State { files, pins, .. } = state;
+    let State {
+        files,
+        pending_renames,
+        pins,
+        ..
+    } = state;
     pins.remove_released();
     files.retain(|file| pins.contains(file));
+    pending_renames.retain(|file| pins.contains(file));
     let is_garbage = |name: &FileName| match name {
-        FileName::Data(file) => !files.contains(file),
+        FileName::Data(file) => !files.contains(file) && !pending_renames.contains(file),
         FileName::Partial(file) => files.contains(file) || !pins.contains(file),
         FileName::Manifest(_) | FileName::Download => false,
     };

@@ -240,18 +240,32 @@ impl Repository {
 
     /// Turns `file` into a partial file, so that a repair transfers only its damaged blocks.
     ///
-    /// The rename need not succeed or be durable: every read verifies, so a restarted process
-    /// finds the damage again.
+    /// The rename need not be durable: every read verifies, so a restarted process finds the damage
+    /// again. If it fails, the repair repeats it.
     fn quarantine_file(&self, file: &FileRef, cause: &Error) {
         let _directory = self.lock_directory();
         if !self.lock_state().files.remove(file) {
             return;
         }
         self.lock_state().quarantine_count += 1;
-        let partial_path = self.get_path(FileName::Partial(*file));
-        let rename_result = self
-            .file_system()
-            .rename(&self.get_file_path(file), &partial_path);
+        self.lock_state().pending_renames.insert(*file);
+        let rename_result = self.rename_quarantined_file(file);
         tracing::warn!(%cause, ?rename_result, "quarantined a snapshot file");
+    }
+
+    /// Gives `file` its `.partial` name if its quarantine has not yet. Requires the directory lock.
+    pub(super) fn rename_quarantined_file(&self, file: &FileRef) -> Result<()> {
+        if !self.lock_state().pending_renames.contains(file) {
+            return Ok(());
+        }
+        let path = self.get_file_path(file);
+        let partial_path = self.get_path(FileName::Partial(*file));
+        if let Err(error) = self.file_system().rename(&path, &partial_path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error).with_path(&path);
+        }
+        self.lock_state().pending_renames.remove(file);
+        Ok(())
     }
 }

@@ -33,10 +33,6 @@ impl SyncingFile {
         &self.path
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.file.is_err()
-    }
-
     pub fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<()> {
         // Syncing before the write lets a short trailer share the final sync.
         if self.unsynced_bytes > self.sync_interval_bytes {

@@ -1,6 +1,9 @@
 //! Detection and repair of damaged files and manifests.
 
-use raftvec_snapshot::{BLOCK_BYTES, CrashMode, Error, FileSystem, Repository, ScrubReport};
+use raftvec_snapshot::{
+    BLOCK_BYTES, CrashMode, Error, FileRef, FileSystem, Repository, ScrubReport,
+    SimulatedFileSystem,
+};
 use rustix::io::Errno;
 
 use crate::fixture::*;
@@ -187,4 +190,59 @@ fn failed_reads_change_nothing_in_a_backup() {
     disk.corrupt_byte(&backup.get_file_path(&file), 0).unwrap();
     backup.load_file(&file).unwrap_err();
     assert_eq!(disk.list_files(), expected_paths);
+}
+
+/// Makes `repository` take the intact `file` for a damaged one.
+fn quarantine_intact_file(disk: &SimulatedFileSystem, repository: &Repository, file: &FileRef) {
+    disk.fail_reads_after(Some(0));
+    repository.load_file(file).unwrap_err();
+    disk.fail_reads_after(None);
+    assert!(!repository.has_file(file));
+}
+
+fn repair_without_peers(repository: &Repository, file: &FileRef) -> Result<(), Error> {
+    repository.open_partial_file(file)?.finish().map(drop)
+}
+
+#[test]
+fn failed_fsync_of_a_repair_keeps_the_quarantined_file() {
+    for mode in CRASH_MODES {
+        let (disk, repository) = create_repository(&[1]);
+        let file = get_file(1, TAIL_FILE);
+        quarantine_intact_file(&disk, &repository, &file);
+        let partial = repository.open_partial_file(&file).unwrap();
+        disk.fail_sync_after(0);
+        assert!(matches!(partial.finish(), Err(Error::Io { .. })));
+        repository.collect_garbage().unwrap();
+
+        let disk = disk.crash(mode);
+        repair_without_peers(&open_repository(&disk).unwrap(), &file).unwrap();
+        let repository = open_repository(&disk.crash(CrashMode::KillProcess)).unwrap();
+        assert_eq!(get_newest_index(&repository), Some(1));
+        assert_snapshots_load(&repository);
+    }
+}
+
+#[test]
+fn failed_rename_of_a_quarantine_keeps_the_file_for_its_repair() {
+    let (disk, repository) = create_repository(&[1]);
+    let file = get_file(1, TAIL_FILE);
+    disk.fail_next_renames(vec![Errno::IO; 2]);
+    quarantine_intact_file(&disk, &repository, &file);
+    repository.collect_garbage().unwrap();
+    repair_without_peers(&repository, &file).unwrap_err();
+
+    repair_without_peers(&repository, &file).unwrap();
+    assert_snapshots_load(&repository);
+    assert_no_garbage(&disk, &repository);
+}
+
+#[test]
+fn persistent_corruption_error_of_the_file_system_is_damage() {
+    for error in [Errno::BADMSG, Errno::UCLEAN] {
+        let (disk, repository) = create_repository(&[1]);
+        disk.fail_next_reads(vec![error; 100]);
+        let result = repository.load_file(&get_file(1, TAIL_FILE));
+        assert!(matches!(result, Err(Error::Damaged { .. })), "{result:?}");
+    }
 }

@@ -42,6 +42,7 @@ struct State {
     syncs_before_failure: Option<u64>,
     reads_before_failure: Option<u64>,
     read_errors: std::vec::IntoIter<rustix::io::Errno>,
+    rename_errors: std::vec::IntoIter<rustix::io::Errno>,
 }
 
 impl State {
@@ -114,6 +115,7 @@ impl SimulatedFileSystem {
             syncs_before_failure: None,
             reads_before_failure: None,
             read_errors: Default::default(),
+            rename_errors: Default::default(),
         };
         Arc::new(Self {
             state: Arc::new(Mutex::new(state)),
@@ -179,6 +181,11 @@ impl SimulatedFileSystem {
     /// Makes the next reads of file contents fail, one with each of `errors`.
     pub fn fail_next_reads(&self, errors: Vec<rustix::io::Errno>) {
         self.state.lock().read_errors = errors.into_iter();
+    }
+
+    /// Makes the next renames fail, one with each of `errors`.
+    pub fn fail_next_renames(&self, errors: Vec<rustix::io::Errno>) {
+        self.state.lock().rename_errors = errors.into_iter();
     }
 
     /// Makes writes fail that would grow the summed file lengths past `capacity_bytes`.
@@ -290,7 +297,11 @@ impl FileSystem for SimulatedFileSystem {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        begin_mutation(&self.state)?.disk.rename(from, to)
+        let mut state = begin_mutation(&self.state)?;
+        if let Some(error) = state.rename_errors.next() {
+            return Err(error.into());
+        }
+        state.disk.rename(from, to)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
