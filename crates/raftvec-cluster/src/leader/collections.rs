@@ -277,7 +277,11 @@ fn check_same_spec(requested: CollectionSpec, existing: &CollectionSpec) -> Resu
     let reason = match (&*existing.backup_id, &*requested.backup_id) {
         _ if requested.is_equivalent(existing) => return Ok(()),
         ("", "") => "already exists with a different specification".to_owned(),
-        ("", _) => "already exists; delete it, or restore under another name".to_owned(),
+        ("", _) => {
+            "already exists; if this repeats an interrupted restore, that has finished, and \
+                    the collection may have later writes; otherwise restore under another name"
+                .to_owned()
+        }
         (backup_id, _) => format!(
             "has an unfinished restore of backup {backup_id:?}; resume that, or delete the collection"
         ),

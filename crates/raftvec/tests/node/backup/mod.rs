@@ -242,7 +242,11 @@ async fn new_cluster_gets_items_layouts_generations_and_indexes() -> Result<()> 
     assert_ne!(token.collection_uuid, source_token.collection_uuid);
     assert!(token.positions.values().min() > source_token.positions.values().max());
     let expected_contents = read_contents(&restored).await?;
-    assert_command_fails(&fixture.complete_command("restore"), "already exists").await;
+    assert_command_fails(
+        &fixture.complete_command("restore"),
+        "already exists; if this repeats an interrupted restore, that has finished",
+    )
+    .await;
 
     for node in &mut fixture.cluster.nodes {
         node.kill()?;
