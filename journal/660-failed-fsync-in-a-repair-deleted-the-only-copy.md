@@ -26,3 +26,6 @@ Cost: a failed download occupies its space until it is resumed or collected.
 
 `failed_fsync_of_a_repair_keeps_the_quarantined_file` and `failed_rename_of_a_quarantine_keeps_the_file_for_its_repair`.
 Both failed without the fix.
+
+The finder's script fails two reads of each thread, which no longer quarantines a file. With four, it showed the loss
+before the fix and passed after it, twice each with one replica and with three.
