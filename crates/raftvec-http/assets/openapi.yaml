@@ -30,6 +30,8 @@ paths:
     put:
       operationId: create_collection
       summary: Create a collection
+      parameters: &admin_parameters
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/CreateCollection"}}}
       responses:
@@ -50,6 +52,7 @@ paths:
     delete:
       operationId: delete_collection
       summary: Delete a collection, and return whether it existed
+      parameters: *admin_parameters
       responses:
         "200": {$ref: "#/components/responses/Boolean"}
         default: {$ref: "#/components/responses/Error"}
@@ -379,6 +382,7 @@ paths:
     post:
       operationId: add_shards
       summary: Add empty shards until the collection has shard_count
+      parameters: *admin_parameters
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/ShardCount"}}}
       responses:
@@ -512,6 +516,7 @@ paths:
     post:
       operationId: recover_cluster
       summary: Let every waiting shard and the catalog continue with a majority of their replicas
+      parameters: *admin_parameters
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Recover"}}}
       responses:
@@ -521,6 +526,7 @@ paths:
     post:
       operationId: force_rejoin
       summary: Rejoin without an unreachable voter. It may lose acknowledged writes
+      parameters: *admin_parameters
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/ForceRejoin"}}}
       responses:
@@ -530,6 +536,7 @@ paths:
     post:
       operationId: configure_placement
       summary: Pause or resume balancing, or change the number of a collection's replicas
+      parameters: *admin_parameters
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
       responses:
@@ -541,6 +548,7 @@ paths:
     post:
       operationId: drain_node
       summary: Move every replica off a node
+      parameters: *admin_parameters
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
       responses:
@@ -552,6 +560,7 @@ paths:
     delete:
       operationId: remove_node
       summary: Remove a node that holds no replica
+      parameters: *admin_parameters
       responses:
         "200": {$ref: "#/components/responses/Boolean"}
         default: {$ref: "#/components/responses/Error"}
@@ -618,7 +627,9 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Identical requests with the same key apply once
+      description: >-
+        Identical requests with the same key apply once. Changes of collections and the cluster
+        honor it from cluster version 3
       schema: {type: string}
 
   headers:
