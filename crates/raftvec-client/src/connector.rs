@@ -40,11 +40,20 @@ pub trait NodeConnector: Send + Sync + 'static {
 
     /// Checks that the node responds, with no side effect.
     async fn ping(&self, node: &Node) -> Result<()> {
-        let mut admin = self.get_admin_client(node)?;
-        match admin.ping(PingRequest::default()).await {
+        self.ping_for_cluster_id(node).await.map(drop)
+    }
+
+    /// Returns the cluster id in the node's response to a ping, which may be empty. Unlike a topology
+    /// call, a ping does not count against the API key's rate limit.
+    async fn ping_for_cluster_id(&self, node: &Node) -> Result<String> {
+        let response = self
+            .get_admin_client(node)?
+            .ping(PingRequest::default())
+            .await;
+        match response {
             // A node that lacks the call has responded too.
-            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(()),
-            response => convert_response(node, response).map(drop),
+            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(String::new()),
+            response => Ok(convert_response(node, response)?.cluster_id),
         }
     }
 

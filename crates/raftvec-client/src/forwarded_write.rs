@@ -22,7 +22,7 @@ pub(crate) async fn forward_write(
         // Without a route the write has no collection UUID, which another cluster would refuse.
         route
             .topology
-            .check_node_cluster(&dispatch.replica.host.node)
+            .check_node_cluster_by_ping(&dispatch.replica.host.node)
             .await?;
         let connector = &route.topology.connector;
         match connector

@@ -71,6 +71,9 @@ impl Admin for AdminService {
 
     async fn ping(&self, request: Request<api::PingRequest>) -> GrpcResult<api::PingResponse> {
         let mut response = api::PingResponse::default();
+        if let Ok(topology) = self.cluster.get_topology() {
+            response.cluster_id.clone_from(&topology.cluster_id);
+        }
         if request.get_ref().describe_api_key {
             response.api_key_scope = Caller::from_extensions(request.extensions())?.get_scope()?;
         }

@@ -87,3 +87,18 @@ async fn forwarded_write_is_not_sent_to_another_cluster() {
         .unwrap();
     assert!(cluster.writes.lock().iter().all(|call| call.node_id != 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_write_makes_no_rate_limited_topology_call() {
+    let mut cluster = MockCluster::new(1);
+    cluster.has_scoped_write_ids = true;
+    let (cluster, session) = cluster.open_session();
+    session.count(None).await.unwrap();
+    let expected_count = *cluster.topology_call_count.lock();
+    let deletion = Operation::Delete((0..1).collect());
+    session
+        .write(deletion, Some(build_write_id()))
+        .await
+        .unwrap();
+    assert_eq!(*cluster.topology_call_count.lock(), expected_count);
+}

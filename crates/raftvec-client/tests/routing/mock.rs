@@ -32,6 +32,7 @@ pub struct MockCluster {
     pub foreign_addresses: Mutex<Vec<&'static str>>,
     /// The gRPC address of each attempted call of the Admin service.
     pub admin_addresses: Mutex<Vec<String>>,
+    pub topology_call_count: Mutex<usize>,
     pub has_scoped_write_ids: bool,
     /// These nodes receive requests and never answer.
     pub silent_node_ids: Mutex<Vec<u64>>,
@@ -88,6 +89,7 @@ impl MockCluster {
             topology: topology.into(),
             foreign_addresses: Mutex::default(),
             admin_addresses: Mutex::default(),
+            topology_call_count: Mutex::default(),
             has_scoped_write_ids: false,
             silent_node_ids: Mutex::default(),
             read_index_delay: Duration::ZERO,
@@ -239,6 +241,7 @@ impl NodeConnector for MockCluster {
     }
 
     async fn get_topology(&self, node: &Node, request: GetTopologyRequest) -> Result<Topology> {
+        *self.topology_call_count.lock() += 1;
         self.delay_response(node).await;
         if request.linearizable && !self.has_catalog {
             return Err(Error::unavailable("the catalog has no leader"));
@@ -258,6 +261,14 @@ impl NodeConnector for MockCluster {
     async fn ping(&self, node: &Node) -> Result<()> {
         self.delay_response(node).await;
         Ok(())
+    }
+
+    async fn ping_for_cluster_id(&self, node: &Node) -> Result<String> {
+        self.delay_response(node).await;
+        if self.foreign_addresses.lock().contains(&&*node.grpc_address) {
+            return Ok(FOREIGN_CLUSTER_ID.into());
+        }
+        Ok(self.topology.lock().cluster_id.clone())
     }
 
     fn has_scoped_write_ids(&self) -> bool {
