@@ -3,6 +3,9 @@
 use super::{BlockId, FileId, FileStore, SIGNATURE};
 use crate::parse::{LoadResult, check_equal, take_bytes};
 
+/// A buffer up to this size grows on demand, because many small shards can save concurrently.
+const MAX_SMALL_BUFFER_BYTES: usize = 256 << 10;
+
 /// Its size is a multiple of a word, which keeps the records in a code file aligned.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -67,13 +70,10 @@ pub(super) struct SectionWriter<'a, S> {
 
 impl<'a, S: FileStore> SectionWriter<'a, S> {
     pub fn new(store: &'a S, target_file_bytes: u64) -> Self {
-        // Growing it would touch twice as much new memory. The last section exceeds the target.
-        let mut buffer = Vec::with_capacity(target_file_bytes as usize * 3 / 2);
-        buffer.extend_from_slice(SIGNATURE);
         Self {
             store,
             target_file_bytes,
-            buffer,
+            buffer: SIGNATURE.to_vec(),
             summary: FileSummary::default(),
             files: Vec::new(),
         }
@@ -81,6 +81,11 @@ impl<'a, S: FileStore> SectionWriter<'a, S> {
 
     pub fn add_section(&mut self, section: &Section) -> Result<(), S::Error> {
         let start = self.buffer.len();
+        if start + section.payload.len() > MAX_SMALL_BUFFER_BYTES {
+            // Growing it would touch twice as much new memory. The last section exceeds the target.
+            let capacity = self.target_file_bytes as usize * 3 / 2;
+            self.buffer.reserve_exact(capacity.saturating_sub(start));
+        }
         self.buffer
             .extend_from_slice(bytemuck::bytes_of(&SectionHeader {
                 table_id: section.block.table_id,
@@ -110,5 +115,28 @@ impl<'a, S: FileStore> SectionWriter<'a, S> {
             self.write_file()?;
         }
         Ok(self.files)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::store::MemoryStore;
+
+    #[test]
+    fn small_section_does_not_allocate_the_target_file_size() {
+        let store = MemoryStore::default();
+        let mut writer = SectionWriter::new(&store, 4 << 20);
+        let section = Section {
+            block: BlockId {
+                table_id: 0,
+                index: 0,
+            },
+            sequence: 1,
+            payload: &[0; 1_000],
+        };
+        assert!(writer.add_section(&section).is_ok());
+        let capacity = writer.buffer.capacity();
+        assert!(capacity < 4_000, "capacity={capacity}");
     }
 }

@@ -18,5 +18,5 @@ mod modules;
 mod rare_topics;
 mod recall;
 mod scan;
-mod store;
+pub(crate) mod store;
 mod ties;
