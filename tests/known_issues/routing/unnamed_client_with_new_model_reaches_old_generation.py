@@ -1,0 +1,52 @@
+"""Known bug 15 (late): after a rename, a client with the new model and no vector name reaches v1.
+
+With --control, the collection is created with the name v1, so it has no alias.
+"""
+
+import random
+
+from local_cluster import COLLECTION, IS_CONTROL, RAFTVEC, Cluster, run_script
+
+ITEM_COUNT = 100
+GENERATION = {"size": 16, "distance": "Cosine"}
+
+
+def embed(model, id):
+    generator = random.Random(f"{model}-{id}")
+    return [generator.gauss(0, 1) for _ in range(GENERATION["size"])]
+
+
+def find_violations():
+    with Cluster() as cluster:
+        cluster.create_collection(
+            {"v1": GENERATION} if IS_CONTROL else GENERATION, shard_count=1, has_tenants=False
+        )
+        if not IS_CONTROL:
+            cluster.call(0, "POST", f"{RAFTVEC}/rename-generation", {"name": "v1"})
+        cluster.call(0, "PUT", f"{RAFTVEC}/generations/v2", GENERATION)
+        points = [
+            {"id": id, "vector": {name: embed(name, id) for name in ("v1", "v2")}}
+            for id in range(ITEM_COUNT)
+        ]
+        cluster.call(0, "PUT", f"{COLLECTION}/points", {"points": points})
+        write_status, _ = cluster.send(
+            0, "PUT", f"{COLLECTION}/points", {"points": [points[0] | {"vector": embed("v2", 0)}]}
+        )
+        violations = ["an unnamed v2 vector is stored in v1"] if write_status == 200 else []
+        cluster.call(0, "PUT", f"{COLLECTION}/points", {"points": points})
+        cluster.call(0, "POST", f"{RAFTVEC}/generations/v2/activate", {})
+        cluster.call(0, "POST", f"{RAFTVEC}/generations/v1/deactivate", {})
+        wrong_count = 0
+        for id in range(ITEM_COUNT):
+            status, response = cluster.send(
+                0, "POST", f"{COLLECTION}/points/query", {"query": embed("v2", id), "limit": 1}
+            )
+            wrong_count += status == 200 and response["result"]["points"][0]["id"] != id
+        if wrong_count:
+            violations.append(
+                f"{wrong_count} of {ITEM_COUNT} unnamed v2 queries get 200 and a wrong neighbor, with v1 inactive"
+            )
+        return violations
+
+
+run_script(find_violations)
