@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use raftvec_api::read_request::Operation;
 use raftvec_api::{
     Count, Describe, Description, Filter, Get, ItemId, Projection, Query, ReadRequest,
-    ReadResponse, Result, Scroll, SessionToken,
+    ReadResponse, Result, Scroll, SessionToken, read_response,
 };
 use tokio::time::Instant;
 
@@ -60,7 +60,15 @@ impl Reader<'_> {
         if let Operation::Query(query) = operation {
             self.repeat_truncated_queries(query, &mut responses).await;
         }
-        merge_read_results(operation, responses)
+        let response = merge_read_results(operation, responses)?;
+        if !is_unfilled_page(operation, &response) {
+            return Ok(response);
+        }
+        // A shard has more than its share of the page.
+        drop(response);
+        let shard_indexes = self.route.shard_indexes.iter();
+        let reads = shard_indexes.map(|&shard_index| self.read_shard(shard_index, operation));
+        merge_read_results(operation, join_all(reads).await)
     }
 
     /// Replaces each response that may lack some of the nearest `k` hits, so each shard's hits are
@@ -263,4 +271,13 @@ pub(crate) async fn count_matches(
         filter: Some(filter),
     });
     extract_count(reader.read_shard(shard_index, &operation).await?)
+}
+
+fn is_unfilled_page(operation: &Operation, response: &ReadResponse) -> bool {
+    let (Operation::Scroll(scroll), Some(read_response::Result::Page(page))) =
+        (operation, &response.result)
+    else {
+        return false;
+    };
+    scroll.fills_page && page.next_id.is_some() && page.items.len() < scroll.limit as usize
 }

@@ -8,8 +8,8 @@ pub async fn read_full_page(session: &Session, scroll: Scroll) -> Result<ItemPag
     let limit = scroll.limit;
     let page = session.scroll(scroll).await?;
     if page.next_id.is_some() && page.items.len() < limit as usize {
-        return Err(Error::failed_precondition(format!(
-            "a node of an older release returned {} items for limit={limit}; request fewer results until it is upgraded",
+        return Err(Error::invalid_argument(format!(
+            "the response for limit={limit} exceeds the size limit after {} items; request fewer results, or omit payloads or vectors",
             page.items.len()
         )));
     }

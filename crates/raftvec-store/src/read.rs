@@ -28,6 +28,8 @@ const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 const ELEMENT_FRAMING_BYTES: usize = 16;
 /// Size at which a scroll page ends before its limit.
 const SCROLL_PAGE_BYTES: usize = 8 << 20;
+/// Leaves space for one more item. The merged page may need only the first ones.
+const FILLED_PAGE_BYTES: usize = 60 << 20;
 const RESERVED_STEP_BYTES: usize = 512 << 10;
 /// The response is copied when it is encoded.
 const MEMORY_PER_STEP_BYTES: u64 = 2 * RESERVED_STEP_BYTES as u64;
@@ -214,9 +216,13 @@ impl View {
         let mut size = ResponseSize::default();
         let mut buffer = BytesMut::new();
         let limit = scroll.limit as usize;
+        let page_bytes = match scroll.fills_page {
+            true => FILLED_PAGE_BYTES,
+            false => SCROLL_PAGE_BYTES,
+        };
         let matches = filter.iter_matches_from(start_id, limit).take(limit + 1);
         for location in self.prefetch_projected_data(matches, scroll.projection.as_ref()) {
-            if page.items.len() == limit || !scroll.fills_page && size.bytes >= SCROLL_PAGE_BYTES {
+            if page.items.len() == limit || size.bytes >= page_bytes {
                 page.next_id = Some(self.items.get_key(location).id.to_message());
                 break;
             }

@@ -51,7 +51,7 @@ async fn scroll_page_is_full_or_refused() {
     assert_eq!(list_ids(&page["points"]), json!(Vec::from_iter(0..20)));
     assert_eq!(page["next_page_offset"], 20);
     (api.send(route, json!({"limit": 70})).await)
-        .assert_error(400, &["exceeds", "request fewer results"]);
+        .assert_error(400, &["limit=70", "request fewer results"]);
 }
 
 #[tokio::test]

@@ -104,3 +104,15 @@ async fn item_with_an_unsigned_64_bit_value_is_in_no_group() {
         .await;
     assert_eq!(list_ids(&result["groups"]), json!([2, 1]));
 }
+
+#[tokio::test]
+async fn scroll_page_is_full_if_all_matches_are_on_one_shard() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let is_on_first_shard =
+        |&id: &u64| raftvec_api::sharding::get_item_shard(&id.into(), &[0, 1, 2]) == 0;
+    let ids = Vec::from_iter((0..).filter(is_on_first_shard).take(400));
+    let body = json!({"points": build_points(ids.iter().copied())});
+    api.call("PUT /collections/c/points", body).await;
+    let page = api.call(SCROLL, json!({"limit": 300})).await;
+    assert_eq!(list_ids(&page["points"]), json!(ids[..300]));
+}
