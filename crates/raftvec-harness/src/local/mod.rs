@@ -178,7 +178,8 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        let has_exited = |node: &mut LocalNode| matches!(node.try_wait(), Ok(Some(_)));
+        if std::thread::panicking() || self.nodes.iter_mut().any(has_exited) {
             eprint!("{}", self.format_log_tails());
         }
     }

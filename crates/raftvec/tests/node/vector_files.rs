@@ -1,6 +1,7 @@
 //! Nodes whose original vectors or payloads exceed their memory.
 
-use std::os::unix::fs::FileExt;
+use std::fs::File;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -84,21 +85,37 @@ async fn check_queries(session: &Session, item_count: u64) -> Result<()> {
     Ok(())
 }
 
-/// Overwrites most of the data of each large file that starts with `magic`.
-fn damage_files(node: &LocalNode, magic: &[u8]) -> Result<()> {
-    // A running node saves and removes files.
-    node.pause()?;
-    let mut file_count = 0;
+/// Opens each large file of a paused node that starts with `magic`. Fails if the node has a lease on
+/// one: a blocking call would wait until the kernel revokes that, and the node would then abort.
+fn open_large_files(node: &LocalNode, magic: &[u8]) -> Result<Vec<File>> {
+    let mut options = File::options();
+    options.write(true).custom_flags(libc::O_NONBLOCK);
+    let mut results = Vec::new();
     for entry in walkdir::WalkDir::new(node.data_directory.join("snapshots")) {
         let path = entry?.into_path();
         let bytes = std::fs::read(&path).unwrap_or_default();
         if bytes.starts_with(magic) && bytes.len() > 15 << 20 {
-            let file = std::fs::File::options().write(true).open(path)?;
-            file.write_all_at(&vec![1; 14 << 20], 1 << 20)?;
-            file_count += 1;
+            results.push(options.open(path));
         }
     }
-    ensure!(file_count > 0, "no large file starts with magic={magic:?}");
+    Ok(results.into_iter().collect::<Result<_, _>>()?)
+}
+
+/// Overwrites most of the data of each large file that starts with `magic`.
+async fn damage_files(node: &LocalNode, magic: &[u8]) -> Result<()> {
+    let files = wait_until(TIMEOUT, || async {
+        // A running node saves and removes files, but only a running node releases its leases.
+        node.pause()?;
+        open_large_files(node, magic).or_else(|error| node.resume().and(Err(error)))
+    })
+    .await?;
+    ensure!(
+        !files.is_empty(),
+        "no large file starts with magic={magic:?}"
+    );
+    for file in files {
+        file.write_all_at(&vec![1; 14 << 20], 1 << 20)?;
+    }
     node.resume()
 }
 
@@ -148,7 +165,7 @@ async fn damaged_vectors_of_a_running_node_change_no_answer_and_are_repaired() -
         })
         .await?;
         let log_offset = std::fs::read(&node.log_path)?.len();
-        damage_files(node, b"RVECVECT")?;
+        damage_files(node, b"RVECVECT").await?;
         if is_edited {
             let ids = (0..item_count)
                 .step_by(item_count as usize / 10)
@@ -207,7 +224,7 @@ async fn payloads_on_disk_exceed_the_memory_and_survive_damage() -> Result<()> {
     }
     cluster.nodes[0].restart()?;
     cluster.wait_until_ready().await?;
-    damage_files(&cluster.nodes[0], b"RVECITEM")?;
+    damage_files(&cluster.nodes[0], b"RVECITEM").await?;
     let node_session =
         session.with_read_node(cluster.nodes[0].get_status().await?.node.unwrap().id);
     for id in (5..item_count).step_by(50) {
