@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 const SEPARATE_SHARDS_VERSION: u32 = 1;
 const POINT_IN_TIME_VERSION: u32 = 2;
 const ID_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
+const ID_LENGTH: usize = "20270108T071500.000Z".len();
 const RECORD_SUFFIX: &str = ".backup";
 const OWNER_ONLY_MODE: u32 = 0o700;
 const SHARD_PREFIX: &str = "shard-";
@@ -47,6 +48,14 @@ impl BackupRecord {
 
     pub fn get_total_bytes(&self) -> u64 {
         self.manifests.iter().map(Manifest::get_total_bytes).sum()
+    }
+
+    /// Returns whether this backup has applied every log entry that `other` has.
+    fn covers_record(&self, other: &Self) -> bool {
+        let mut pairs = self.manifests.iter().zip(&other.manifests);
+        self.collection_uuid == other.collection_uuid
+            && self.manifests.len() >= other.manifests.len()
+            && pairs.all(|(own, other)| own.last_applied_index >= other.last_applied_index)
     }
 }
 
@@ -94,12 +103,13 @@ impl BackupDirectory {
     }
 
     /// Reads the records whose names an operator has chosen. They are never removed.
-    fn read_renamed_records(&self) -> Result<Vec<BackupRecord>> {
+    fn read_renamed_records(&self) -> Result<Vec<(String, BackupRecord)>> {
         let mut records = Vec::new();
         for name in self.list_record_names()? {
             let path = self.get_record_path(&name);
             if !is_backup_id(&name) && !path.is_dir() && has_record_magic(&OsFileSystem, &path)? {
-                records.push(self.read_record(&name)?);
+                let record = self.read_record(&name)?;
+                records.push((name, record));
             }
         }
         Ok(records)
@@ -111,7 +121,11 @@ impl BackupDirectory {
         let kept_ids = old_ids.split_off(old_ids.len().saturating_sub(kept_count.get()));
         let records = kept_ids.iter().map(|id| self.read_record(id));
         let mut records = records.collect::<Result<Vec<_>>>()?;
-        records.extend(self.read_renamed_records()?);
+        records.extend(
+            self.read_renamed_records()?
+                .into_iter()
+                .map(|(_, record)| record),
+        );
         for id in old_ids {
             let path = self.get_record_path(&id);
             std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
@@ -194,9 +208,22 @@ impl BackupDirectory {
         })
     }
 
+    /// Returns the name of the newest backup. It fails if a renamed one cannot be ordered.
     pub(crate) fn find_newest_id(&self) -> Result<String> {
-        let id = self.list_backup_ids()?.pop();
-        id.with_context(|| format!("{:?} has no complete backup", self.path))
+        let renamed_records = self.read_renamed_records()?;
+        let renamed_names = renamed_records.iter().map(|(name, _)| name.clone());
+        let newest_name = renamed_names
+            .chain(self.list_backup_ids()?)
+            .max_by_key(|name| find_backup_id(name).map(str::to_owned))
+            .with_context(|| format!("{:?} has no complete backup", self.path))?;
+        let newest_record = self.read_record(&newest_name)?;
+        for (name, record) in &renamed_records {
+            ensure!(
+                find_backup_id(name).is_some() || newest_record.covers_record(record),
+                "backup {name:?} may be newer than backup {newest_name:?}; select one with --backup-id"
+            );
+        }
+        Ok(newest_name)
     }
 
     /// Completes the backup `id`, whose files must all be stored.
@@ -227,6 +254,12 @@ impl BackupDirectory {
     fn get_shard_path(&self, shard_index: u32) -> PathBuf {
         self.path.join(format!("{SHARD_PREFIX}{shard_index}"))
     }
+}
+
+/// Returns the id within `name`, which may have a label before or after it.
+fn find_backup_id(name: &str) -> Option<&str> {
+    let mut parts = (0..name.len()).filter_map(|start| name.get(start..start + ID_LENGTH));
+    parts.find(|part| is_backup_id(part))
 }
 
 fn is_backup_id(name: &str) -> bool {

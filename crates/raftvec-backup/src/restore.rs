@@ -62,11 +62,12 @@ pub async fn restore_backup(
         .backup_id
         .map_or_else(|| directory.find_newest_id(), Ok)?;
     let record = directory.read_record(&backup_id)?;
-    let source = record.decode_spec()?;
+    let mut source = record.decode_spec()?;
     let metadata = directory.load_metadata(&record.manifests)?;
     check_all_shards_present(&backup_id, &metadata)?;
     let topology = connection.client.refresh_topology().await?;
     for shard in &metadata {
+        shard.recover_storage_options(&mut source);
         check_cluster_version(
             "the backup",
             shard.format_version,

@@ -87,7 +87,10 @@ pub async fn export_rows(
     }
     output.write_items(group)?;
     // UUIDs and generation names are never reused, so equal ones were valid for every page.
-    let current = session.describe(Describe::default()).await?;
+    let current = session
+        .with_linearizable_reads()
+        .describe(Describe::default())
+        .await?;
     ensure!(
         get_uuid() == uuid,
         "the collection was deleted and created again during the export; repeat the export"

@@ -10,7 +10,8 @@ use raftvec_api::backup_server::{Backup, BackupServer};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
     CLUSTER_VERSION_1, CaptureRequest, CaptureResponse, Error, FileChunk, FinishRestoreResponse,
-    PauseWritesResponse, RestoreState, Result, ShardRoute, ShardSnapshot, require_field,
+    GenerationSpec, PauseWritesResponse, RestoreState, Result, ShardRoute, ShardSnapshot,
+    require_field,
 };
 use raftvec_auth::{Action, Caller};
 use raftvec_backup::file_stream::{FileSink, FileSource};
@@ -19,7 +20,9 @@ use raftvec_backup::messages::{
 };
 use raftvec_replication::Seed;
 use raftvec_snapshot::Manifest;
-use raftvec_store::{Adoption, ShardConfig, adopt_snapshot, estimate_resident_bytes};
+use raftvec_store::{
+    Adoption, ShardConfig, ShardMetadata, adopt_snapshot, estimate_resident_bytes,
+};
 use tokio::sync::oneshot;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Streaming};
@@ -178,16 +181,15 @@ impl Backup for BackupService {
     ) -> GrpcResult<FinishRestoreResponse> {
         let snapshot = request.into_inner();
         if let Some(shard) = self.find_unstarted_shard(&snapshot.route)? {
-            shard
-                .replica
-                .offer_seed(create_seed(&shard, snapshot).await?);
+            let seed = create_seed(&shard, snapshot, self.cluster.get_cluster_version()).await?;
+            shard.replica.offer_seed(seed);
         }
         Ok(FinishRestoreResponse {}.into())
     }
 }
 
 impl BackupService {
-    /// Checks that a backup may capture `shard` without the others. It must follow the capture, so
+    /// Checks that the command of release 0.1.0 can back up `shard`. It must follow the capture, so
     /// that it sees every move in the captured state even if this node's topology is outdated.
     fn check_separate_capture(&self, shard: &ShardReplica) -> Result<()> {
         let topology = self.cluster.get_topology()?;
@@ -196,6 +198,17 @@ impl BackupService {
         let is_upgraded = self.cluster.get_cluster_version() > CLUSTER_VERSION_1;
         if (has_several_shards && is_upgraded) || shard.machine.shard.get_min_shard_count() > 1 {
             let message = "PinSnapshot cannot capture several shards at one instant; run `raftvec backup` of version 0.2.0 or later";
+            return Err(Error::failed_precondition(message));
+        }
+        let has_newer_fields = shard.collection.spec.as_ref().is_some_and(|spec| {
+            spec.target_shard_item_count > 0
+                || spec
+                    .generations
+                    .iter()
+                    .any(GenerationSpec::has_storage_options)
+        });
+        if has_newer_fields && is_upgraded {
+            let message = "the backup would lack datatype, on_disk or target_shard_item_count; run `raftvec backup` of version 0.2.0 or later";
             return Err(Error::failed_precondition(message));
         }
         Ok(())
@@ -219,30 +232,40 @@ impl BackupService {
     }
 }
 
-async fn create_seed(shard: &ShardReplica, snapshot: ShardSnapshot) -> Result<Seed> {
+async fn create_seed(
+    shard: &ShardReplica,
+    snapshot: ShardSnapshot,
+    cluster_version: u32,
+) -> Result<Seed> {
     let manifest = decode_manifest(&snapshot)?;
     let spec = shard.collection.spec.clone().unwrap_or_default();
     let config = ShardConfig::new(&shard.collection.uuid, spec, shard.shard_index);
-    let log_index = select_first_log_index(
-        snapshot.max_item_version.max(manifest.last_applied_index),
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        &shard.collection.uuid,
-    );
-    let adoption = Adoption {
-        source_uuid: snapshot.source_collection_uuid,
-        log_index,
-        repair: snapshot.repair.unwrap_or_default(),
-        keeps_write_ids: snapshot.keeps_write_ids,
-    };
-    let (contents, handles) = access_repository(&get_repository(shard)?, move |repository| {
-        adopt_snapshot(config, repository, &manifest, &adoption)
+    access_repository(&get_repository(shard)?, move |repository| {
+        // The commands of earlier releases do not set `max_item_version`.
+        let metadata = ShardMetadata::load(repository, &manifest)?;
+        let log_index = select_first_log_index(
+            snapshot
+                .max_item_version
+                .max(metadata.get_max_item_version(&config.spec)),
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            &config.collection_uuid,
+        );
+        drop(metadata);
+        let adoption = Adoption {
+            source_uuid: snapshot.source_collection_uuid,
+            log_index,
+            cluster_version,
+            repair: snapshot.repair.unwrap_or_default(),
+            keeps_write_ids: snapshot.keeps_write_ids,
+        };
+        let (contents, handles) = adopt_snapshot(config, repository, &manifest, &adoption)?;
+        Ok(Seed {
+            log_index,
+            contents,
+            handles,
+        })
     })
-    .await?;
-    Ok(Seed {
-        log_index,
-        contents,
-        handles,
-    })
+    .await
 }
 
 /// Versions are log indexes, and clients may hold versions that the source assigned after the

@@ -28,6 +28,8 @@ pub struct Adoption {
     pub source_uuid: String,
     /// The position of the result, which must exceed the snapshot's.
     pub log_index: u64,
+    /// A version that the cluster has reached. The result follows its rules from the first request.
+    pub cluster_version: u32,
     /// This shard's result of [`plan_repairs`].
     pub repair: ShardRepair,
     /// Whether a retry of a write that the snapshot contains is still recognized, unless `repair`
@@ -65,6 +67,7 @@ pub fn adopt_snapshot(
     } else {
         state.deduplication.expire_clients(adoption.log_index);
     }
+    state.view.format_version = state.view.format_version.max(adoption.cluster_version);
     CapturedSnapshot::new(&state, &Default::default())
         .assign_config(config)
         .write(repository)

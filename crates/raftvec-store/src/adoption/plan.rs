@@ -252,6 +252,20 @@ impl ShardMetadata {
         (self.applied_index).saturating_add(offsets.fold(spec.item_version_offset, u64::max))
     }
 
+    /// Adds the storage options of this shard's generations to `spec`. The backup command of release
+    /// 0.1.0 omitted them.
+    pub fn recover_storage_options(&self, spec: &mut CollectionSpec) {
+        for generation in &mut spec.generations {
+            let stored = self.generations.iter().find(|stored| {
+                stored.spec.name == generation.name || generation.name.is_empty() && stored.id == 0
+            });
+            if let Some(stored) = stored.filter(|_| !generation.has_storage_options()) {
+                generation.on_disk = stored.spec.on_disk;
+                generation.datatype = stored.spec.datatype;
+            }
+        }
+    }
+
     /// Returns how many shards the collection must have for this shard's moves to be valid.
     pub fn get_min_shard_count(&self) -> usize {
         get_min_shard_count(&self.placements)

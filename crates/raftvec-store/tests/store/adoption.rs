@@ -34,6 +34,7 @@ pub fn restore_shards(shards: &[Replica; 2], is_point_in_time: bool) -> [Replica
         let adoption = Adoption {
             source_uuid: shard.config.collection_uuid.clone(),
             log_index: 1_000_000,
+            cluster_version: MAX_CLUSTER_VERSION,
             repair: repairs[shard.config.shard_index as usize].clone(),
             keeps_write_ids: is_point_in_time,
         };
@@ -269,4 +270,21 @@ fn repair_forgets_only_the_results_of_the_changes_that_it_undoes() {
         assert_eq!(restored.list_ids(), [2]);
         assert_eq!(restored.get_description().payload_indexes.len(), 1);
     }
+}
+
+#[test]
+fn first_read_of_a_restored_shard_follows_the_cluster_version() {
+    let mut shards = create_shards(&["v1"], true);
+    shards[0].format_version = CLUSTER_VERSION_2;
+    shards[0].select_tenant(TENANT).write(upsert_items([Item {
+        payload: r#"{"tags":[null]}"#.into(),
+        ..create_item(1, 1, &["v1"])
+    }]));
+    let filter = Some(Filter::is_empty("tags"));
+    assert_eq!(shards[0].count_items(filter.clone()).unwrap(), 1);
+    let [mut restored, _] = restore_shards(&shards, true);
+    assert_eq!(
+        restored.select_tenant(TENANT).count_items(filter).unwrap(),
+        0
+    );
 }

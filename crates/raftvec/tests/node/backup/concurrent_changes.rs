@@ -1,8 +1,13 @@
 //! Backups that overlap writes, moves, added shards, generation changes and kills.
 
+use std::cell::Cell;
+
+use tokio::sync::Notify;
+
 use super::*;
 
 const ROUND_COUNT: usize = 3;
+const MIN_BACKUPS_PER_ROUND: usize = 3;
 
 /// Normalization does not change these vectors.
 fn create_unit_items(ids: std::ops::Range<u64>) -> Vec<Item> {
@@ -52,7 +57,18 @@ async fn every_backup_during_changes_and_kills_has_the_earlier_acknowledged_writ
     let mut backups = Vec::new();
     for round in 0..ROUND_COUNT {
         // The round begins while the groups elect leaders and this node recovers.
-        fixture.cluster.nodes[round].restart()?;
+        let mut node = fixture.cluster.nodes.remove(round);
+        node.restart()?;
+        let (backup_completion, has_changed) = (Notify::new(), Cell::new(false));
+        let kill_node = async {
+            backup_completion.notified().await;
+            node.restart()
+        };
+        let change_cluster = async {
+            tokio::try_join!(fixture.change_collection(round), kill_node)?;
+            has_changed.set(true);
+            anyhow::Ok(())
+        };
         let write_items = async {
             for _ in 0..2_000 {
                 let id = acknowledged_count.load(Ordering::Relaxed);
@@ -62,20 +78,29 @@ async fn every_backup_during_changes_and_kills_has_the_earlier_acknowledged_writ
             std::future::pending::<Result<()>>().await
         };
         let create_backups = async {
-            for _ in 0..3 {
+            for _ in (0..).take_while(|&count| count < MIN_BACKUPS_PER_ROUND || !has_changed.get())
+            {
                 let min_count = acknowledged_count.load(Ordering::Relaxed);
                 wait_until(TIMEOUT, || fixture.run_command("backup passages")).await?;
-                backups.push((fixture.list_files("backup").pop().unwrap(), min_count));
+                backups.push((
+                    fixture.list_files("backup").pop().unwrap(),
+                    min_count,
+                    round,
+                ));
+                backup_completion.notify_one();
             }
             Ok(())
         };
-        let changes = futures::future::try_join(fixture.change_collection(round), create_backups);
+        let changes = futures::future::try_join(change_cluster, create_backups);
         tokio::select! {
             result = write_items => result?,
             result = changes => result.map(drop)?,
         }
+        fixture.cluster.nodes.insert(round, node);
     }
-    for (index, (path, min_count)) in backups.into_iter().enumerate() {
+    fixture.cluster.wait_until_ready().await?;
+    println!("backup_count={}", backups.len());
+    for (index, (path, min_count, round)) in backups.into_iter().enumerate() {
         let (name, id) = (format!("copy{index}"), path.file_stem().unwrap().display());
         let command =
             format!("restore --collection {name} --backup-id {id} --replication-factor 1");
@@ -88,6 +113,16 @@ async fn every_backup_during_changes_and_kills_has_the_earlier_acknowledged_writ
             items == create_unit_items(0..description.item_count),
             "backup {id}"
         );
+        // The drops of the earlier rounds were acknowledged.
+        let specs = description
+            .generations
+            .into_iter()
+            .flat_map(|status| status.spec);
+        let names = specs
+            .map(|spec| spec.name)
+            .filter(|name| *name != format!("g{round}"));
+        assert_eq!(Vec::from_iter(names), ["v1"], "backup {id}");
+        fixture.cluster.connect()?.delete_collection(&name).await?;
     }
     Ok(())
 }

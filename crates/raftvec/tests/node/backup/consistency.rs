@@ -3,7 +3,7 @@
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{GenerationChange, ShardRoute, Target, Upsert, WriteId, WriteRequest};
-use raftvec_client::{GrpcConfig, GrpcConnector, NodeConnector};
+use raftvec_client::{Client, GrpcConfig, GrpcConnector, NodeConnector};
 use raftvec_snapshot::{OsFileSystem, read_record, write_record};
 
 use super::*;
@@ -34,36 +34,36 @@ impl Fixture {
             .await?;
         self.open_session(name)
     }
+}
 
-    /// Applies `change` on shard 0 alone, as a router does before it sends it to the others.
-    async fn begin_change(&self, change: Kind) -> Result<()> {
-        let topology = self.cluster.connect()?.get_topology().await?;
-        let route = ShardRoute {
-            collection_uuid: topology.collections[0].uuid.clone(),
-            ..ShardRoute::default()
-        };
-        let request = WriteRequest {
-            target: Some(Target {
-                collection: "passages".into(),
-                tenant: String::new(),
-                route: Some(route),
-            }),
-            operation: Some(Operation::ChangeGeneration(GenerationChange {
-                kind: Some(change),
-                ..Default::default()
-            })),
-            ..WriteRequest::default()
-        };
-        let connector = GrpcConnector::new(GrpcConfig::default())?;
-        wait_until(TIMEOUT, || async {
-            let writes = topology
-                .nodes
-                .iter()
-                .map(|node| connector.write(node, request.clone()));
-            Ok(futures::future::select_ok(writes).await.map(drop)?)
-        })
-        .await
-    }
+/// Applies `change` on shard 0 alone, as a router does before it sends it to the others.
+pub async fn begin_change(client: &Client, change: Kind) -> Result<()> {
+    let topology = client.get_topology().await?;
+    let route = ShardRoute {
+        collection_uuid: topology.collections[0].uuid.clone(),
+        ..ShardRoute::default()
+    };
+    let request = WriteRequest {
+        target: Some(Target {
+            collection: "passages".into(),
+            tenant: String::new(),
+            route: Some(route),
+        }),
+        operation: Some(Operation::ChangeGeneration(GenerationChange {
+            kind: Some(change),
+            ..Default::default()
+        })),
+        ..WriteRequest::default()
+    };
+    let connector = GrpcConnector::new(GrpcConfig::default())?;
+    wait_until(TIMEOUT, || async {
+        let writes = topology
+            .nodes
+            .iter()
+            .map(|node| connector.write(node, request.clone()));
+        Ok(futures::future::select_ok(writes).await.map(drop)?)
+    })
+    .await
 }
 
 fn create_migrated_items(ids: std::ops::Range<u64>, generations: &[&str]) -> Vec<Item> {
@@ -179,7 +179,7 @@ async fn restore_finishes_a_drop_in_progress_and_recognizes_earlier_write_ids() 
         response.token.unwrap().collection_uuid
     );
 
-    fixture.begin_change(Kind::Drop("v2".into())).await?;
+    begin_change(&fixture.cluster.connect()?, Kind::Drop("v2".into())).await?;
     fixture.run_command("backup passages").await?;
     fixture.run_command("restore --collection dropped").await?;
     let restored = fixture.open_session("dropped")?.with_tenant("acme");

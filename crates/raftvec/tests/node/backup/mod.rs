@@ -4,6 +4,7 @@ mod connector;
 mod consistency;
 mod exports;
 mod items;
+mod old_commands;
 mod retention;
 mod versions;
 
@@ -42,8 +43,11 @@ impl Fixture {
     }
 
     async fn start_with_generation(shard_count: u32, generation: &str) -> Result<Self> {
+        Self::start_with_spec(create_collection_spec(shard_count, generation)).await
+    }
+
+    async fn start_with_spec(spec: CollectionSpec) -> Result<Self> {
         let cluster = start_cluster().await?;
-        let spec = create_collection_spec(shard_count, generation);
         cluster.connect()?.create_collection(spec).await?;
         Ok(Self {
             cluster,

@@ -62,3 +62,33 @@ async fn keep_spares_a_renamed_backup() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_never_skips_a_renamed_backup_that_is_the_newest() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    for id in 0..2 {
+        tenant.upsert(create_items(id..id + 1)).await?;
+        fixture.run_command("backup passages").await?;
+    }
+    let paths = fixture.list_files("backup");
+    let label = format!(
+        "{}-before-migration",
+        paths[1].file_stem().unwrap().display()
+    );
+    let labeled_path = paths[1].with_file_name(format!("{label}.backup"));
+    let undated_path = paths[1].with_file_name("undated.backup");
+    fs::rename(&paths[1], &undated_path)?;
+    let command = fixture.complete_command("restore --collection copy");
+    assert_command_fails(&command, r#"backup "undated" may be newer"#).await;
+
+    fs::rename(&undated_path, labeled_path)?;
+    fs::rename(&paths[0], undated_path)?;
+    let output = run_command(&command).await?;
+    assert!(output.contains(&label), "{output}");
+    assert_eq!(
+        read_contents(&fixture.open_session("copy")?).await?.1.len(),
+        2
+    );
+    Ok(())
+}

@@ -5,7 +5,7 @@ use raftvec_api::{Backfill, BackfillVector};
 
 use super::*;
 
-async fn read_version(tenant: &Session) -> Result<u64> {
+pub async fn read_version(tenant: &Session) -> Result<u64> {
     Ok(tenant.get(vec![0.into()], Projection::default()).await?[0].version)
 }
 
