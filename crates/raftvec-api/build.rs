@@ -61,6 +61,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".raftvec.v1.Error.layout")
         .boxed(".raftvec.v1.ShardCommand.kind.planned_write")
         .boxed(".raftvec.v1.Error.token")
+        .boxed(".raftvec.v1.MoveStep.kind.recover")
         .type_attribute(".raftvec.v1.ItemId", "#[derive(PartialOrd, Ord)]")
         .compile_fds(descriptors)?;
     Ok(())

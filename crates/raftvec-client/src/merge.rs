@@ -131,7 +131,9 @@ pub(crate) fn merge_read_results(
             let pages = responses.map(extract_page).collect::<Result<_>>()?;
             ReadResult::Page(merge_scroll_pages(pages, scroll)?)
         }
-        Operation::ExportRows(_) => return Err(Error::invalid_argument("target.route is missing")),
+        Operation::ExportRows(_) | Operation::ListPlacements(_) => {
+            return Err(Error::invalid_argument("target.route is missing"));
+        }
         Operation::Count(_) => ReadResult::Count(responses.map(extract_count).sum::<Result<_>>()?),
         Operation::Describe(_) => {
             let parts = responses

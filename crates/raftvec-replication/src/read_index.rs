@@ -146,6 +146,12 @@ impl Group {
     ) -> Result<u64, ReadError> {
         let (mut required_index, is_fresh) = match consistency {
             ReadConsistency::Linearizable => (0, false),
+            // An override may have removed that index. A read index covers every remaining one.
+            ReadConsistency::Session { index, .. }
+                if index > self.gate.get_applied_index() && self.get_override_epoch() > 0 =>
+            {
+                (0, false)
+            }
             ReadConsistency::Session {
                 index,
                 max_staleness,

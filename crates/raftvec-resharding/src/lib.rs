@@ -7,7 +7,9 @@
 mod coordinator;
 mod placement;
 mod planner;
+mod recovery;
 
 pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
+pub use recovery::{TenantRecovery, plan_recoveries};

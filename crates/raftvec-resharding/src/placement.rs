@@ -7,6 +7,8 @@
 //! - The home shard switches or cancels first, and never does both for one attempt.
 //! - A shard that has ended an attempt refuses its delayed steps, and those of earlier attempts.
 
+mod recovery_step;
+
 use std::collections::BTreeMap;
 
 use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
@@ -74,6 +76,12 @@ pub enum Effect {
     Promote,
     /// Deletes the tenant's rows.
     DropRows,
+    /// Deletes the hidden partition, and the rows that the layout assigns to other shards.
+    RetainRows {
+        /// The hidden partition is an unfinished copy for this layout. It replaces the remaining
+        /// rows if it has more.
+        has_partial_copy: bool,
+    },
 }
 
 /// How a request uses a tenant.
@@ -182,6 +190,7 @@ impl Placement {
         let has_switched = (self.layout.as_ref()).is_some_and(|layout| layout.version == version);
         let (phase, effect) = match (kind, phase) {
             (Kind::Begin(_), _) => return self.begin_attempt(context),
+            (Kind::Recover(recovery), _) => return self.apply_recovery(version, recovery, context),
             (Kind::Finish(_), Some(Phase::Idle)) => return self.finish_attempt(version, context),
             (Kind::Stage(_), _) if is_new => (Phase::Staged, Effect::CreateStaging),
             (Kind::Stage(_), Some(Phase::Staged)) => (Phase::Staged, Effect::None),
@@ -230,7 +239,9 @@ impl Placement {
             .filter(|tenant_move| tenant_move.state() == TenantMoveState::Pending)
             .ok_or_else(|| Error::failed_precondition("the tenant has no pending move"))?;
         tenant_move.set_state(TenantMoveState::Copying);
-        tenant_move.layout_version = MIN_MOVED_LAYOUT_VERSION + context.log_index;
+        // An attempt from before an override can have a greater log index.
+        tenant_move.layout_version = (MIN_MOVED_LAYOUT_VERSION + context.log_index)
+            .max(self.attempt_version.saturating_add(1));
         tenant_move.log_index = context.log_index;
         Ok(Effect::None)
     }

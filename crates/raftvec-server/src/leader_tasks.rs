@@ -32,12 +32,8 @@ async fn expire_clients(cluster: &ClusterNode) {
     let mut samples = VecDeque::<HashMap<_, _>>::new();
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
-        let get_position = |shard: Arc<ShardReplica>| {
-            (
-                shard.replica.get_group_id(),
-                shard.machine.shard.get_applied_index(),
-            )
-        };
+        let get_position =
+            |shard: Arc<ShardReplica>| (shard.replica.get_group_id(), LogSample::new(&shard));
         samples.push_front(
             cluster
                 .list_replicas()
@@ -45,16 +41,43 @@ async fn expire_clients(cluster: &ClusterNode) {
                 .map(get_position)
                 .collect(),
         );
-        let Some(expired_indexes) = samples.remove(RETAINED_SAMPLE_COUNT) else {
+        let Some(expired_samples) = samples.remove(RETAINED_SAMPLE_COUNT) else {
             continue;
         };
         for shard in list_led_shards(cluster) {
-            if let Some(&index) = expired_indexes.get(&shard.replica.get_group_id())
+            if let Some(sample) = expired_samples.get(&shard.replica.get_group_id())
+                && let Some(index) = sample.find_index_in(LogSample::new(&shard))
                 && shard.machine.shard.get_client_count() > 0
             {
                 propose_expiry(&shard, index).await;
             }
         }
+    }
+}
+
+/// A replica's position in one history of its log. An override starts another with the same indexes.
+#[derive(Clone, Copy)]
+struct LogSample {
+    /// That of the term, and that of the state, which a replica replaces after it has learned the term.
+    override_epochs: [u64; 2],
+    applied_index: u64,
+}
+
+impl LogSample {
+    fn new(shard: &ShardReplica) -> Self {
+        let store = &shard.machine.shard;
+        Self {
+            override_epochs: [
+                shard.replica.get_override_epoch(),
+                store.get_override_epoch(),
+            ],
+            applied_index: store.get_applied_index(),
+        }
+    }
+
+    /// Returns the sample's index if it belongs to the history of `current`.
+    fn find_index_in(self, current: Self) -> Option<u64> {
+        (self.override_epochs == current.override_epochs).then_some(self.applied_index)
     }
 }
 
@@ -102,5 +125,27 @@ async fn propose_expiry(shard: &ShardReplica, through_index: u64) {
     let command = shard_command::Kind::ExpireClientsThroughIndex(through_index);
     if let Err(error) = propose_command(shard, command).await {
         tracing::debug!(group_id = shard.replica.get_group_id(), %error, "a leader task is deferred");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LogSample;
+
+    #[test]
+    fn sample_of_a_lost_history_expires_no_client() {
+        let current = LogSample {
+            override_epochs: [7, 7],
+            applied_index: 600,
+        };
+        for (override_epochs, expected_index) in
+            [([0, 0], None), ([7, 0], None), ([7, 7], Some(500))]
+        {
+            let sample = LogSample {
+                override_epochs,
+                applied_index: 500,
+            };
+            assert_eq!(sample.find_index_in(current), expected_index);
+        }
     }
 }

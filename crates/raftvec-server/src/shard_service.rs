@@ -19,7 +19,7 @@ use crate::deleted_writes::check_deleted_writes;
 use crate::metrics::{RequestKind, RequestMetrics};
 use crate::read_executor::{ReadExecutor, ReadyRead};
 use crate::record_quota::check_record_quota;
-use crate::resharding::{admit_move_request, wait_for_move};
+use crate::resharding::{admit_move_request, wait_for_move, wait_for_override_recovery};
 use crate::scheduler::Scheduler;
 use crate::vector_load::measure_vector_load;
 use crate::write_driver::propose_write;
@@ -98,6 +98,9 @@ impl ShardService {
         shard: Arc<ShardReplica>,
         request: WriteRequest,
     ) -> Result<WriteResponse> {
+        if !is_recovery_step(&request) {
+            wait_for_override_recovery(&shard).await?;
+        }
         if let Some(operation) = &request.operation {
             operation.check_cluster_version(get_format_version(&shard))?;
             admit_move_request(&self.cluster, &shard, operation)?;
@@ -140,6 +143,12 @@ impl ShardService {
             )
             .await
             .map_err(|error| Error::unavailable(error.to_string()))?;
+        if !matches!(
+            request.operation,
+            Some(raftvec_api::read_request::Operation::ListPlacements(_))
+        ) {
+            wait_for_override_recovery(&shard).await?;
+        }
         wait_for_move(|| machine.shard.is_read_delayed(&request)).await;
         let read_token = (permit.read_index > 0).then(|| {
             SessionToken::new(&shard.collection.uuid, shard.shard_index, permit.read_index)
@@ -263,6 +272,16 @@ fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsis
         }
         _ => ReadConsistency::Linearizable,
     }
+}
+
+fn is_recovery_step(request: &WriteRequest) -> bool {
+    matches!(
+        request.operation,
+        Some(write_request::Operation::MoveStep(raftvec_api::MoveStep {
+            kind: Some(raftvec_api::move_step::Kind::Recover(_)),
+            ..
+        }))
+    )
 }
 
 fn frees_space(request: &WriteRequest) -> bool {

@@ -19,6 +19,7 @@ mod id_map;
 mod index_appends;
 mod index_removal;
 mod item;
+mod overrides;
 mod placement;
 mod prefetch;
 mod purge;

@@ -34,6 +34,8 @@ pub(crate) enum Scope {
     Layout,
     /// One tenant, which need not exist.
     Creation,
+    /// The state of all tenants' moves on this shard.
+    Placements,
 }
 
 impl Scope {
@@ -41,6 +43,7 @@ impl Scope {
         match operation {
             read_request::Operation::Describe(_) => Self::Generations,
             read_request::Operation::ExportRows(_) => Self::Layout,
+            read_request::Operation::ListPlacements(_) => Self::Placements,
             _ => Self::Items,
         }
     }
@@ -87,6 +90,9 @@ impl View {
         self.check_availability()?;
         let target = require_field("target", target)?;
         let (collection, tenant) = (&self.config.spec.name, &target.tenant);
+        if scope == Scope::Placements {
+            return Ok(tenant);
+        }
         if !self.config.spec.multi_tenant && !tenant.is_empty() {
             return Err(Error::invalid_argument(format!(
                 "tenant {tenant:?} is set, but collection {collection:?} has no tenants"
@@ -158,8 +164,7 @@ impl View {
         item_version: u64,
     ) -> WriteResponse {
         let has_version = scope == Scope::Items
-            && (self.placements.contains_key(tenant_name)
-                || self.config.spec.item_version_offset > 0);
+            && (self.placements.contains_key(tenant_name) || self.get_version_offset() > 0);
         WriteResponse {
             token: Some(self.create_scoped_token(tenant_name, scope)),
             item_versions: has_version
@@ -192,7 +197,7 @@ impl View {
         let placement = self.placements.get(tenant_name);
         let offset = placement.map_or(0, |placement| placement.version_offset);
         self.applied_index
-            .saturating_add(offset.max(self.config.spec.item_version_offset))
+            .saturating_add(offset.max(self.get_version_offset()))
     }
 
     fn find_declaration(&self, tenant_name: &str) -> Option<&Declaration> {

@@ -18,6 +18,7 @@ use crate::apply::EarlierViews;
 use crate::filter::{ItemFilter, PayloadIndexes};
 use crate::generation::{Generation, GenerationMetadata};
 use crate::item::ItemTable;
+use crate::overrides::OverrideRecord;
 use crate::placement::Placements;
 use crate::purge::PurgeState;
 use crate::rows::{Location, Table};
@@ -36,6 +37,7 @@ pub(crate) struct View {
     /// applied. While it is 1, a replica may run release 0.1.0, so entries must have the effects
     /// and snapshots the formats of that release.
     pub format_version: u32,
+    pub last_override: OverrideRecord,
     pub items: ItemTable,
     pub generations: Vec<Generation>,
     /// Names that can never be used again.
@@ -56,6 +58,7 @@ impl View {
             config: config.clone(),
             applied_index: 0,
             format_version: CLUSTER_VERSION_1,
+            last_override: OverrideRecord::default(),
             items: Table::new(config.segment_bytes),
             generations: Vec::new(),
             dropped_generations: OrdSet::new(),

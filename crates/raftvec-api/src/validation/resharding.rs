@@ -14,6 +14,13 @@ impl Operation {
         if let Self::ConditionalUpsert(upsert) = self {
             upsert.mode().check_cluster_version(cluster_version)?;
         }
+        if let Self::MoveStep(MoveStep {
+            kind: Some(move_step::Kind::Recover(_)),
+            ..
+        }) = self
+        {
+            check_cluster_version("a recovery step", crate::CLUSTER_VERSION_3, cluster_version)?;
+        }
         let feature = match self {
             _ if cluster_version >= CLUSTER_VERSION_2 => return Ok(()),
             Self::ChangeGeneration(crate::GenerationChange {
@@ -136,4 +143,11 @@ impl RowExport {
             0..=MAX_BATCH_ITEM_COUNT,
         )
     }
+}
+
+/// Requires a routed request without a tenant, which only a key for all tenants may send.
+pub(super) fn check_shard_target(target: &Option<Target>) -> Result<()> {
+    let target = require_field("target", target.as_ref())?;
+    require_field("target.route", target.route.as_ref())?;
+    check_range("length of target.tenant", target.tenant.len(), 0..=0)
 }

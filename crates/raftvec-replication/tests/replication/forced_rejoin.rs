@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftvec_replication::{NodeId, ReplicationConfig};
+use raftvec_replication::{NodeId, ReadConsistency, ReplicationConfig};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -133,4 +133,18 @@ async fn contradicted_replica_installs_no_snapshot_of_the_other_history() {
     let status = cluster.get_status(intact);
     assert_eq!(status.snapshots_installed, 0);
     assert!(status.waiting_for.unwrap().contains("only copy"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn session_read_at_a_lost_index_sees_the_writes_after_the_override() {
+    let mut cluster = force_rejoin_on_old_disks(3).await;
+    let consistency = ReadConsistency::Session {
+        index: 30,
+        max_staleness: CONVERGENCE_DELAY,
+    };
+    for node_id in [1, 2] {
+        cluster.write_commands(1).await;
+        let commands = cluster.read_commands(node_id, consistency).await;
+        assert_eq!(commands.unwrap(), cluster.acknowledged);
+    }
 }

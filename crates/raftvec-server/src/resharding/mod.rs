@@ -1,6 +1,7 @@
 //! Runs the moves of the tenants whose home shards this node leads, and plans new ones.
 
 mod automation;
+mod override_recovery;
 mod row_copier;
 mod shards;
 #[cfg(test)]
@@ -21,6 +22,8 @@ use raftvec_client::Client;
 use raftvec_resharding::{Action, Coordinator};
 use raftvec_resources::get_memory_budget;
 
+pub use self::override_recovery::wait_for_override_recovery;
+use self::override_recovery::{find_pending_override, run_override_recovery};
 use self::row_copier::RowCopier;
 use self::shards::{MoveShards, RoutedShards};
 use crate::leader_tasks::list_led_shards;
@@ -105,6 +108,7 @@ fn check_import_memory(target: &ShardReplica) -> Result<()> {
 pub async fn run_resharding(cluster: ClusterNode, router: Client) {
     tokio::join!(
         automation::run_automation(cluster.clone(), router.clone()),
+        run_override_recovery(cluster.clone(), router.clone()),
         run_moves(cluster, router)
     );
 }
@@ -113,7 +117,9 @@ async fn run_moves(cluster: ClusterNode, router: Client) {
     let mut running_keys = HashSet::new();
     let mut runs = FuturesUnordered::new();
     loop {
-        for home in list_led_shards(&cluster) {
+        let mut homes = list_led_shards(&cluster);
+        homes.retain(|home| find_pending_override(home).is_none());
+        for home in homes {
             for tenant_move in home.machine.shard.list_running_moves() {
                 let key = (home.replica.get_group_id(), tenant_move.tenant.clone());
                 let may_start = running_keys.len() < MAX_RUNNING_MOVE_COUNT

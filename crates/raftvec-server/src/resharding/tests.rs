@@ -1,6 +1,8 @@
 //! Runs the coordinator and the copier on three shards in this process. A change for all tenants
 //! reaches each shard before each call of the move, in every combination.
 
+mod overrides;
+
 use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
 use prost::Message;
@@ -27,8 +29,12 @@ struct ScheduledWrite {
     operation: Operation,
 }
 
+/// A shard index, and a command of that shard's log.
+type LogEntry = (u32, ShardCommand);
+
 struct TestCollection {
     shards: Vec<Shard>,
+    entries: Mutex<Vec<LogEntry>>,
     layout_version: u64,
     call_count: usize,
     scheduled_writes: Vec<ScheduledWrite>,
@@ -56,6 +62,11 @@ impl TestCollection {
                 ..WriteRequest::default()
             })),
         };
+        self.apply_command(shard_index, &command)
+    }
+
+    fn apply_command(&self, shard_index: u32, command: &ShardCommand) -> Result<WriteResponse> {
+        self.entries.lock().push((shard_index, command.clone()));
         let shard = &self.shards[shard_index as usize];
         let entry = (
             shard.get_applied_index() + 1,
@@ -124,6 +135,7 @@ impl TestShards {
         let create_shard = |index| Shard::new(ShardConfig::new("uuid", spec.clone(), index));
         Self(Mutex::new(TestCollection {
             shards: (0..SHARD_COUNT).map(create_shard).collect(),
+            entries: Mutex::default(),
             layout_version: 0,
             call_count: 0,
             scheduled_writes: Vec::new(),
@@ -138,9 +150,9 @@ impl TestShards {
         collection
     }
 
-    async fn move_tenant(&self, target: u32) {
+    async fn move_tenant(&self, targets: &[u32]) {
         let [home, ..] = list_shard_indexes();
-        let request = Operation::MoveTenant(MoveTenant::from_operator(vec![target]));
+        let request = Operation::MoveTenant(MoveTenant::from_operator(targets.to_vec()));
         self.0.lock().write(home, TENANT, request).unwrap();
         let get_move = || self.0.lock().get_move();
         while get_move().is_running() {
@@ -242,7 +254,7 @@ impl Scenario {
             }
         }
         write(home, TENANT, attach_vectors(&self.earlier_vectors)).unwrap();
-        shards.move_tenant(source).await;
+        shards.move_tenant(&[source]).await;
         shards
     }
 
@@ -265,7 +277,7 @@ impl Scenario {
             });
         }
         shards.0.lock().scheduled_writes = writes;
-        shards.move_tenant(target).await;
+        shards.move_tenant(&[target]).await;
 
         let mut collection = shards.0.lock();
         let writes = collection.scheduled_writes.iter_mut();

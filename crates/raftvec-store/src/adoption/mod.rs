@@ -82,6 +82,10 @@ fn advance_log_index(view: &mut View, log_index: u64) {
         *offset = offset.saturating_sub(skipped_count);
         view.placements.insert(name, placement);
     }
+    // The new group has had no override.
+    let last_override = &mut view.last_override;
+    last_override.epoch = 0;
+    last_override.version_offset = last_override.version_offset.saturating_sub(skipped_count);
     view.applied_index = log_index;
 }
 

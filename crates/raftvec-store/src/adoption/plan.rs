@@ -26,6 +26,7 @@ pub struct ShardMetadata {
     /// The cluster version that the snapshot requires.
     pub format_version: u32,
     pub(crate) applied_index: u64,
+    pub(crate) override_version_offset: u64,
     pub(crate) has_explicit_tenants: bool,
     pub(crate) generations: Vec<GenerationMetadata>,
     pub(crate) dropped_generations: OrdSet<String>,
@@ -248,7 +249,8 @@ impl ShardMetadata {
         let offsets = self
             .placements
             .values()
-            .map(|placement| placement.version_offset);
+            .map(|placement| placement.version_offset)
+            .chain([self.override_version_offset]);
         (self.applied_index).saturating_add(offsets.fold(spec.item_version_offset, u64::max))
     }
 

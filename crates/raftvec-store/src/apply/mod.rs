@@ -7,6 +7,7 @@ mod decoding;
 mod edits;
 mod generations;
 mod items;
+mod move_recovery;
 mod moves;
 mod payload_indexes;
 mod schema;
@@ -95,6 +96,10 @@ impl State {
             shard_command::Kind::PlannedWrite(write) => {
                 let request = require_field("request", write.request.as_ref())?;
                 self.apply_write_once(request, write.plan.as_ref())
+            }
+            &shard_command::Kind::FinishOverrideEpoch(epoch) => {
+                self.view.finish_override(epoch);
+                Ok(encode_result(Ok(self.create_response())))
             }
             shard_command::Kind::ContinueBulkWrite(tenant) => {
                 self.continue_bulk_write(tenant);

@@ -47,6 +47,9 @@ impl State {
                 self.write_items(&staging_name, |writer| writer.import_rows(import))?;
             }
             (Effect::DropStaging, _) => self.remove_rows(&staging_name)?,
+            (effect, Some(Kind::Recover(recovery))) => {
+                self.recover_rows(name, &effect, recovery)?
+            }
             (Effect::Promote, Some(Kind::Switch(cutover))) => {
                 self.promote_staging(name, cutover)?
             }
@@ -60,7 +63,7 @@ impl State {
     }
 
     /// Deletes a record and its rows. A declaration remains, as a hint of the tenant's size.
-    fn remove_rows(&mut self, name: &str) -> Result<()> {
+    pub(super) fn remove_rows(&mut self, name: &str) -> Result<()> {
         let Some(tenant) = self.view.tenants.get(name) else {
             return Ok(());
         };
@@ -76,7 +79,7 @@ impl State {
         Ok(())
     }
 
-    fn promote_staging(&mut self, name: &str, cutover: &Cutover) -> Result<()> {
+    pub(super) fn promote_staging(&mut self, name: &str, cutover: &Cutover) -> Result<()> {
         let staging_name = get_staging_name(name);
         let mut tenant = self.view.get_tenant(name).into_owned();
         if let Some(staged) = self.view.tenants.remove(&staging_name) {
@@ -134,7 +137,7 @@ impl View {
         placement.map(Arc::unwrap_or_clone).unwrap_or_default()
     }
 
-    fn describe_partition(&self, name: &str) -> PartitionState {
+    pub(super) fn describe_partition(&self, name: &str) -> PartitionState {
         let tenant = self.get_tenant(name);
         let generations = self.generations.iter().zip(&tenant.coverages);
         let active_generations = generations.filter(|(_, coverage)| coverage.is_active);

@@ -121,6 +121,7 @@ impl Shard {
                 view.select_view(tenant)?
                     .describe_tenants(tenant, describe)?,
             ),
+            Operation::ListPlacements(_) => ReadResult::Placements(view.describe_placements()),
             Operation::ExportRows(export) => {
                 ReadResult::Rows(view.export_rows(tenant, export, deadline)?)
             }
@@ -147,7 +148,9 @@ impl Shard {
                 query.exact || query.filter.is_some() && has_bounded_cost(query) == Ok(false)
             }
             Some(Operation::Count(count)) => count.filter.is_some(),
-            Some(Operation::Scroll(_) | Operation::ExportRows(_)) => true,
+            Some(
+                Operation::Scroll(_) | Operation::ExportRows(_) | Operation::ListPlacements(_),
+            ) => true,
             Some(Operation::Get(_) | Operation::Describe(_)) | None => false,
         }
     }

@@ -39,6 +39,11 @@ impl Shard {
         get_min_shard_count(&self.published_view.load().placements)
     }
 
+    /// Returns the epoch of the last override from which the shard has recovered, or 0.
+    pub fn get_override_epoch(&self) -> u64 {
+        self.published_view.load().last_override.epoch
+    }
+
     /// Lists the running moves of the tenants whose home is this shard.
     pub fn list_running_moves(&self) -> Vec<TenantMove> {
         let view = self.published_view.load();

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::stored_rows::StoredRows;
 use crate::deduplication::ClientRecords;
 use crate::generation::GenerationMetadata;
+use crate::overrides::OverrideRecord;
 use crate::placement::Placements;
 use crate::purge::PurgeState;
 use crate::rows::{Liveness, MetadataChecksum, ParseResult, ensure};
@@ -21,6 +22,8 @@ use crate::view::IndexedKeys;
 const FORMAT_VERSION: u32 = 3;
 /// The same structures, followed by a [`StateExtension`].
 const EXTENDED_FORMAT_VERSION: u32 = 4;
+/// The extended format, followed by an [`OverrideRecord`]. Only a shard that has one uses it.
+const OVERRIDE_FORMAT_VERSION: u32 = 5;
 
 /// The shard's part of a manifest.
 #[derive(Serialize, Deserialize)]
@@ -108,6 +111,8 @@ pub(super) struct StoredState {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StateExtension {
     pub format_version: u32,
+    #[serde(skip)]
+    pub last_override: OverrideRecord,
     pub has_explicit_tenants: bool,
     /// The `on_disk` and the `datatype` of each generation.
     pub storage_options: Vec<(bool, i32)>,
@@ -120,6 +125,7 @@ impl Default for StateExtension {
     fn default() -> Self {
         Self {
             format_version: CLUSTER_VERSION_1,
+            last_override: OverrideRecord::default(),
             has_explicit_tenants: false,
             storage_options: Vec::new(),
             tenants: TenantExtensions::new(),
@@ -163,6 +169,10 @@ pub(super) fn encode_extended(value: &impl Serialize, extension: &StateExtension
     if extension.format_version == CLUSTER_VERSION_1 {
         return encode_versioned(value);
     }
+    if extension.last_override != OverrideRecord::default() {
+        let fields = (value, extension, extension.last_override);
+        return encode_with_version(OVERRIDE_FORMAT_VERSION, &fields);
+    }
     encode_with_version(EXTENDED_FORMAT_VERSION, &(value, extension))
 }
 
@@ -172,8 +182,19 @@ pub(super) fn decode_extended<T: DeserializeOwned>(
     if postcard::from_bytes(bytes) == Ok(FORMAT_VERSION) {
         return Ok((decode_versioned(bytes)?, StateExtension::default()));
     }
-    let (value, extension): (T, StateExtension) =
-        decode_with_version(EXTENDED_FORMAT_VERSION, bytes)?;
+    let (value, extension) = if postcard::from_bytes(bytes) == Ok(OVERRIDE_FORMAT_VERSION) {
+        let (value, extension, last_override) =
+            decode_with_version(OVERRIDE_FORMAT_VERSION, bytes)?;
+        (
+            value,
+            StateExtension {
+                last_override,
+                ..extension
+            },
+        )
+    } else {
+        decode_with_version(EXTENDED_FORMAT_VERSION, bytes)?
+    };
     ensure!(
         extension.format_version <= MAX_CLUSTER_VERSION,
         "the shard state has cluster version {}; this build supports at most {MAX_CLUSTER_VERSION}",

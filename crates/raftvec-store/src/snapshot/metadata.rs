@@ -15,6 +15,7 @@ impl ShardMetadata {
         Ok(Self {
             format_version: state.extension.format_version,
             applied_index: state.applied_index,
+            override_version_offset: state.extension.last_override.version_offset,
             has_explicit_tenants: state.extension.has_explicit_tenants,
             generations: generations.map(|(metadata, _)| metadata).collect(),
             dropped_generations: state.dropped_generations,

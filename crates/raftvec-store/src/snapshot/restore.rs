@@ -117,6 +117,7 @@ impl SnapshotLoader<'_> {
             config: self.config.clone(),
             applied_index: stored.applied_index,
             format_version: stored.extension.format_version,
+            last_override: stored.extension.last_override,
             generations: generations?,
             items,
             dropped_generations: stored.dropped_generations.clone(),

@@ -230,6 +230,7 @@ impl SnapshotWriter<'_> {
             clients,
             extension: StateExtension {
                 format_version: view.format_version,
+                last_override: view.last_override,
                 has_explicit_tenants: view.has_explicit_tenants,
                 storage_options,
                 tenants: view.tenants.list_extensions(),

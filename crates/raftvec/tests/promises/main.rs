@@ -8,6 +8,7 @@ mod items;
 mod majority;
 mod old_disks;
 mod outages;
+mod overrides;
 mod recall;
 mod recovery;
 mod resharding;

@@ -1,0 +1,97 @@
+//! Applies the step that [`crate::TenantRecovery`] plans.
+
+use raftvec_api::{
+    Error, MoveRecovery, Result, TenantLayout, TenantMove, TenantMoveState, require_field,
+};
+
+use super::{Effect, Phase, Placement, StepContext};
+
+impl Placement {
+    /// Returns the version of the latest attempt that this shard has begun or taken part in.
+    pub fn get_attempt_version(&self) -> u64 {
+        let begun_versions = self.tenant_move.iter().map(|known| known.layout_version);
+        begun_versions.fold(self.attempt_version, u64::max)
+    }
+
+    /// Ends every attempt through `attempt_version`, and adopts the layout of `recovery`.
+    pub(super) fn apply_recovery(
+        &mut self,
+        attempt_version: u64,
+        recovery: &MoveRecovery,
+        context: &StepContext<'_>,
+    ) -> Result<Effect> {
+        let cutover = require_field("cutover", recovery.cutover.as_ref())?;
+        let [own_version, new_version] = [&self.layout, &cutover.layout]
+            .map(|layout| layout.as_ref().map_or(0, |layout| layout.version));
+        let attempt_version = attempt_version.max(new_version);
+        if self.get_attempt_version() > attempt_version || own_version > new_version {
+            return Err(Error::failed_precondition(format!(
+                "shard {} has passed attempt {attempt_version} or layout version {new_version}",
+                context.shard_index
+            )));
+        }
+        let mut effect = Effect::DropStaging;
+        if let Some(layout) = cutover.layout.clone().filter(|_| own_version < new_version) {
+            effect = self.adopt_layout(&recovery.tenant, layout, context);
+            let offset = cutover.max_item_version.saturating_sub(context.log_index);
+            self.version_offset = self.version_offset.max(offset);
+        }
+        self.end_running_move(context);
+        let is_release = !cutover.positions.is_empty();
+        if is_release || self.phase != Phase::Switched {
+            self.phase = Phase::Idle;
+        }
+        if self.layout.is_some() {
+            // This lowers a position that the overridden shard no longer has.
+            self.dependencies.extend(&cutover.positions);
+            self.dependencies.remove(&context.shard_index);
+        }
+        self.attempt_version = attempt_version;
+        Ok(effect)
+    }
+
+    fn adopt_layout(
+        &mut self,
+        tenant: &str,
+        mut layout: TenantLayout,
+        context: &StepContext<'_>,
+    ) -> Effect {
+        let effect = match (self.attempt_version == layout.version).then_some(self.phase) {
+            _ if !layout.shard_indexes.contains(&context.shard_index) => Effect::DropRows,
+            Some(Phase::Frozen) => Effect::Promote,
+            phase => Effect::RetainRows {
+                has_partial_copy: phase == Some(Phase::Staged),
+            },
+        };
+        if let Some(retired) = context.home_layout {
+            for previous in &mut layout.previous {
+                previous.retired_index = context.log_index;
+            }
+            self.tenant_move = Some(TenantMove {
+                tenant: tenant.to_owned(),
+                source_shard_indexes: retired.shard_indexes.clone(),
+                target_shard_indexes: layout.shard_indexes.clone(),
+                reason: "recovered after force-rejoin".to_owned(),
+                state: TenantMoveState::Finished.into(),
+                layout_version: layout.version,
+                log_index: context.log_index,
+                ..TenantMove::default()
+            });
+        }
+        (self.layout, self.phase) = (Some(layout), Phase::Switched);
+        effect
+    }
+
+    fn end_running_move(&mut self, context: &StepContext<'_>) {
+        let Some(running) = self.tenant_move.as_mut().filter(|known| known.is_running()) else {
+            return;
+        };
+        running.log_index = context.log_index;
+        if running.cutover.take().is_some() {
+            running.set_state(TenantMoveState::Finished);
+        } else {
+            running.set_state(TenantMoveState::Failed);
+            "force-rejoin interrupted the move".clone_into(&mut running.error);
+        }
+    }
+}

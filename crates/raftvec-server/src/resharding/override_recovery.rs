@@ -1,0 +1,134 @@
+//! Recovers a shard whose log `force-rejoin` may have shortened.
+//!
+//! The shard refuses requests until its leader has reconciled the tenants' layouts with the other
+//! shards, and has committed an entry that skips the item versions of the lost entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt};
+use raftvec_api::{
+    CLUSTER_VERSION_3, Error, Result, ShardPlacements, read_request, read_response, require_field,
+    shard_command,
+};
+use raftvec_client::{Client, ShardCaller};
+use raftvec_resharding::{TenantRecovery, plan_recoveries};
+
+use super::shards::{MoveShards, RoutedShards};
+use super::{POLL_INTERVAL, wait_for_move};
+use crate::leader_tasks::list_led_shards;
+use crate::shard_service::{get_format_version, propose_command};
+use crate::{ClusterNode, ShardReplica};
+
+/// Releases before 0.3.0 count epochs from 1. Their shards have served since those overrides, so a
+/// recovery at the upgrade could only delete later writes.
+const MIN_CLOCK_EPOCH: u64 = 1 << 16;
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_TENANT_COUNT: usize = 64;
+
+/// Returns the epoch of an override from which the shard has yet to recover.
+pub fn find_pending_override(shard: &ShardReplica) -> Option<u64> {
+    let epoch = shard.replica.get_override_epoch();
+    (epoch >= MIN_CLOCK_EPOCH
+        && epoch > shard.machine.shard.get_override_epoch()
+        && get_format_version(shard) >= CLUSTER_VERSION_3)
+        .then_some(epoch)
+}
+
+/// Waits briefly for the recovery from an override, and fails with `UNAVAILABLE` if it continues.
+pub async fn wait_for_override_recovery(shard: &ShardReplica) -> Result<()> {
+    let is_pending = || find_pending_override(shard).is_some();
+    if is_pending() {
+        wait_for_move(is_pending).await;
+        if is_pending() {
+            return Err(Error::unavailable(format!(
+                "after force-rejoin, shard {} is comparing its tenants' layouts with all other \
+                 shards of the collection, each of which needs a leader",
+                shard.shard_index
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Runs until it is dropped.
+pub async fn run_override_recovery(cluster: ClusterNode, router: Client) {
+    let recover = async |shard: Arc<ShardReplica>| {
+        if let Some(epoch) = find_pending_override(&shard)
+            && let Err(error) = Box::pin(recover_shard(&cluster, &router, &shard, epoch)).await
+        {
+            let group_id = shard.replica.get_group_id();
+            tracing::warn!(group_id, %error, "the recovery after force-rejoin is deferred");
+        }
+    };
+    loop {
+        join_all(list_led_shards(&cluster).into_iter().map(recover)).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn recover_shard(
+    cluster: &ClusterNode,
+    router: &Client,
+    shard: &ShardReplica,
+    epoch: u64,
+) -> Result<()> {
+    let (topology, uuid) = (cluster.get_topology()?, &shard.collection.uuid);
+    let collection = topology
+        .collections
+        .iter()
+        .find(|known| known.uuid == *uuid);
+    let shard_count = require_field("collection", collection)?.shards.len() as u32;
+    let spec = require_field("spec", shard.collection.spec.as_ref())?;
+    if shard_count > 1 {
+        let caller = ShardCaller::new(router, &spec.name, uuid, "").await?;
+        let reads = (0..shard_count).map(|index| read_placements(&caller, index));
+        let placements = try_join_all(reads).await?;
+        let plans = plan_recoveries(&placements, spec.shard_count.max(1), shard.shard_index);
+        futures::stream::iter(plans)
+            .map(Ok)
+            .try_for_each_concurrent(MAX_CONCURRENT_TENANT_COUNT, |plan| async move {
+                let shards = RoutedShards::new(router, &spec.name, uuid, &plan.tenant).await?;
+                recover_tenant(&shards, &plan).await
+            })
+            .await?;
+    }
+    let command = shard_command::Kind::FinishOverrideEpoch(epoch);
+    propose_command(shard, command).await.map(drop)
+}
+
+async fn read_placements(caller: &ShardCaller, shard_index: u32) -> Result<ShardPlacements> {
+    let operation = read_request::Operation::ListPlacements(true);
+    let response = caller.read(shard_index, &operation, CALL_TIMEOUT).await?;
+    match response.result {
+        Some(read_response::Result::Placements(placements)) => Ok(placements),
+        _ => Err(Error::unavailable("the response has no placements")),
+    }
+}
+
+/// The first pass switches the shards, and the second releases them.
+pub async fn recover_tenant(shards: &dyn MoveShards, plan: &TenantRecovery) -> Result<()> {
+    let positions = send_steps(shards, plan, &BTreeMap::new()).await?;
+    send_steps(shards, plan, &positions).await.map(drop)
+}
+
+/// Returns each shard's position after its step.
+async fn send_steps(
+    shards: &dyn MoveShards,
+    plan: &TenantRecovery,
+    positions: &BTreeMap<u32, u64>,
+) -> Result<BTreeMap<u32, u64>> {
+    let send_step = |index: u32| async move {
+        let step = plan.create_step(index, positions);
+        let (_, state) = shards.send_step(index, step, CALL_TIMEOUT).await?;
+        Ok::<_, Error>((
+            index,
+            *require_field("position", state.positions.get(&index))?,
+        ))
+    };
+    let home_position = send_step(plan.home_shard).await?;
+    let other_positions = try_join_all(plan.other_shards.iter().copied().map(send_step)).await?;
+    Ok(other_positions.into_iter().chain([home_position]).collect())
+}

@@ -1,0 +1,63 @@
+//! `force-rejoin` shortens a log, and affects only the writes in the lost entries.
+
+use anyhow::ensure;
+use raftvec_api::*;
+use raftvec_harness::wait_until;
+
+use crate::fixture::*;
+
+/// Continues from node 0, which is stopped, while the other two nodes lose their disks.
+async fn override_from_first_node(fixture: &mut Fixture) {
+    for node in &mut fixture.cluster.nodes[1..] {
+        node.kill().unwrap();
+        node.wipe_disk().unwrap();
+    }
+    fixture.cluster.start_nodes().unwrap();
+    let force_rejoin = || async {
+        for collection in ["", COLLECTION] {
+            let request = ForceRejoinRequest {
+                collection: collection.into(),
+                accept_data_loss: true,
+                ..ForceRejoinRequest::default()
+            };
+            fixture.cluster.connect()?.force_rejoin(request).await?;
+        }
+        let session = fixture.open_new_session().with_timeout(SHORT_TIMEOUT);
+        Ok(session.count(None).await?)
+    };
+    wait_until(TIMEOUT, force_rejoin).await.unwrap();
+    fixture.cluster.wait_until_ready().await.unwrap();
+}
+
+/// Upserts the only item, and reads its version in the fixture's session.
+async fn upsert_item(fixture: &Fixture, revision: u64) -> u64 {
+    let items = build_items(0..1, revision, &["v1"]);
+    fixture.session.upsert(items).await.unwrap();
+    list_items(&fixture.session).await.unwrap()[0].version
+}
+
+#[tokio::test]
+async fn session_continues_with_greater_item_versions_after_an_override() {
+    let mut fixture = Fixture::start(build_spec(1)).await;
+    upsert_item(&fixture, 0).await;
+    let check_item = || async {
+        ensure!(fixture.get_replica_status(0).await.item_count == 1);
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_item).await.unwrap();
+    fixture.cluster.nodes[0].kill().unwrap();
+    let mut lost_version = 0;
+    for revision in 1..50 {
+        lost_version = upsert_item(&fixture, revision).await;
+    }
+    override_from_first_node(&mut fixture).await;
+    let new_version = upsert_item(&fixture, 50).await;
+    assert!(
+        new_version > lost_version,
+        "{new_version} <= {lost_version}"
+    );
+
+    fixture.trim_logs().await;
+    fixture.restart_cluster().await;
+    assert!(upsert_item(&fixture, 51).await > new_version);
+}
