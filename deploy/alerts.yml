@@ -28,6 +28,8 @@ groups:
         expr: >
           sum by (collection, shard) (raftvec_replica_serving) < 2
           or sum by (collection, shard) (raftvec_replica_leader) == 0
+          or (max by (collection, shard) (raftvec_shard_voters)
+          unless on (collection, shard) raftvec_replica_serving)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -45,6 +47,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full"
+
+      - alert: RaftvecDiskStalled
+        expr: raftvec_node_disk_stalled == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not finish its writes"
 
       - alert: RaftvecMemoryLow
         expr: raftvec_node_memory_used_bytes > 0.9 * raftvec_node_memory_growth_limit_bytes

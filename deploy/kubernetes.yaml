@@ -87,8 +87,9 @@ spec:
             - {name: grpc, containerPort: 6334}
             - {name: peer, containerPort: 6335}
           # There is no liveness probe. A node exits by itself when a restart would help.
+          # An update or an eviction must wait for stalled replicas too.
           readinessProbe:
-            httpGet: {path: /readyz, port: http, scheme: HTTPS}
+            httpGet: {path: "/readyz?full=true", port: http, scheme: HTTPS}
             periodSeconds: 1
             timeoutSeconds: 3
           resources:

@@ -78,13 +78,16 @@ class Pod:
         return self.pods.client.request(
             method,
             f"https://{self.ip}:6333{path}",
+            params=httpx.URL(path).params,
             json=body,
             extensions={"sni_hostname": SERVICE_HOST},
         )
 
+    def is_ready(self):
+        return self.send_request("GET", CONTAINER["readinessProbe"]["httpGet"]["path"]).is_success
+
     def wait_until_ready(self):
-        path = CONTAINER["readinessProbe"]["httpGet"]["path"]
-        wait_until(lambda: self.send_request("GET", path).is_success)
+        wait_until(self.is_ready)
 
 
 class PodSet:
@@ -173,3 +176,20 @@ def test_pods_keep_every_write_through_replacements(pods):
         subprocess.check_output(pods[1].build_command("cluster", "status", "--json"))
     )
     assert [node["reachable"] for node in status["nodes"]] == [True] * 3
+
+
+def test_readiness_probe_waits_for_stalled_replicas(pods):
+    configuration = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 3}
+    response = pods[0].send_request(
+        "PUT", COLLECTION_PATH, configuration | {"replication_factor": 2}
+    )
+    response.raise_for_status()
+    pods[2].kill()
+    pattern = re.compile(r"^raftvec_replica_stalled\S* 1", re.MULTILINE)
+    pod, *_ = wait_until(
+        lambda: [
+            pod for pod in pods[:2] if pattern.search(pod.send_request("GET", "/metrics").text)
+        ]
+    )
+    wait_until(lambda: pod.send_request("GET", "/readyz").is_success)
+    assert not pod.is_ready()

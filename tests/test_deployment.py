@@ -17,8 +17,10 @@ from local_cluster import (
     GRPC_PORT,
     HTTP_PORT,
     PEER_PORT,
+    TIMEOUT_S,
     TMPFS_DIRECTORY,
     reserve_loopback_ip,
+    run_cluster,
     wait_until,
 )
 
@@ -30,6 +32,8 @@ HEALTHY_SERIES = {
     'up{job="raftvec"}': "1x30",
     "raftvec_node_ready": "1x30",
     "raftvec_node_disk_full": "0x30",
+    "raftvec_node_disk_stalled": "0x30",
+    "raftvec_shard_voters": "3x30",
     "raftvec_node_catalog_leader": "1x30",
     "raftvec_node_memory_used_bytes": "50x30",
     "raftvec_node_memory_growth_limit_bytes": "100x30",
@@ -54,6 +58,7 @@ FAULTS = {
     "RaftvecShardRefusesWrites": {"raftvec_replica_leader": "0x30"},
     "RaftvecCatalogHasNoLeader": {"raftvec_node_catalog_leader": "0x30"},
     "RaftvecDiskFull": {"raftvec_node_disk_full": "1x30"},
+    "RaftvecDiskStalled": {"raftvec_node_disk_stalled": "1x30"},
     "RaftvecApiKeyFileInvalid": {"raftvec_node_api_key_file_errors": "1x30"},
     "RaftvecMemoryLow": {"raftvec_node_memory_used_bytes": "95x30"},
     "RaftvecMemoryFull": {"raftvec_node_memory_full": "1x30"},
@@ -70,13 +75,13 @@ def find_program(name):
     return shutil.which(name) or pytest.skip(f"{name} is not installed")
 
 
-@pytest.mark.parametrize("alert", [None, *(rule["alert"] for rule in ALERT_GROUP["rules"])])
-def test_each_fault_fires_only_its_alert(alert, tmp_path):
-    series = HEALTHY_SERIES | (FAULTS[alert] if alert else {})
+def check_firing_alerts(series, expected_alerts, tmp_path, severity=".*"):
     expectation = {
-        "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+        "expr": f'count by (alertname) (ALERTS{{alertstate="firing",severity=~"{severity}"}})',
         "eval_time": "25m",
-        "exp_samples": [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else [],
+        "exp_samples": [
+            {"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts
+        ],
     }
     test = {
         "interval": "1m",
@@ -86,6 +91,42 @@ def test_each_fault_fires_only_its_alert(alert, tmp_path):
     path = tmp_path / "test.yml"
     path.write_text(yaml.safe_dump({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
     subprocess.run([find_program("promtool"), "test", "rules", path], check=True)
+
+
+@pytest.mark.parametrize("alert", [None, *(rule["alert"] for rule in ALERT_GROUP["rules"])])
+def test_each_fault_fires_only_its_alert(alert, tmp_path):
+    series = HEALTHY_SERIES | (FAULTS[alert] if alert else {})
+    check_firing_alerts(series, [alert] if alert else [], tmp_path)
+
+
+def read_metrics(node):
+    lines = httpx.get(f"{node.url}/metrics", timeout=TIMEOUT_S).text.splitlines()
+    return dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+
+
+def test_lone_catalog_leader_fires_the_alerts_of_the_catalog_and_of_a_remote_shard(
+    binary, tmp_path
+):
+    def is_catalog_leader(node):
+        return read_metrics(node)["raftvec_node_catalog_leader"] == "1"
+
+    with run_cluster(binary, tmp_path) as cluster:
+        leader, *_ = wait_until(lambda: list(filter(is_catalog_leader, cluster.nodes)))
+        with leader.connect() as http:
+            body = {"vectors": {"size": 1, "distance": "Dot"}}
+            http.put("/collections/a", json=body).raise_for_status()
+        wait_until(lambda: any('collection="a"' in name for name in read_metrics(leader)))
+        for node in set(cluster.nodes) - {leader}:
+            node.kill()
+        wait_until(lambda: not is_catalog_leader(leader))
+        # Without these series, the metrics are those of a node that has no replica of the shard.
+        series = {
+            name: f"{value}x30"
+            for name, value in read_metrics(leader).items()
+            if not name.startswith("raftvec_replica_")
+        }
+    expected_alerts = ["RaftvecCatalogHasNoLeader", "RaftvecShardRefusesWrites"]
+    check_firing_alerts(series, expected_alerts, tmp_path, "critical")
 
 
 def test_prometheus_configuration_is_valid():
@@ -169,3 +210,20 @@ def run_every_command(binary, environment, directory):
     run_command("export copy out.jsonl")
     assert "copy/0" in run_command("cluster status")
     assert (directory / "out.jsonl").read_text() == (directory / "in.jsonl").read_text()
+
+
+def test_metrics_name_no_tenant(cluster, http, collection):
+    path, tenant = f"/collections/{collection}", {"shard_key": "customer-name"}
+    body = {"vectors": {"size": 1, "distance": "Dot"}, "sharding_method": "custom"}
+    http.put(path, json=body).raise_for_status()
+    http.put(
+        f"{path}/points", json=tenant | {"points": [{"id": 1, "vector": [1]}]}
+    ).raise_for_status()
+
+    def is_tenant_busy():
+        http.post(f"{path}/points/query/batch", json={"searches": [tenant | {"query": [1]}] * 100})
+        return "customer-name" in http.get("/raftvec/cluster").text
+
+    wait_until(is_tenant_busy)
+    assert "customer-name" not in str([read_metrics(node) for node in cluster.nodes])
+    http.delete(path).raise_for_status()

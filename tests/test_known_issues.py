@@ -68,29 +68,6 @@ def test_catalog_recovers_when_a_demoted_voter_restores_the_majority(binary, tmp
         assert response.is_success, response.text
 
 
-def test_stateful_set_waits_for_stalled_replicas(pytestconfig):
-    assert "/readyz?full=true" in (pytestconfig.rootpath / "deploy/kubernetes.yaml").read_text()
-
-
-def test_node_without_keys_refuses_a_foreign_host(http):
-    assert http.get("/collections", headers={"host": "foreign.example"}).is_client_error
-
-
-def test_key_file_with_a_read_error_revokes_its_keys(binary, tmp_path):
-    key, key_path = "k" * 40, tmp_path / "keys"
-    key_path.write_text(key)
-    arguments = [f"--api-key-file={key_path}"]
-    with (
-        run_cluster(binary, tmp_path, arguments=arguments, admin_key=key) as cluster,
-        cluster.nodes[0].connect(key) as http,
-    ):
-        # A link to itself fails every read with ELOOP.
-        (tmp_path / "link").symlink_to(key_path)
-        (tmp_path / "link").replace(key_path)
-        time.sleep(10)
-        assert http.get("/collections").status_code == 401
-
-
 def test_status_counts_the_refusals_of_an_incomplete_generation(http, path):
     parameters = {"size": 1, "distance": "Dot"}
     http.put(path, json={"vectors": {"v1": parameters}}).raise_for_status()

@@ -181,6 +181,12 @@ impl<S: ShardMachine> ClusterNode<S> {
             .is_some_and(|member| member.host.is_disk_full())
     }
 
+    /// Returns whether a write to the log hangs, so that the node acknowledges no entry.
+    pub fn is_disk_stalled(&self) -> bool {
+        let member = self.shared.member.get();
+        member.is_some_and(|member| member.host.is_disk_stalled())
+    }
+
     /// Describes this node and its replicas.
     pub fn get_node_status(&self) -> NodeStatus {
         let context = self.get_context();

@@ -4,6 +4,7 @@
 /// take milliseconds to load.
 pub fn build_http_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder()
+        .tls_certs_only([])
         .no_proxy()
         .tls_certs_only([])
         .build()

@@ -44,6 +44,10 @@ impl WriteTimer {
         }
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.measure_pending_write() >= STALLED_WRITE_DURATION
+    }
+
     fn measure_pending_write(&self) -> Duration {
         let mut observed = self.observed_batch.lock();
         let Some(number) = self.log_store.get_pending_batch_number() else {

@@ -214,6 +214,11 @@ impl ReplicaHost {
         self.services.disk_space.is_full()
     }
 
+    /// Returns whether the current write to the log has been pending for too long.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.services.write_timer.is_stalled()
+    }
+
     /// Returns whether this node transfers its leaderships because its disk is full or stalled.
     pub fn is_disk_unwritable(&self) -> bool {
         self.services.get_disk_health() == DiskHealth::Unwritable

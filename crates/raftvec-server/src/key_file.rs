@@ -1,21 +1,25 @@
 //! Loads `--api-key-file`, and again whenever it changes.
 
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use raftvec_auth::{KeySet, KeyStore};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The text of the file, or the reason why the node may not read it.
+/// The text of the file, or the reason why the node cannot read it.
 type FileContents = Result<String, ErrorKind>;
+
+/// The inode number, and the time of its last change in seconds and nanoseconds.
+type FileVersion = (u64, i64, i64);
 
 /// Loads the keys in `path`. A thread keeps them current until the store is dropped.
 pub fn watch_key_file(path: &Path) -> anyhow::Result<Arc<KeyStore>> {
-    let contents = read_contents(path).with_context(|| format!("cannot read {path:?}"))?;
+    let (loaded_version, contents) = (read_version(path), read_contents(path));
     let key_set = parse_contents(&contents);
     ensure!(
         !key_set.is_empty(),
@@ -26,15 +30,14 @@ pub fn watch_key_file(path: &Path) -> anyhow::Result<Arc<KeyStore>> {
     install_keys(path, &keys, key_set);
     let mut file = KeyFile {
         path: path.to_owned(),
+        loaded_version,
         loaded_contents: contents.clone(),
         previous_contents: contents,
     };
     let weak_keys = Arc::downgrade(&keys);
     let poll_file = move || {
         while let Some(keys) = weak_keys.upgrade() {
-            if let Err(error) = file.load_if_changed(&keys) {
-                tracing::error!(path = ?file.path, %error, "cannot read the API keys");
-            }
+            file.load_if_changed(&keys);
             std::thread::sleep(POLL_INTERVAL);
         }
     };
@@ -47,6 +50,8 @@ pub fn watch_key_file(path: &Path) -> anyhow::Result<Arc<KeyStore>> {
 struct KeyFile {
     path: PathBuf,
     loaded_contents: FileContents,
+    /// The last version of the file that had `loaded_contents`.
+    loaded_version: Option<FileVersion>,
     /// The result of the previous poll.
     previous_contents: FileContents,
 }
@@ -54,31 +59,34 @@ struct KeyFile {
 impl KeyFile {
     /// Loads only what two consecutive polls have read, so that a file that an editor is still
     /// writing revokes nothing.
-    fn load_if_changed(&mut self, keys: &KeyStore) -> std::io::Result<()> {
-        let contents = read_contents(&self.path)?;
+    fn load_if_changed(&mut self, keys: &KeyStore) {
+        let (version, contents) = (read_version(&self.path), read_contents(&self.path));
+        // A lack of file descriptors must not revoke the keys of an unchanged file.
+        if contents.is_err() && version.is_some() && version == self.loaded_version {
+            return;
+        }
         if contents == self.previous_contents && contents != self.loaded_contents {
             install_keys(&self.path, keys, parse_contents(&contents));
             tracing::info!(path = ?self.path, "reloaded the API keys");
             self.loaded_contents = contents.clone();
         }
+        if contents == self.loaded_contents {
+            self.loaded_version = version;
+        }
         self.previous_contents = contents;
-        Ok(())
     }
 }
 
-/// Fails only for a cause outside the file, such as a lack of file descriptors.
-fn read_contents(path: &Path) -> std::io::Result<FileContents> {
-    match std::fs::read(path) {
-        // Invalid UTF-8 makes only its own line invalid.
-        Ok(bytes) => Ok(Ok(String::from_utf8_lossy(&bytes).into_owned())),
-        Err(error) => match error.kind() {
-            kind
-            @ (ErrorKind::NotFound | ErrorKind::PermissionDenied | ErrorKind::IsADirectory) => {
-                Ok(Err(kind))
-            }
-            _ => Err(error),
-        },
-    }
+/// Needs no file descriptor.
+fn read_version(path: &Path) -> Option<FileVersion> {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+fn read_contents(path: &Path) -> FileContents {
+    let bytes = std::fs::read(path).map_err(|error| error.kind())?;
+    // Invalid UTF-8 makes only its own line invalid.
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 fn parse_contents(contents: &FileContents) -> KeySet {

@@ -6,11 +6,9 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use raftvec_api::{NodeStatus, list_busiest_tenants};
+use raftvec_api::NodeStatus;
 
 use crate::ClusterNode;
-
-const TENANT_COUNT: usize = 10;
 
 type Labels = Vec<(&'static str, String)>;
 type GaugeFamily = Family<Labels, Gauge<f64, AtomicU64>>;
@@ -49,6 +47,29 @@ pub fn register_load_metrics(registry: &mut Registry, cluster: &ClusterNode) {
     );
     register_read_loads(registry, &status);
     register_tenant_moves(registry, cluster);
+    register_shard_voters(registry, cluster);
+}
+
+/// Lets an alert name a shard whose nodes are all down, and therefore export nothing.
+fn register_shard_voters(registry: &mut Registry, cluster: &ClusterNode) {
+    let voters = GaugeFamily::default();
+    for collection in &cluster.get_topology().unwrap_or_default().collections {
+        let name = collection.spec.as_ref().map_or("", |spec| &spec.name);
+        for (shard_index, shard) in collection.shards.iter().enumerate() {
+            let labels = vec![
+                ("collection", name.to_owned()),
+                ("shard", shard_index.to_string()),
+            ];
+            voters
+                .get_or_create(&labels)
+                .set(shard.node_ids.len() as f64);
+        }
+    }
+    registry.register(
+        "shard_voters",
+        "Voters of each shard of the cluster",
+        voters,
+    );
 }
 
 fn register_tenant_moves(registry: &mut Registry, cluster: &ClusterNode) {
@@ -68,7 +89,7 @@ fn register_tenant_moves(registry: &mut Registry, cluster: &ClusterNode) {
 }
 
 fn register_read_loads(registry: &mut Registry, status: &NodeStatus) {
-    let [replica_cpu, read_replicas, tenant_cpu] = std::array::from_fn(|_| GaugeFamily::default());
+    let [replica_cpu, read_replicas] = std::array::from_fn(|_| GaugeFamily::default());
     for replica in &status.replicas {
         let labels = vec![
             ("collection", replica.collection.clone()),
@@ -81,13 +102,6 @@ fn register_read_loads(registry: &mut Registry, status: &NodeStatus) {
             .get_or_create(&labels)
             .set(replica.is_read_replica.into());
     }
-    for ((collection, tenant), load) in list_busiest_tenants(&status.replicas, TENANT_COUNT) {
-        let labels = vec![
-            ("collection", collection.to_owned()),
-            ("tenant", tenant.to_owned()),
-        ];
-        tenant_cpu.get_or_create(&labels).set(load.cpu_cores.into());
-    }
     registry.register(
         "replica_read_cpu_cores",
         "CPU that the replica's reads take",
@@ -97,10 +111,5 @@ fn register_read_loads(registry: &mut Registry, status: &NodeStatus) {
         "replica_non_voting",
         "1 if the replica is a read replica",
         read_replicas,
-    );
-    registry.register(
-        "tenant_read_cpu_cores",
-        "CPU that the reads of the node's busiest tenants take",
-        tenant_cpu,
     );
 }

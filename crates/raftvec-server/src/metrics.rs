@@ -10,7 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use raftvec_api::Result;
 use raftvec_auth::KeyStore;
-use raftvec_replication::{RecoveryProgress, ReplicaStatus};
+use raftvec_replication::{RecoveryProgress, ReplicaPhase, ReplicaStatus};
 
 use crate::load_metrics::register_load_metrics;
 use crate::memory::describe_memory;
@@ -81,8 +81,8 @@ fn list_replica_gauges(shard: &ShardReplica, status: &ReplicaStatus) -> Vec<Gaug
         ),
         (
             "leader",
-            "1 if the replica leads its shard",
-            status.is_leader.into(),
+            "1 if the replica leads its shard and serves",
+            (status.is_leader && shard.replica.is_serving()).into(),
         ),
         (
             "stalled",
@@ -192,14 +192,22 @@ fn register_node_gauges(registry: &mut Registry, cluster: &ClusterNode) {
             cluster.is_disk_full(),
         ),
         (
+            "node_disk_stalled",
+            "1 if a write to the log has been pending for 2 s",
+            cluster.is_disk_stalled(),
+        ),
+        (
             "node_memory_full",
             "1 if the memory budget refuses writes that add data",
             memory.is_full,
         ),
         (
             "node_catalog_leader",
-            "1 if the node leads the catalog",
-            catalog_replica.is_some_and(|replica| replica.is_leader),
+            "1 if the node leads the catalog and serves it",
+            // A leader without a majority does not step down.
+            catalog_replica.is_some_and(|replica| {
+                replica.is_leader && replica.phase == ReplicaPhase::Serving.to_string()
+            }),
         ),
     ];
     for (name, help, value) in flags {

@@ -24,7 +24,7 @@ use tonic::service::Routes;
 
 use crate::admin_service::{AdminService, PROCESS_START_TIME};
 use crate::admission::{Protocol, add_admission_layer};
-use crate::authentication::add_authentication_layer;
+use crate::authentication::{add_authentication_layer, add_host_check_layer};
 use crate::backup_service::create_backup_service;
 use crate::bulk_runtime::BulkRuntime;
 use crate::connector::ForwardingConnector;
@@ -259,7 +259,12 @@ impl Node {
             .context(INVALID_TLS_MESSAGE)?;
         let grpc_tls = http_tls.as_ref().map(|config| config.get_inner().into());
         let peer_tls = tcp_config.tls.as_ref().map(PeerTls::build_http2_acceptor);
-        let http_routes = self.build_http_routes(credentials.api_keys.clone());
+        let mut http_routes = self.build_http_routes(credentials.api_keys.clone());
+        if tls.is_none() && credentials.api_keys.is_none() {
+            let node = self.cluster.get_node_status().node.unwrap_or_default();
+            http_routes = add_host_check_layer(http_routes, node.http_address);
+        }
+        let http_routes = http_routes.merge(self.build_public_routes());
         let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone(), stop);
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.
@@ -330,16 +335,6 @@ impl Node {
             let (metrics, cluster, keys) = (self.metrics.clone(), cluster.clone(), keys.clone());
             move || encode_metrics(&metrics, &cluster, keys.as_deref())
         };
-        let is_ready = {
-            let cluster = cluster.clone();
-            move |query: ReadinessQuery| {
-                std::future::ready(if query.full {
-                    cluster.is_recovered()
-                } else {
-                    cluster.is_ready()
-                })
-            }
-        };
         let routes = raftvec_http::build_router(self.data_service.router.clone(), move || {
             cluster.get_node_id()
         })
@@ -347,7 +342,18 @@ impl Node {
         let routes = add_scheduling_layer(routes, Protocol::Http, self.scheduler.clone());
         let routes = add_admission_layer(routes, Protocol::Http);
         add_authentication_layer(routes, Protocol::Http, keys)
-            .merge(raftvec_http::build_asset_routes())
+    }
+
+    fn build_public_routes(&self) -> Router {
+        let cluster = self.cluster.clone();
+        let is_ready = move |query: ReadinessQuery| {
+            std::future::ready(if query.full {
+                cluster.is_recovered() && !cluster.is_disk_stalled()
+            } else {
+                cluster.is_ready()
+            })
+        };
+        raftvec_http::build_asset_routes()
             .merge(build_probe_routes(is_ready, self.shutdown_request.clone()))
     }
 }

@@ -97,11 +97,11 @@ impl AdminClient {
     }
 
     fn build_http_client(&self) -> anyhow::Result<reqwest::Client> {
-        let mut builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT);
-        if let Some(pem) = self.read_ca_certificate()? {
-            builder = builder.tls_certs_only([Certificate::from_pem(pem.as_bytes())?]);
-        }
-        Ok(builder.build()?)
+        let pem = self.read_ca_certificate()?;
+        let certificate = pem.map(|pem| Certificate::from_pem(pem.as_bytes()));
+        // Without a list, even an empty one, reqwest requires the system's certificates.
+        let builder = reqwest::Client::builder().tls_certs_only(certificate.transpose()?);
+        Ok(builder.timeout(REQUEST_TIMEOUT).build()?)
     }
 
     fn read_ca_certificate(&self) -> anyhow::Result<Option<String>> {

@@ -10,6 +10,7 @@ mod demo;
 mod dev;
 mod generation;
 mod load_report;
+mod log_writer;
 mod memory_holder;
 mod option_sources;
 mod output;
@@ -61,7 +62,7 @@ async fn main() -> ExitCode {
     match run_command().await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            log_writer::write_final_line(&format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -67,7 +67,8 @@ fn convert_value(option: &Arg, value: &Value) -> Result<Vec<&'static str>> {
         let text: &str = match element {
             Value::String(text) => text.clone().leak(),
             Value::Integer(number) => number.to_string().leak(),
-            _ => bail!("expected a string or an integer"),
+            Value::Boolean(flag) => flag.to_string().leak(),
+            _ => bail!("expected a string or an integer, or a boolean for a switch"),
         };
         check_argument(option, text).map(|()| text)
     };
@@ -76,6 +77,9 @@ fn convert_value(option: &Arg, value: &Value) -> Result<Vec<&'static str>> {
 
 /// clap would report an invalid default as a mistake in the flags, without naming the file.
 fn check_argument(option: &Arg, text: &str) -> Result<()> {
+    if !option.get_action().takes_values() {
+        return Ok(text.parse::<bool>().map(drop)?);
+    }
     let flag = format!("--{}={text}", option.get_long().unwrap_or_default());
     let parser = Command::new(SERVE_COMMAND)
         .disable_help_flag(true)

@@ -10,6 +10,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_writer::{LogWriter, start_log_writer};
 use crate::memory_holder::MemoryHolder;
 
 /// openraft logs an error for each failed message to a stopped peer; the node logs state changes.
@@ -73,11 +74,10 @@ impl LogOptions {
     pub fn start_logging(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(format!("{BASE_LOG_FILTER},{}", self.log_filter))
             .with_context(|| format!("--log-filter {:?} is invalid", self.log_filter))?;
+        start_log_writer().context("cannot start the thread that writes the log")?;
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(stderr)
-            // Reporting a failed write to stderr would panic, and a full disk causes such failures.
-            .log_internal_errors(false);
+            .with_writer(LogWriter::default);
         match self.log_format {
             LogFormat::Text => subscriber.with_ansi(stderr().is_terminal()).init(),
             LogFormat::Json => subscriber

@@ -10,6 +10,8 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use raftvec_api::{Error, ErrorCode, Result};
@@ -18,12 +20,12 @@ use raftvec_client::{Client, GrpcConnector};
 
 use super::connector::{KeyConnector, ProxyConnector, REQUEST_KEY};
 use crate::admission::Protocol;
-use crate::authentication::check_origin;
+use crate::authentication::{check_host, check_origin};
 
 /// An older answer is refreshed in the background.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// An older answer is refreshed before its use, and is used only if no node responds.
-const MAX_AGE: Duration = Duration::from_secs(10);
+/// A request waits for the refresh of an older answer.
+const MAX_AGE: Duration = Duration::from_secs(2);
 /// A node without keys accepts any. At this count, the answers older than [`MAX_AGE`] are dropped.
 const MAX_KEY_COUNT: usize = 1 << 16;
 
@@ -35,6 +37,8 @@ struct VerifiedKey {
     is_checked: bool,
     /// When the last verification began.
     verification_time: Instant,
+    /// The next verification, which concurrent requests share.
+    refresh: Option<Shared<BoxFuture<'static, Result<VerifiedKey>>>>,
 }
 
 pub struct ApiKeyCache {
@@ -42,16 +46,24 @@ pub struct ApiKeyCache {
     connector: Arc<ProxyConnector>,
     /// Whether other machines can reach the proxy.
     is_public: bool,
+    /// `--http-addr`, unless the proxy serves it with TLS.
+    plaintext_address: Option<String>,
     /// The requests without a key have the empty one.
     keys: Mutex<HashMap<String, VerifiedKey>>,
 }
 
 impl ApiKeyCache {
-    pub fn new(client: Client, connector: Arc<ProxyConnector>, is_public: bool) -> Arc<Self> {
+    pub fn new(
+        client: Client,
+        connector: Arc<ProxyConnector>,
+        is_public: bool,
+        plaintext_address: Option<String>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             client,
             connector,
             is_public,
+            plaintext_address,
             keys: Mutex::default(),
         })
     }
@@ -69,6 +81,9 @@ impl ApiKeyCache {
                 ));
             }
             check_origin(request.headers())?;
+            if let Some(address) = &self.plaintext_address {
+                check_host(request.headers(), address)?;
+            }
         }
         request.extensions_mut().insert(verified_key.caller);
         request.extensions_mut().insert(verified_key.connector);
@@ -78,8 +93,12 @@ impl ApiKeyCache {
     async fn get_verified_key(self: &Arc<Self>, key: &str) -> Result<VerifiedKey> {
         let cached = self.keys.lock().get_mut(key).map(|cached| {
             let age = cached.verification_time.elapsed();
-            if age > REFRESH_INTERVAL {
-                cached.verification_time += age;
+            cached.refresh.take_if(|refresh| refresh.peek().is_some());
+            if age > REFRESH_INTERVAL && cached.refresh.is_none() {
+                let (cache, key) = (self.clone(), key.to_owned());
+                let connector = cached.connector.connector.clone();
+                let refresh = async move { cache.verify_key(&key, connector).await };
+                tokio::spawn(cached.refresh.insert(refresh.boxed().shared()).clone());
             }
             (cached.clone(), age)
         });
@@ -90,20 +109,15 @@ impl ApiKeyCache {
             };
             return Box::pin(self.verify_key(key, connector)).await;
         };
-        if age > REFRESH_INTERVAL {
-            let (cache, key) = (self.clone(), key.to_owned());
-            let connector = cached.connector.connector.clone();
-            let refresh = tokio::spawn(async move { cache.verify_key(&key, connector).await });
-            if age > MAX_AGE
-                && let Ok(result) = refresh.await
-                && !result
-                    .as_ref()
-                    .is_err_and(|error| error.code() == ErrorCode::Unavailable)
-            {
-                return result;
-            }
-        }
-        Ok(cached)
+        let Some(refresh) = cached.refresh.clone().filter(|_| age > MAX_AGE) else {
+            return Ok(cached);
+        };
+        refresh.await.or_else(|error| match error.code() {
+            // A node checks the key before its rate limit and its load.
+            ErrorCode::Overloaded => Ok(cached),
+            ErrorCode::Unavailable if !cached.is_checked => Ok(cached),
+            _ => Err(error),
+        })
     }
 
     async fn verify_key(&self, key: &str, connector: Arc<GrpcConnector>) -> Result<VerifiedKey> {
@@ -130,6 +144,7 @@ impl ApiKeyCache {
             connector: create_connector(may_be_limited),
             is_checked,
             verification_time,
+            refresh: None,
         };
         self.connector.set_topology_key(connector);
         let mut keys = self.keys.lock();

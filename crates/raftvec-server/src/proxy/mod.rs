@@ -126,7 +126,11 @@ fn build_routes(
 ) -> Router {
     let connector = Arc::new(ProxyConnector::new(connector));
     let client = Client::with_connector(&config.seeds, connector.clone());
-    let keys = ApiKeyCache::new(client.clone(), connector, is_public);
+    let plaintext_address = config
+        .http_tls_dir
+        .is_none()
+        .then(|| config.http_addr.clone());
+    let keys = ApiKeyCache::new(client.clone(), connector, is_public, plaintext_address);
     let metrics = ProxyMetrics::new();
 
     let routes = add_key_scope_layer(raftvec_http::build_router(client.clone(), || None));

@@ -16,6 +16,7 @@ async fn flags_override_the_environment_which_overrides_the_file() -> Result<()>
         "rack = 'from-file'".to_owned(),
         "log-format = 'json'".to_owned(),
         "replace-delay-s = 900".to_owned(),
+        "payloads-on-disk = true".to_owned(),
         format!("data-dir = {:?}", node.data_directory),
         format!("runtime-dir = {:?}", node.runtime_directory),
         format!("http-addr = '{}'", node.http_address),
@@ -64,6 +65,7 @@ async fn mistake_in_the_file_is_named() -> Result<()> {
         ),
         ("log-format = 'xml'", "possible values: text, json"),
         ("rack = ['a', 'b']", "expected a string or an integer"),
+        ("payloads-on-disk = 'yes'", "`true` or `false`"),
         ("join = ['127.0.0.1']", "expected HOST:PORT"),
         (
             "advertise-http-addr = 'https://127.0.0.1:1'",

@@ -5,6 +5,7 @@ mod backup_permissions;
 mod commands;
 mod configuration;
 mod credentials;
+mod environment;
 mod failing_reads;
 mod fairness;
 mod hot_tenant;
