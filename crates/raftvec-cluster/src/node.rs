@@ -301,6 +301,10 @@ impl<S: ShardMachine> SharedState<S> {
         resources: NodeResources<S>,
     ) -> (Member<S>, Reconciler<S>) {
         let config = &self.context.config;
+        // Release 0.1.0 left deleted replicas in the log files, and 0.2.0 did not erase them later.
+        if node.state.extension.cluster_version < raftvec_api::CLUSTER_VERSION_3 {
+            resources.log_store.request_erasure();
+        }
         let host = ReplicaHost::new(HostOptions {
             cluster_id: node.state.cluster_id,
             cluster_version: self.context.cluster_version.clone(),

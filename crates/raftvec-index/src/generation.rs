@@ -191,6 +191,15 @@ impl GenerationIndex {
         }
     }
 
+    /// Removes the tenants without rows. No append may run during this call.
+    pub fn remove_empty_tenants(&self) {
+        for &tenant in self.tenants.load().keys() {
+            if self.get_row_count(tenant) == 0 {
+                self.remove_tenant(tenant);
+            }
+        }
+    }
+
     /// Returns the tenant's `count` nearest rows that are live in `rows` and satisfy `filter`, nearest
     /// first. Each row occurs at most once, and the result is short only if fewer rows match.
     ///

@@ -41,6 +41,12 @@ pub trait StateMachine: Send + Sync + 'static {
         RecoveryWork::default()
     }
 
+    /// Returns a counter of the bytes that `apply` has added to the state, which can far exceed the
+    /// size of its entries. The counter may be reset.
+    fn get_appended_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns the number of queued units of derived work, in constant time. Followers report it to
     /// their leader.
     fn get_pending_work_count(&self) -> u64 {

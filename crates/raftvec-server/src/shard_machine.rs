@@ -109,6 +109,10 @@ impl StateMachine for ShardMachine {
         }
     }
 
+    fn get_appended_bytes(&self) -> u64 {
+        self.shard.get_appended_bytes()
+    }
+
     fn get_pending_work_count(&self) -> u64 {
         self.shard.get_index_backlog_count()
     }

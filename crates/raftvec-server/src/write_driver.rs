@@ -35,8 +35,9 @@ const RESUME_INTERVAL: Duration = Duration::from_millis(200);
 pub async fn propose_write(
     shard: &Arc<ShardReplica>,
     scheduler: &Scheduler,
-    request: WriteRequest,
+    mut request: WriteRequest,
 ) -> Result<WriteResponse> {
+    shard.machine.shard.clear_stale_write(&mut request);
     if request.operation.as_ref().is_some_and(Shard::needs_plan) {
         return Box::pin(propose_planned_write(shard, scheduler, request.into())).await;
     }

@@ -194,6 +194,18 @@ impl TenantTable {
         }
     }
 
+    /// Releases and returns the ids of the tenants without items.
+    pub fn release_unused_ids(&mut self) -> Vec<u32> {
+        let mut ids = Vec::new();
+        for (name, tenant) in &self.records.clone() {
+            if tenant.item_count == 0 && tenant.id != UNUSED_TENANT_ID {
+                ids.push(tenant.id);
+                Arc::make_mut(&mut self.records[name]).release_id();
+            }
+        }
+        ids
+    }
+
     /// Gives `tenant` an id unless it has one. It must precede the tenant's first row.
     pub fn assign_id(&mut self, tenant: &mut Tenant) -> Result<()> {
         if tenant.id == UNUSED_TENANT_ID {

@@ -65,7 +65,10 @@ pub(super) fn run_reader<F: FileSystem>(
             None => Ok(None),
         };
         pass = step.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot erase the removed entries from the log files yet");
+            // An erasure that only waits for a slow write is not a fault.
+            if error.kind() != std::io::ErrorKind::ResourceBusy {
+                tracing::warn!(%error, "cannot erase the removed entries from the log files yet");
+            }
             erasure_time = Instant::now() + retry_delay;
             None
         });

@@ -8,7 +8,7 @@ use raftvec_snapshot::{FileRef, SnapshotFile};
 use super::policy::{BYTES_PER_SECOND, Backlog};
 use crate::recovery::RecoveryRates;
 
-/// Snapshots may write this many bytes for each byte of the log.
+/// Snapshots may write this many bytes for each byte of the log, or of the rows that it appends.
 const WRITE_BUDGET_FACTOR: u64 = 8;
 /// The bytes by which they may exceed that, so that a small or idle group saves on time.
 const WRITE_BURST_BYTES: u64 = 128 << 20;
@@ -27,6 +27,8 @@ pub(crate) struct SaveHistory {
     file_indexes: BTreeMap<FileRef, u64>,
     /// The bytes written in excess of the write budget.
     excess_bytes: u64,
+    /// The `total_appended_bytes` of the last save.
+    saved_appended_bytes: u64,
     /// The highest throughput of a large save. The others competed with a bulk load.
     bytes_per_second: Option<f64>,
     /// The lowest over the large backlogs. A replay applies full batches beside no queries, so the
@@ -61,8 +63,9 @@ impl SaveHistory {
         total.byte_count += backlog.byte_count;
         total.apply_duration += backlog.apply_duration;
         total.derived_work.unsaved_duration += backlog.derived_work.unsaved_duration;
-        self.excess_bytes = (self.excess_bytes + written_bytes)
-            .saturating_sub(backlog.byte_count * WRITE_BUDGET_FACTOR);
+        self.excess_bytes =
+            (self.excess_bytes + written_bytes).saturating_sub(self.get_write_budget(backlog));
+        self.saved_appended_bytes = backlog.total_appended_bytes;
         if backlog.byte_count >= MIN_MEASURED_LOG_BYTES {
             let seconds = backlog.get_apply_seconds_per_byte();
             self.apply_seconds_per_byte =
@@ -75,7 +78,15 @@ impl SaveHistory {
     }
 
     pub(super) fn is_write_budget_exceeded(&self, backlog: &Backlog) -> bool {
-        self.excess_bytes > WRITE_BURST_BYTES + backlog.byte_count * WRITE_BUDGET_FACTOR
+        self.excess_bytes > WRITE_BURST_BYTES + self.get_write_budget(backlog)
+    }
+
+    fn get_write_budget(&self, backlog: &Backlog) -> u64 {
+        let total_bytes = backlog.total_appended_bytes;
+        let appended_bytes = total_bytes
+            .checked_sub(self.saved_appended_bytes)
+            .unwrap_or(total_bytes);
+        backlog.byte_count.max(appended_bytes) * WRITE_BUDGET_FACTOR
     }
 
     /// Estimates the size of the `files` that a replica lacks whose log ends before `next_index`.
@@ -119,6 +130,22 @@ mod tests {
             }
         }
         assert!((7 * LOG_BYTES..9 * LOG_BYTES).contains(&written_bytes));
+    }
+
+    #[test]
+    fn small_entries_that_append_many_rows_stay_within_the_write_budget() {
+        const EDITED_BYTES: u64 = 40 << 20;
+        let mut history = SaveHistory::default();
+        // A restore resets the counter.
+        for edit_count in (1..20).chain(1..20) {
+            let backlog = Backlog {
+                byte_count: 1 << 10,
+                total_appended_bytes: edit_count * EDITED_BYTES,
+                ..Backlog::default()
+            };
+            assert!(!history.is_write_budget_exceeded(&backlog));
+            history.record_save(&backlog, EDITED_BYTES, Duration::ZERO);
+        }
     }
 
     #[test]

@@ -26,6 +26,8 @@ const MIN_BULK_APPLY_DURATION: Duration = Duration::from_millis(5);
 pub(super) struct Backlog {
     pub entry_count: u64,
     pub byte_count: u64,
+    /// [`crate::StateMachine::get_appended_bytes`] after the last entry.
+    pub total_appended_bytes: u64,
     pub apply_duration: Duration,
     pub derived_work: RecoveryWork,
 }

@@ -96,6 +96,7 @@ impl Instance {
         Backlog {
             entry_count: applied_index.saturating_sub(snapshot_index),
             byte_count: unsaved_bytes.saturating_sub(self.log.get_byte_count(applied_index + 1)),
+            total_appended_bytes: self.group.state_machine.get_appended_bytes(),
             apply_duration: self.applier.get_total_apply_duration()
                 - history.saved_backlog.apply_duration,
             derived_work: self.group.state_machine.estimate_recovery_work(),

@@ -61,7 +61,8 @@ impl ItemWriter<'_> {
         self.view.request_purge();
         let (tenant_id, item_count) = (self.tenant.id, self.tenant.item_count as usize);
         if item_count == 0 {
-            // The record is not stored and so keeps its id, which the indexes must then keep too.
+            // `self.tenant` is not stored, and a move removes the record next.
+            self.view.remove_empty_indexes(self.index_removals);
             return 0;
         }
         if self.is_pass_cheaper(item_count) {

@@ -22,6 +22,16 @@ pub(crate) struct DecodedEntry {
     pub(super) vectors: PreparedVectors,
 }
 
+impl DecodedEntry {
+    pub fn get_write(&self) -> Option<&WriteRequest> {
+        match &self.command {
+            Some(Ok(shard_command::Kind::Write(request))) => Some(request),
+            Some(Ok(shard_command::Kind::PlannedWrite(write))) => write.request.as_ref(),
+            _ => None,
+        }
+    }
+}
+
 /// `generations` is a prediction, which affects only how much work is left for `apply`.
 pub(crate) fn decode_entries(
     entries: &[(u64, Option<Bytes>)],

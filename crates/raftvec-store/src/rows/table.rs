@@ -128,6 +128,9 @@ pub(crate) struct Table<R> {
     pub(super) segment_bytes: usize,
     /// Size of the rows that the current entry appended. It is zero between entries.
     pub(super) appended_bytes: usize,
+    /// Size of the rows that were appended since the table was created or loaded. It differs
+    /// between replicas.
+    pub total_appended_bytes: u64,
     /// Shared by all clones.
     pub file_access: FileAccess,
 }
@@ -142,6 +145,7 @@ impl<R: Record> Table<R> {
             total_bytes: 0,
             segment_bytes,
             appended_bytes: 0,
+            total_appended_bytes: 0,
             file_access: FileAccess::default(),
         }
     }
@@ -179,6 +183,7 @@ impl<R: Record> Table<R> {
             next_row_number,
             segment_bytes,
             appended_bytes: 0,
+            total_appended_bytes: 0,
             file_access,
         })
     }
@@ -280,6 +285,7 @@ impl<R: Record> Table<R> {
         self.live += totals;
         self.total_bytes += totals.bytes;
         self.appended_bytes += totals.bytes;
+        self.total_appended_bytes += totals.bytes as u64;
         self.next_row_number += 1;
         Location {
             segment_index,

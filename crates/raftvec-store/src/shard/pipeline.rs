@@ -80,7 +80,9 @@ impl Shard {
         for (mut group, indexer) in groups.zip(indexers.iter().cycle()) {
             outcome = group.iter_mut().try_for_each(|entry| {
                 let entry = entry.as_mut().map_err(|error| error.clone())?;
+                let previous_version = state.view.format_version;
                 results.push(state.apply_entry(entry)?);
+                state.update_purge(entry, previous_version);
                 state.view.check_storage().map_err(|reason| ApplyError {
                     log_index: entry.log_index,
                     kind: ApplyErrorKind::Storage,

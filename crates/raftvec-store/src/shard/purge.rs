@@ -3,10 +3,25 @@
 use std::time::Duration;
 
 use raftvec_api::shard_command::Kind;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{IdList, WriteRequest};
 
 use super::Shard;
 
 impl Shard {
+    /// Empties a write under a retired layout, so that its data needs no purge from this shard's
+    /// log. Its entry still returns the recorded result or `STALE_LAYOUT`.
+    pub fn clear_stale_write(&self, request: &mut WriteRequest) {
+        if self
+            .published_view
+            .load()
+            .find_newer_layout(request)
+            .is_some()
+        {
+            request.operation = Some(Operation::Delete(IdList::default()));
+        }
+    }
+
     /// Returns the command that starts or continues a purge, if one is due at the Unix time
     /// `time_s`. Deleted items wait for `interval`, and a deleted tenant does not wait.
     pub fn plan_purge_step(&self, time_s: u64, interval: Duration) -> Option<Kind> {
@@ -20,7 +35,7 @@ impl Shard {
 
     /// Returns the log index through which the started and the requested purges remove data.
     pub fn get_purge_target_index(&self) -> u64 {
-        self.published_view.load().purge.get_target_index()
+        self.published_view.load().get_purge_target_index()
     }
 
     /// Returns a log index such that the segments hold no row that was dead at it.

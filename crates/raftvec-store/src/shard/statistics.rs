@@ -121,6 +121,15 @@ impl Shard {
         self.published_view.load().applied_index
     }
 
+    /// Returns the size of the rows that entries have appended since the last restore, without those
+    /// of dropped generations.
+    pub fn get_appended_bytes(&self) -> u64 {
+        let view = self.published_view.load();
+        let generations = view.generations.iter();
+        let vector_bytes = generations.map(|generation| generation.vectors.total_appended_bytes);
+        view.items.total_appended_bytes + vector_bytes.sum::<u64>()
+    }
+
     /// Returns the greatest `format_version` among the applied commands.
     pub fn get_format_version(&self) -> u32 {
         self.published_view.load().format_version

@@ -189,6 +189,8 @@ fn load_index(
         row_count == expected_count as u64,
         "the index has {row_count} live rows; expected {expected_count}"
     );
+    // A reader may have delayed the removal of a deleted tenant until after the save.
+    index.remove_empty_tenants();
     Ok(index)
 }
 

@@ -90,6 +90,7 @@ impl CapturedSnapshot {
             let writer = SnapshotWriter {
                 repository,
                 remaining_rewrite_count: rewrite_count,
+                is_last_attempt: rewrite_count == 0,
                 lists_earlier_files: false,
                 metadata_checksums: BTreeMap::new(),
                 files: Vec::new(),
@@ -154,7 +155,11 @@ fn write_snapshot(
         .map(|saved| &saved.state)
         .filter(|state| state.applied_index <= view.applied_index);
     let state = writer.write_tables(view, clients, earlier)?;
-    let (saved, handles) = SavedState::save(repository, state, saved_state.as_ref())?;
+    // State files from before a sweep hold deleted data, such as the payload of a bulk edit.
+    let precedes_sweep = purge_state.swept_index != earlier_purged_index;
+    let previous = (saved_state.as_ref()).filter(|_| !precedes_sweep || writer.is_last_attempt);
+    let (saved, handles) = SavedState::save(repository, state, previous)?;
+    writer.lists_earlier_files |= precedes_sweep && !saved.delta_files.is_empty();
     for handle in handles {
         writer.add_file(handle, false);
     }
@@ -190,7 +195,9 @@ struct SnapshotWriter<'a> {
     repository: &'a Repository,
     /// Segments that may still be written although earlier files hold their rows.
     remaining_rewrite_count: usize,
-    /// Whether a compacted segment is left in files that also hold its dead rows.
+    /// Whether the disk is too full for anything but the smallest snapshot.
+    is_last_attempt: bool,
+    /// Whether a compacted segment or the state is left in files that also hold deleted data.
     lists_earlier_files: bool,
     metadata_checksums: BTreeMap<FileRef, MetadataChecksum>,
     files: Vec<SnapshotFile>,

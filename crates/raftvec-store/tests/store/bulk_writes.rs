@@ -2,7 +2,7 @@
 
 use crate::support::*;
 
-fn set_field(filter: Filter, payload: String) -> Write {
+pub fn set_field(filter: Filter, payload: String) -> Write {
     Write::EditPayload(PayloadEdit {
         selection: Some(payload_edit::Selection::Filter(filter)),
         change: Some(payload_edit::Change::Set(SetPayload {
@@ -13,7 +13,7 @@ fn set_field(filter: Filter, payload: String) -> Write {
     })
 }
 
-fn create_write_id() -> Option<WriteId> {
+pub fn create_write_id() -> Option<WriteId> {
     Some(WriteId {
         client_id: vec![1; 16].into(),
         ..WriteId::default()
@@ -180,4 +180,15 @@ fn vector_update_cannot_copy_more_than_a_request_holds() {
     })));
     replica.assert_refused(backfill_ids(0..34, 1, "v1"), ErrorCode::InvalidArgument);
     assert_eq!(replica.write(backfill_ids(0..33, 1, "v1")), 33);
+}
+
+#[test]
+fn edit_counts_its_copied_rows_as_appended() {
+    let mut replica = create_replica(100);
+    let upserted_bytes = replica.shard.get_appended_bytes();
+    replica.write(set_field(
+        Filter::and([]),
+        format!(r#"{{"a":"{}"}}"#, "x".repeat(100)),
+    ));
+    assert!(replica.shard.get_appended_bytes() > 2 * upserted_bytes);
 }

@@ -322,3 +322,20 @@ fn refusal_of_a_retired_layout_is_final_without_a_record() {
     );
     assert_eq!(source.shard.get_client_count(), 0);
 }
+
+#[test]
+fn earlier_shard_purges_a_write_that_reaches_its_log_after_the_move() {
+    let mut collection = Collection::new();
+    collection.move_tenant(1).unwrap();
+    let source = collection.shards[0].select_tenant(TENANT);
+    let move_index = source.shard.get_purge_target_index();
+    let mut request = source.create_request(upsert_ids([1], &["a"]), None);
+    source.shard.clear_stale_write(&mut request);
+    source.assert_refused(request.operation.unwrap(), ErrorCode::StaleLayout);
+    assert_eq!(source.shard.get_purge_target_index(), move_index);
+    source.assert_refused(upsert_ids([1], &["a"]), ErrorCode::StaleLayout);
+    assert_eq!(
+        source.shard.get_purge_target_index(),
+        source.shard.get_applied_index()
+    );
+}

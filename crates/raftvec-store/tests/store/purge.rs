@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use raftvec_store::read_purged_index;
 
+use crate::bulk_writes::set_field;
 use crate::support::*;
 
 const INTERVAL: Duration = Duration::from_secs(100);
@@ -29,6 +30,21 @@ fn has_bytes(repository: &Repository, snapshot: &Snapshot, expected: &[u8]) -> b
             .windows(expected.len())
             .any(|window| window == expected)
     })
+}
+
+fn adopt_newest_version(replica: &mut Replica) {
+    replica.format_version = MAX_CLUSTER_VERSION;
+    let noop = encode_command(shard_command::Kind::ExpireClientsThroughIndex(0));
+    replica.apply_command(noop).unwrap();
+}
+
+/// Runs the requested sweep, and returns the snapshot that completes the purge.
+fn finish_purge(replica: &mut Replica, repository: &Repository) -> Snapshot {
+    while apply_step(replica, 0) {}
+    replica.finish_maintenance();
+    let snapshot = replica.try_save(repository).unwrap();
+    assert!(read_purged_index(snapshot.manifest()) >= replica.shard.get_purge_target_index());
+    snapshot
 }
 
 #[test]
@@ -98,4 +114,73 @@ fn deleted_item_is_swept_once_after_the_interval() {
     assert!(replica.shard.get_statistics().row_bytes < row_bytes);
     assert!(replica.shard.plan_purge_schedule(9_000).is_none());
     assert_eq!(replica.list_ids().len(), 99);
+}
+
+#[test]
+fn purge_replaces_the_state_files_that_hold_a_bulk_edit() {
+    let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
+    // Their records make a delta smaller than the base.
+    for index in 0..500 {
+        (replica.select_tenant(&format!("kept-{index}"))).write(upsert_ids([0], &["a"]));
+    }
+    replica
+        .select_tenant(TENANT)
+        .write(upsert_ids(0..2_000, &["a"]));
+    let edit = set_field(Filter::and([]), format!(r#"{{"owner":"{DELETED_TEXT}"}}"#));
+    let request = replica.create_request(edit, None);
+    replica
+        .apply_plan(&request, &replica.plan_write(&request, None))
+        .unwrap();
+    let snapshot = replica.try_save(&repository).unwrap();
+    assert!(has_bytes(&repository, &snapshot, DELETED_TEXT.as_bytes()));
+    while replica.continue_bulk_write(TENANT) {}
+    replica.write(Write::DeleteTenant(DeleteTenant::default()));
+    let purged = finish_purge(&mut replica, &repository);
+    assert!(!has_bytes(&repository, &purged, DELETED_TEXT.as_bytes()));
+}
+
+#[test]
+fn purge_removes_the_index_of_a_tenant_that_was_empty_at_its_deletion() {
+    for (format_version, should_restore) in [(3, false), (2, false), (2, true)] {
+        let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
+        replica.format_version = format_version;
+        // The center of the index becomes the vector that all items have.
+        let center = create_vector("a", 1).values;
+        replica.write(upsert_items((0..600).map(|id| create_item(id, 1, &["a"]))));
+        replica.finish_maintenance();
+        replica.write(delete_ids(0..600));
+        replica.write(Write::DeleteTenant(DeleteTenant::default()));
+        if should_restore {
+            replica = replica.save_and_restore();
+        }
+        adopt_newest_version(&mut replica);
+        replica.write(upsert_ids([2], &["a"]));
+        let purged = finish_purge(&mut replica, &repository);
+        assert!(!has_bytes(&repository, &purged, &center));
+        assert_eq!(replica.query_ids(create_query(create_vector("a", 2))), [2]);
+    }
+}
+
+#[test]
+fn version_3_requests_a_purge_of_earlier_deletions() {
+    let mut replica = Replica::new(&["a"]);
+    replica.format_version = CLUSTER_VERSION_1;
+    replica.write(upsert_ids(0..100, &["a"]));
+    // Like a tenant's deletion that release 0.1.0 has applied, this leaves no request.
+    replica.write(delete_ids([7]));
+    assert!(!apply_step(&mut replica, 0));
+    assert!(replica.shard.get_purge_target_index() > replica.shard.get_swept_index());
+    let deletion_index = replica.shard.get_applied_index();
+    adopt_newest_version(&mut replica);
+    while apply_step(&mut replica, 0) {}
+    assert!(replica.shard.get_swept_index() > deletion_index);
+}
+
+#[test]
+fn request_of_version_1_that_deleted_nothing_does_not_stay_pending() {
+    let mut replica = Replica::new(&["a"]);
+    replica.format_version = CLUSTER_VERSION_1;
+    replica.write(Write::DeleteTenant(DeleteTenant::default()));
+    adopt_newest_version(&mut replica);
+    assert_eq!(replica.shard.get_purge_target_index(), 0);
 }

@@ -8,6 +8,7 @@ mod backups;
 mod checked_client;
 mod contents;
 mod override_during_upgrade;
+mod purge_after_upgrade;
 mod releases;
 mod replay;
 mod snapshots;

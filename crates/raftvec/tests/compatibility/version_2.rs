@@ -16,7 +16,7 @@ pub const MOVED_TENANT: &str = "moved";
 pub const SPLIT_TENANT: &str = "split";
 const ADDED_SHARD_INDEX: u32 = SHARD_COUNT;
 const PURGED_TENANT: &str = "purged";
-const PURGED_TEXT: &str = "text-of-the-purged-tenant";
+pub const PURGED_TEXT: &str = "text-of-the-purged-tenant";
 
 pub async fn load_moved_tenants(cluster: &LocalCluster) -> Result<()> {
     let session = open_session(cluster)?;

@@ -3,8 +3,11 @@
 //! A *sweep* visits every segment once, in the log entries that the leader proposes for it. The
 //! replicas then replace the snapshots and the log that precede it (`docs/purge.md`).
 
+mod requests;
+
 use std::time::Duration;
 
+use raftvec_api::CLUSTER_VERSION_1;
 use raftvec_api::shard_command::Kind;
 use serde::{Deserialize, Serialize};
 
@@ -39,17 +42,22 @@ struct Cursor {
 }
 
 impl PurgeState {
-    /// Returns the log index through which the started and the requested purges remove data.
-    pub fn get_target_index(&self) -> u64 {
-        self.requested_index.max(self.started_index)
-    }
-
     pub fn record_deletion_time(&mut self, time_s: u64) {
         self.deletion_time_s.get_or_insert(time_s);
     }
 }
 
 impl View {
+    /// Returns the log index through which the started and the requested purges remove data.
+    pub fn get_purge_target_index(&self) -> u64 {
+        // Release 0.1.0 deletes a tenant without a request.
+        let may_lack_request = self.format_version == CLUSTER_VERSION_1
+            && self.config.spec.multi_tenant
+            && self.count_deletions() > 0;
+        let target_index = self.purge.requested_index.max(self.purge.started_index);
+        target_index.max(may_lack_request.into())
+    }
+
     /// Makes the leader start a sweep that covers the current entry.
     pub fn request_purge(&mut self) {
         self.purge.requested_index = self.applied_index;
