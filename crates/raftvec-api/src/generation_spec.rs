@@ -38,6 +38,19 @@ impl GenerationSpec {
         )))
     }
 
+    /// Refuses a query or an item that names no generation, once this one, whose alias is the empty
+    /// name, has been deactivated. Its client may have switched to a later model.
+    pub fn check_alias_active(&self, vectors: &[Vector], is_active: bool) -> Result<()> {
+        if is_active || !matches!(vectors, [vector] if vector.generation.is_empty()) {
+            return Ok(());
+        }
+        Err(Error::failed_precondition(format!(
+            "the unnamed vector is an alias of generation {:?}, which has been deactivated; name the \
+             vector's generation",
+            self.name
+        )))
+    }
+
     /// Returns the size of one stored vector.
     pub fn get_vector_bytes(&self) -> usize {
         let value_bytes = match self.datatype() {

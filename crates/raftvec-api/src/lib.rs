@@ -27,6 +27,7 @@ mod predicate;
 mod projection;
 mod refusal_counts;
 pub mod sharding;
+mod slice_exclusion;
 mod tenant_move;
 mod token;
 mod unique_keys;

@@ -44,7 +44,11 @@ impl Predicate {
             format_version,
             ..Compiler::default()
         };
-        let root = compiler.compile_filter(filter, 1)?;
+        if format_version >= CLUSTER_VERSION_3 {
+            compiler.exclusion_condition_count = filter.count_exclusion_conditions();
+        }
+        let depth = usize::from(compiler.exclusion_condition_count == 0);
+        let root = compiler.compile_filter(filter, depth)?;
         Ok(Self {
             root,
             condition_count: compiler.condition_count,
@@ -195,6 +199,8 @@ fn compile_values(values: &[MatchValue]) -> Result<Vec<PayloadValue<String>>> {
 struct Compiler {
     format_version: u32,
     condition_count: usize,
+    /// The conditions of [`Filter::exclude_slices`], to which the limit does not apply.
+    exclusion_condition_count: usize,
     generations: BTreeSet<String>,
 }
 
@@ -280,7 +286,7 @@ impl Compiler {
                 "filter is nested more than {MAX_FILTER_DEPTH} levels deep"
             )));
         }
-        if self.condition_count > MAX_FILTER_CONDITION_COUNT {
+        if self.condition_count > MAX_FILTER_CONDITION_COUNT + self.exclusion_condition_count {
             return Err(Error::invalid_argument(format!(
                 "filter has more than {MAX_FILTER_CONDITION_COUNT} conditions"
             )));

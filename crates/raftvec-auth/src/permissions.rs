@@ -60,6 +60,7 @@ impl<'a> Action<'a> {
                 | Operation::Delete(_)
                 | Operation::DeleteByFilter(_)
                 | Operation::Backfill(_)
+                | Operation::RecordRefusal(_)
                 | Operation::CreateTenant(_)
                 | Operation::DeleteTenant(_),
             ) => (Role::ReadWrite, Some(tenant)),

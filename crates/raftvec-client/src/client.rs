@@ -11,6 +11,7 @@ use raftvec_api::{
 use tokio::time::{Instant, timeout_at};
 
 use crate::forwarded_write::forward_write;
+use crate::layout_refresh::refresh_layout_in_background;
 use crate::read::Reader;
 use crate::routing::Route;
 use crate::topology::{TopologyCache, build_seed};
@@ -112,29 +113,19 @@ impl Client {
         let caller_write_id = request.write_id.as_ref();
         if caller_write_id.is_some() && self.topology.connector.has_scoped_write_ids() {
             let forward = |route| async move { forward_write(&route, request).await };
-            return Box::pin(self.route_request(
-                target,
-                allows_all_tenants,
-                options.timeout,
-                forward,
-            ))
-            .await;
+            return Box::pin(self.route_request(target, allows_all_tenants, options, forward))
+                .await;
         }
-        self.route_request(
-            target,
-            allows_all_tenants,
-            options.timeout,
-            |route| async move {
-                Writer {
-                    route: &route,
-                    caller_write_id,
-                    node_id: options.node_id,
-                }
-                .write(operation)
-                .await
-                .map_err(|error| error.add_token(&route.described_token.lock()))
-            },
-        )
+        self.route_request(target, allows_all_tenants, options, |route| async move {
+            Writer {
+                route: &route,
+                caller_write_id,
+                node_id: options.node_id,
+            }
+            .write(operation)
+            .await
+            .map_err(|error| error.add_token(&route.described_token.lock()))
+        })
         .await
     }
 
@@ -190,20 +181,15 @@ impl Client {
         };
         self.check_filter_version(operation.find_filter(), options.timeout)
             .await?;
-        self.route_request(
-            target,
-            request.is_describe(),
-            options.timeout,
-            |route| async move {
-                Reader {
-                    route: &route,
-                    request,
-                    node_id: options.node_id,
-                }
-                .read(operation)
-                .await
-            },
-        )
+        self.route_request(target, request.is_describe(), options, |route| async move {
+            Reader {
+                route: &route,
+                request,
+                node_id: options.node_id,
+            }
+            .read(operation)
+            .await
+        })
         .await
     }
 
@@ -241,7 +227,7 @@ impl Client {
         &'a self,
         target: &'a Target,
         allows_all_tenants: bool,
-        timeout: Duration,
+        RequestOptions { timeout, node_id }: RequestOptions,
         execute: impl Fn(Route<'a>) -> F,
     ) -> Result<T>
     where
@@ -271,7 +257,14 @@ impl Client {
                     let (layouts, spec) = (&collection.layouts, &collection.spec);
                     layouts.insert_correction(spec, &target.tenant, routed_version, &error)?;
                 }
-                result => return result,
+                result => {
+                    if let (Err(error), Some(node_id)) = (&result, node_id) {
+                        let route =
+                            Route::new(&self.topology, collection, &target.tenant, deadline);
+                        refresh_layout_in_background(&route, node_id, error);
+                    }
+                    return result;
+                }
             }
         }
     }

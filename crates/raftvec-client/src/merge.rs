@@ -1,6 +1,6 @@
 //! Combines the results of the shards that one request spans.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
@@ -85,7 +85,9 @@ fn merge_errors(errors: Vec<Error>) -> Option<Error> {
     let is_truncated = errors.iter().any(Error::has_truncated_token);
     let mut error = errors.into_iter().min_by_key(|error| match error.code() {
         ErrorCode::OutcomeUnknown => 0,
-        ErrorCode::Unavailable | ErrorCode::Overloaded => 2,
+        // This may be a `RecordRefusal`, whose cause is the error of another shard.
+        ErrorCode::FailedPrecondition => 2,
+        ErrorCode::Unavailable | ErrorCode::Overloaded => 3,
         _ => 1,
     })?;
     if error.code() == ErrorCode::GenerationIncomplete && error.missing_count != missing_count {
@@ -225,11 +227,23 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         *total = total.saturating_add(item_count);
     }
     let mut parts_by_tenant = BTreeMap::<&str, Vec<_>>::new();
-    for tenant in parts.iter().flat_map(|part| &part.tenants) {
-        parts_by_tenant
-            .entry(&tenant.name)
-            .or_default()
-            .push(tenant);
+    let mut declarations = Vec::new();
+    for (shard_index, part) in std::iter::zip(0.., &parts) {
+        let remote_names = list_remote_tenants(part, shard_index);
+        for tenant in &part.tenants {
+            match remote_names.contains(tenant.name.as_str()) {
+                true => declarations.push(tenant),
+                false => parts_by_tenant
+                    .entry(&tenant.name)
+                    .or_default()
+                    .push(tenant),
+            }
+        }
+    }
+    // The home shard lists a declared tenant even if it is not among the tenant's shards, and then
+    // it does not receive the tenant's activations.
+    for tenant in declarations {
+        parts_by_tenant.entry(&tenant.name).or_insert(vec![tenant]);
     }
     for tenant in parts.iter().flat_map(|part| &part.tenants) {
         if tenant.is_deleted {
@@ -237,8 +251,7 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         }
     }
     let tenants = parts_by_tenant.into_iter().map(|(name, mut tenant_parts)| {
-        // The home shard lists a declared tenant even if it is not among the tenant's shards, and
-        // then it does not receive the tenant's activations.
+        // A home shard of release 0.1.0 lists no placements.
         if tenant_parts.iter().any(|part| part.item_count > 0) {
             tenant_parts.retain(|part| part.item_count > 0);
         }
@@ -274,6 +287,16 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         lacks_schema: false,
         default_activations: BTreeMap::new(),
     }
+}
+
+/// Lists the tenants whose home is the shard of `part`, and whose layout does not include it. Only a
+/// description of all tenants has placements, and its parts start with the initial shards in order.
+fn list_remote_tenants(part: &Description, shard_index: u32) -> HashSet<&str> {
+    let placements = part.placements.iter().filter(|placement| {
+        (placement.layout.as_ref())
+            .is_some_and(|layout| !layout.shard_indexes.contains(&shard_index))
+    });
+    placements.map(|placement| &*placement.tenant).collect()
 }
 
 /// Merges each shard's item count and generations. On a shard that an unfinished change left

@@ -3,19 +3,19 @@
 //! Each shard repeats these checks when it applies its part. Only a concurrent change can still
 //! make shards disagree, and the write is then reported as partly applied.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    ConditionalUpsert, Describe, Description, Error, Filter, GenerationSpec, GenerationStatus,
-    ItemId, Result, UpdateVectors, Upsert, Vector, check_complete, check_generation_redundant,
+    ConditionalUpsert, Describe, Description, Error, GenerationSpec, GenerationStatus, ItemId,
+    Result, UpdateVectors, Upsert, Vector, check_complete, check_generation_redundant,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::merge::merge_descriptions;
-use crate::read::{count_matches, describe_all_tenants, describe_shards, find_existing_ids};
+use crate::read::{describe_all_tenants, describe_shards};
 use crate::routing::Route;
 use crate::schema_agreement::get_generation_change;
 
@@ -95,71 +95,8 @@ fn check_activation(description: &Description, name: &str) -> Result<()> {
     check_complete(name, status.missing_count, description.item_count)
 }
 
-/// Returns the index of one of `parts` that its shard will refuse because of the stored items,
-/// unless it repeats a write that has applied.
-pub(crate) async fn find_doubtful_part(
-    route: &Route<'_>,
-    parts: &[(u32, Operation)],
-) -> Result<Option<usize>> {
-    match find_part_with_missing_id(route, parts).await? {
-        None => Box::pin(find_part_with_incomplete_replacement(route, parts)).await,
-        index => Ok(index),
-    }
-}
-
-/// Returns the index of the first of `parts` that updates an existing vector and omits an active
-/// generation.
-async fn find_part_with_incomplete_replacement(
-    route: &Route<'_>,
-    parts: &[(u32, Operation)],
-) -> Result<Option<usize>> {
-    let mut generations = None;
-    for (index, (shard_index, part)) in parts.iter().enumerate() {
-        let Operation::UpdateVectors(update) = part else {
-            break;
-        };
-        let generations = match &generations {
-            Some(generations) => generations,
-            None => generations.insert(describe(route).await?.generations),
-        };
-        let mut ids_by_generation = BTreeMap::<_, Vec<_>>::new();
-        for item in &update.items {
-            if check_vectors(generations, &item.vectors, true).is_err() {
-                for vector in &item.vectors {
-                    let ids = ids_by_generation.entry(&vector.generation).or_default();
-                    ids.extend(item.id.clone());
-                }
-            }
-        }
-        for (generation, ids) in ids_by_generation {
-            let conditions = [Filter::has_id(ids), Filter::has_vector(generation)];
-            let filter = Filter::and(conditions.into_iter().chain(update.condition.clone()));
-            if count_matches(route, *shard_index, filter).await? > 0 {
-                return Ok(Some(index));
-            }
-        }
-    }
-    Ok(None)
-}
-
-/// Returns the index of the first of `parts` that requires an id which does not exist.
-async fn find_part_with_missing_id(
-    route: &Route<'_>,
-    parts: &[(u32, Operation)],
-) -> Result<Option<usize>> {
-    let ids_by_part = Vec::from_iter(parts.iter().map(|(_, part)| part.list_required_ids()));
-    let required_ids = Vec::from_iter(ids_by_part.iter().flatten().copied().cloned());
-    if required_ids.is_empty() {
-        return Ok(None);
-    }
-    let existing_ids = Box::pin(find_existing_ids(route, required_ids)).await?;
-    Ok(ids_by_part
-        .iter()
-        .position(|ids| ids.iter().any(|id| !existing_ids.contains(id))))
-}
-
 /// Waits while all shards of the route are added ones that have yet to switch to its layout.
-async fn describe(route: &Route<'_>) -> Result<Description> {
+pub(crate) async fn describe(route: &Route<'_>) -> Result<Description> {
     loop {
         let parts = describe_shards(route, Describe::default()).await?;
         if !parts.iter().all(|part| part.lacks_schema) {
@@ -198,7 +135,7 @@ async fn check_batch(
     })
 }
 
-fn check_vectors(
+pub(crate) fn check_vectors(
     generations: &[GenerationStatus],
     vectors: &[Vector],
     requires_active_generations: bool,
@@ -228,7 +165,9 @@ fn check_vectors(
             "the vector of active generation {:?} is missing",
             spec.name
         ))),
-        _ => Ok(()),
+        _ => iter_generations(generations)
+            .filter(|(_, status)| status.has_unnamed_alias)
+            .try_for_each(|(spec, status)| spec.check_alias_active(vectors, status.active)),
     }
 }
 

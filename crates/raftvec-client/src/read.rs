@@ -211,6 +211,35 @@ pub(crate) async fn describe_shards(
     collect_descriptions(route, try_join_all(reads).await?)
 }
 
+/// Like [`describe_shards`], with a result for each shard.
+pub(crate) async fn describe_each_shard(
+    route: &Route<'_>,
+    describe: Describe,
+) -> Vec<Result<Description>> {
+    let reader = Reader {
+        route,
+        request: &ReadRequest::default(),
+        node_id: None,
+    };
+    let operation = Operation::Describe(describe);
+    let reads = (route.shard_indexes.iter()).map(|&index| reader.read_shard(index, &operation));
+    let results = join_all(reads).await;
+    for result in &results {
+        let token = match result {
+            Ok(response) => response.token.as_ref(),
+            Err(error) => (error.token.as_deref()).filter(|_| !error.has_truncated_token()),
+        };
+        if let Some(token) = token {
+            route.described_token.lock().merge(token);
+        }
+    }
+    Vec::from_iter(
+        results
+            .into_iter()
+            .map(|result| extract_description(result?)),
+    )
+}
+
 /// Returns a linearizable description from each shard, in order. Together they cover every tenant
 /// once, whatever shard count the router has cached.
 pub(crate) async fn describe_all_tenants(

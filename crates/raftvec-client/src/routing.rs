@@ -24,6 +24,7 @@ use crate::write_id::WriteIdAllocator;
 /// Calls to one shard that retry `OVERLOADED` at a time. The others return it to their callers, so
 /// that retries do not multiply the load.
 const MAX_OVERLOAD_RETRY_COUNT: usize = 16;
+const MAX_LAYOUT_REFRESH_COUNT: usize = 16;
 
 /// Lives as long as the collection's UUID, across topology versions.
 pub(crate) struct CollectionState {
@@ -38,6 +39,8 @@ pub(crate) struct CollectionState {
     pub is_deleted: AtomicBool,
     /// Concurrent declarations would see the same loads and choose the same shards.
     pub declaration_lock: tokio::sync::Mutex<()>,
+    /// Each background refresh of a tenant's layout holds one permit.
+    pub layout_refresh_permits: Arc<Semaphore>,
 }
 
 impl CollectionState {
@@ -50,6 +53,7 @@ impl CollectionState {
             layouts: LayoutCache::default(),
             is_deleted: AtomicBool::new(false),
             declaration_lock: tokio::sync::Mutex::new(()),
+            layout_refresh_permits: Arc::new(Semaphore::new(MAX_LAYOUT_REFRESH_COUNT)),
         }
     }
 

@@ -4,7 +4,7 @@ use raftvec_api::generation_change::Kind;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     Describe, Description, Error, ErrorCode, GenerationChange, GenerationSpec, Metric,
-    PayloadIndexSpec, Result, TenantLayout, WriteResponse, payload_index_change,
+    PayloadIndexSpec, Result, SessionToken, TenantLayout, WriteResponse, payload_index_change,
 };
 
 use crate::preconditions::check_change_for_all_tenants;
@@ -174,7 +174,7 @@ pub(crate) async fn check_agreement(
     let (Some(setting), Some(token)) = (Setting::from_operation(operation), token) else {
         return Ok(());
     };
-    let problem = match describe_all_tenants(route, Describe::default()).await {
+    let read_error = match describe_all_tenants(route, Describe::default()).await {
         Ok(mut parts) => {
             parts.retain(|part| !part.lacks_schema);
             let has_conflict = |left| {
@@ -185,15 +185,24 @@ pub(crate) async fn check_agreement(
             if !parts.iter().any(has_conflict) {
                 return Ok(());
             }
-            "an opposite change has overwritten it on some; send the intended change again, with a \
-             new Idempotency-Key or write id if it had one"
-                .to_owned()
+            None
         }
-        Err(error) => format!("their schemas could not be compared: {error}"),
+        Err(error) => Some(error),
     };
-    let error = Error::outcome_unknown(format!("the change applied on all shards, but {problem}"));
     Err(Error {
         unfinished_shard_indexes: token.positions.keys().copied().collect(),
-        ..error.add_token(token)
+        ..create_disagreement_error(read_error, token)
     })
+}
+
+/// Returns the error of a change after which the shards differ, or `read_error` hides whether they do.
+pub(crate) fn create_disagreement_error(read_error: Option<Error>, token: &SessionToken) -> Error {
+    let problem = match read_error {
+        None => "an opposite change has overwritten it on some; send the intended change again, \
+                 with a new Idempotency-Key or write id if it had one"
+            .to_owned(),
+        Some(error) => format!("they could not be compared: {error}"),
+    };
+    Error::outcome_unknown(format!("the change applied on all shards, but {problem}"))
+        .add_token(token)
 }

@@ -6,12 +6,12 @@ use futures::future::join_all;
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Backfill, ConditionalUpsert, Error, ErrorCode, IdList, PayloadEdit, Result, UpdateVectors,
-    Upsert, WriteId, WriteRequest, WriteResponse,
+    Backfill, ConditionalUpsert, ErrorCode, IdList, PayloadEdit, Result, UpdateVectors, Upsert,
+    WriteId, WriteRequest, WriteResponse,
 };
 
 use crate::outcome::call_shard;
-use crate::preconditions::{check_preconditions, find_doubtful_part};
+use crate::preconditions::check_preconditions;
 use crate::replica::RequestClass;
 use crate::routing::{Route, ShardState};
 use crate::selection::Destination;
@@ -45,10 +45,9 @@ impl Writer<'_> {
         let mut parts = self.split_operation(operation);
         if parts.len() > 1 {
             check_preconditions(self.route, operation).await?;
-            // Only that shard can tell a write to refuse from the retry of one that has applied.
-            if let Some(index) = find_doubtful_part(self.route, &parts).await? {
+            if let Some(index) = self.find_doubtful_part(&parts).await? {
                 parts.swap(0, index);
-                return self.write_through_first_shard(&parts).await;
+                return Box::pin(self.write_through_first_shard(&parts)).await;
             }
         }
         Ok(self.write_parts(&parts).await)
@@ -100,7 +99,7 @@ impl Writer<'_> {
                     Operation::UpdateVectors(UpdateVectors {
                         items,
                         condition: update.condition.clone(),
-                        requires_existing_ids: update.requires_existing_ids,
+                        ..*update
                     })
                 },
             ),
@@ -123,21 +122,7 @@ impl Writer<'_> {
         }
     }
 
-    /// Sends the other parts only once the first has applied.
-    async fn write_through_first_shard(&self, parts: &[(u32, Operation)]) -> Result<PartResults> {
-        let (first_part, other_parts) = parts.split_at(1);
-        let mut results = self.write_parts(first_part).await;
-        if let [(_, Err(error))] = &results[..] {
-            return Err(Error {
-                unfinished_shard_indexes: self.route.shard_indexes.clone(),
-                ..error.clone()
-            });
-        }
-        results.extend(self.write_parts(other_parts).await);
-        Ok(results)
-    }
-
-    async fn write_parts(&self, parts: &[(u32, Operation)]) -> PartResults {
+    pub async fn write_parts(&self, parts: &[(u32, Operation)]) -> PartResults {
         let results = join_all(
             parts
                 .iter()

@@ -12,6 +12,7 @@ use raftvec_api::{Error, ErrorCode, Filter, IdSlices, ItemId, Result, WriteRespo
 
 use crate::merge::merge_write_results;
 use crate::routing::Route;
+use crate::tenant_agreement::{check_tenant_agreement, find_redundant_result};
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {
@@ -38,8 +39,21 @@ impl Writer<'_> {
                 ..*self
             };
             let results = if is_retired {
+                // The caller has chosen the node for the shards of the current layout.
+                let writer = Writer {
+                    node_id: None,
+                    ..writer
+                };
                 Ok(writer.fetch_recorded_results(operation).await)
             } else {
+                // A write with a caller's id must leave a record, even if it changes nothing.
+                if self.caller_write_id.is_none()
+                    && self.node_id.is_none()
+                    && applied_results.is_empty()
+                    && let Some(result) = find_redundant_result(&route, operation).await
+                {
+                    return result;
+                }
                 writer.write_in_layout(operation).await
             };
             let mut results = match results {
@@ -81,7 +95,9 @@ impl Writer<'_> {
             }
             if has_failed || !is_refused_as_stale {
                 applied_results.extend(results);
-                return merge_write_results(applied_results);
+                let response = merge_write_results(applied_results)?;
+                check_tenant_agreement(&route, operation, &response).await?;
+                return Ok(response);
             }
             results.retain(|(_, result)| result.is_ok());
             if !results.is_empty() {
@@ -123,10 +139,7 @@ fn find_slices(route: &Route<'_>, results: &PartResults) -> IdSlices {
 /// whole tenant is idempotent, and repeats on all its shards.
 fn exclude_ids(mut operation: Operation, slices: IdSlices) -> Operation {
     let is_kept = |id: Option<&ItemId>| id.is_none_or(|id| !slices.contains(id));
-    let restrict_filter = |filter: &mut Filter| {
-        let exclusion = !Filter::in_id_slices(slices.clone());
-        *filter = Filter::and([std::mem::take(filter), exclusion]);
-    };
+    let restrict_filter = |filter: &mut Filter| filter.exclude_slices(slices.clone());
     match &mut operation {
         Operation::Upsert(upsert) => upsert.items.retain(|item| is_kept(item.id.as_ref())),
         Operation::ConditionalUpsert(upsert) => {
@@ -151,6 +164,7 @@ fn exclude_ids(mut operation: Operation, slices: IdSlices) -> Operation {
         | Operation::ChangePayloadIndex(_)
         | Operation::SetTenantPolicy(_)
         | Operation::DeclareTenant(_)
+        | Operation::RecordRefusal(_)
         | Operation::MoveTenant(_)
         | Operation::MoveStep(_) => {}
     }

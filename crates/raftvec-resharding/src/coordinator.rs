@@ -157,6 +157,7 @@ impl Coordinator {
             Stage::Copy => Stage::Freeze,
             Stage::Freeze => {
                 self.check_schemas()?;
+                self.check_deletion_marks()?;
                 match is_enabled(Mutation::SkipFinalCopy) {
                     true => Stage::Commit,
                     false => Stage::FinalCopy,
@@ -217,6 +218,18 @@ impl Coordinator {
         ))
     }
 
+    /// The targets get one mark. It would revive a partly deleted tenant, or hide items that no
+    /// repetition of the deletion could then remove.
+    fn check_deletion_marks(&self) -> Result<()> {
+        let sources = self.select_states(&self.tenant_move.source_shard_indexes);
+        if BTreeSet::from_iter(sources.map(|state| state.is_deleted)).len() <= 1 {
+            return Ok(());
+        }
+        Err(Error::failed_precondition(
+            "the tenant is deleted on only some of its shards; repeat its deletion or its creation",
+        ))
+    }
+
     fn check_item_counts(&self) -> Result<()> {
         let (sources, targets) = (self.list_sources(), self.list_targets());
         let source_count: u64 = (self.select_states(&sources))
@@ -242,7 +255,7 @@ impl Coordinator {
     }
 
     /// The sources differ only during a write to the whole tenant, whose remaining part applies on
-    /// the targets. Until then, an activation or a deletion has not happened.
+    /// the targets. Until then, an activation has not happened.
     fn build_cutover(&self) -> Cutover {
         let sources = self.select_states(&self.tenant_move.source_shard_indexes);
         let names = self.schema.generations.iter().map(|spec| &spec.name);

@@ -103,6 +103,7 @@ fn adds_data(operation: &Operation) -> bool {
         Operation::Delete(_)
             | Operation::DeleteByFilter(_)
             | Operation::DeleteTenant(_)
+            | Operation::RecordRefusal(_)
             | Operation::MoveTenant(_)
             | Operation::ChangeGeneration(_)
             | Operation::ChangePayloadIndex(_)

@@ -129,6 +129,7 @@ impl View {
             tenant.get_missing_count(generation_index),
             tenant.item_count,
         )?;
+        self.check_alias_active(&tenant, std::slice::from_ref(vector))?;
         let generation = &self.generations[generation_index];
         let values = decode_vector(vector, generation.metadata.spec.metric());
 

@@ -241,6 +241,18 @@ impl View {
         }
     }
 
+    /// Refuses a query or an item that has only the alias of a generation that is inactive for `tenant`.
+    pub fn check_alias_active(&self, tenant: &Tenant, vectors: &[Vector]) -> Result<()> {
+        match self.generations.first() {
+            Some(first)
+                if self.format_version >= CLUSTER_VERSION_3 && self.has_unnamed_alias(first) =>
+            {
+                (first.metadata.spec).check_alias_active(vectors, tenant.coverages[0].is_active)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Checks `filter` against the generations. Without one, the predicate matches every item.
     pub fn compile_filter(&self, filter: Option<&Filter>) -> Result<Predicate> {
         let predicate = Predicate::compile_for_version(

@@ -16,7 +16,6 @@ BINARY, FIRST_PORT = os.path.abspath(sys.argv[1]), int(sys.argv[2])
 IS_CONTROL = "--control" in sys.argv
 COLLECTION = "/collections/c"
 RAFTVEC = "/raftvec/collections/c"
-LOCAL_ROUTING = {"x-raftvec-routing": "local"}
 
 
 class Cluster:
@@ -118,14 +117,6 @@ class Cluster:
             for replica in row["replicas"]
             if replica.get("collection") == "c"
         ]
-
-    def wait_for_distinct_leaders(self, shard_count):
-        """Return the leader of each shard, once no node leads two shards."""
-        get_leaders = lambda: {
-            shard: node for shard, node, is_leader in self.list_replicas() if is_leader
-        }
-        wait_until(lambda: len(set(get_leaders().values())) == shard_count)
-        return get_leaders()
 
     def find_tenant_name(self, home_shard):
         """Create empty tenants until one has home_shard, and return its name."""

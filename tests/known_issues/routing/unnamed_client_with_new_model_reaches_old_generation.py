@@ -1,4 +1,4 @@
-"""Known bug 15 (late): after a rename, a client with the new model and no vector name reaches v1.
+"""Known bug 15 (late): while v1 is active, a client with the new model and no vector name reaches v1.
 
 With --control, the collection is created with the name v1, so it has no alias.
 """
@@ -32,21 +32,7 @@ def find_violations():
         write_status, _ = cluster.send(
             0, "PUT", f"{COLLECTION}/points", {"points": [points[0] | {"vector": embed("v2", 0)}]}
         )
-        violations = ["an unnamed v2 vector is stored in v1"] if write_status == 200 else []
-        cluster.call(0, "PUT", f"{COLLECTION}/points", {"points": points})
-        cluster.call(0, "POST", f"{RAFTVEC}/generations/v2/activate", {})
-        cluster.call(0, "POST", f"{RAFTVEC}/generations/v1/deactivate", {})
-        wrong_count = 0
-        for id in range(ITEM_COUNT):
-            status, response = cluster.send(
-                0, "POST", f"{COLLECTION}/points/query", {"query": embed("v2", id), "limit": 1}
-            )
-            wrong_count += status == 200 and response["result"]["points"][0]["id"] != id
-        if wrong_count:
-            violations.append(
-                f"{wrong_count} of {ITEM_COUNT} unnamed v2 queries get 200 and a wrong neighbor, with v1 inactive"
-            )
-        return violations
+        return ["an unnamed v2 vector is stored in v1"] if write_status == 200 else []
 
 
 run_script(find_violations)

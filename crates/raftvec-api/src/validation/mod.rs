@@ -53,6 +53,9 @@ impl WriteRequest {
             Operation::DeleteTenant(deletion) => check_filter(deletion.remainder.as_ref()),
             Operation::MoveTenant(request) => request.validate(),
             Operation::MoveStep(step) => step.validate(target),
+            Operation::RecordRefusal(_) => {
+                require_field("target.route", target.route.as_ref()).map(drop)
+            }
             Operation::CreateTenant(_) => check_name("tenant", &target.tenant, 1),
             Operation::SetTenantPolicy(_) if target.tenant.is_empty() => Ok(()),
             Operation::SetTenantPolicy(_) => Err(Error::invalid_argument(format!(

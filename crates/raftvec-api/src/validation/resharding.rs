@@ -21,7 +21,13 @@ impl Operation {
         {
             check_cluster_version("a recovery step", crate::CLUSTER_VERSION_3, cluster_version)?;
         }
+        let require_version_3 =
+            |feature| check_cluster_version(feature, crate::CLUSTER_VERSION_3, cluster_version);
         let feature = match self {
+            Self::RecordRefusal(_) => return require_version_3("record_refusal"),
+            Self::UpdateVectors(update) if update.is_dry_run => {
+                return require_version_3("is_dry_run");
+            }
             _ if cluster_version >= CLUSTER_VERSION_2 => return Ok(()),
             Self::ChangeGeneration(crate::GenerationChange {
                 kind: Some(crate::generation_change::Kind::Add(spec)),

@@ -325,3 +325,25 @@ fn key_of_a_saved_index_keeps_its_conversion() {
         assert_eq!(PayloadPath::from_index_key(&path.to_key()), Ok(path));
     }
 }
+
+#[test]
+fn excluded_slices_do_not_count_toward_the_limits() {
+    use raftvec_api::limits::{MAX_FILTER_CONDITION_COUNT, MAX_RECENT_MOVE_COUNT};
+    for excess in [0, 1] {
+        let leaf = || Filter::has_id([1]);
+        let wide = Filter::or((1..MAX_FILTER_CONDITION_COUNT + excess).map(|_| leaf()));
+        let deep = (1..MAX_FILTER_DEPTH + excess).fold(leaf(), |inner, _| Filter::and([inner]));
+        for mut filter in [wide, deep] {
+            for _ in 0..=MAX_RECENT_MOVE_COUNT {
+                filter.exclude_slices(raftvec_api::IdSlices {
+                    slice_count: 2,
+                    indexes: vec![0],
+                });
+                assert_eq!(Predicate::compile(&filter).is_ok(), excess == 0);
+                let version = raftvec_api::CLUSTER_VERSION_2;
+                assert!(Predicate::compile_for_version(&filter, version).is_err());
+            }
+            assert_eq!(Filter::decode(&*filter.encode_to_vec()).unwrap(), filter);
+        }
+    }
+}

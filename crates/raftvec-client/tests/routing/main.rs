@@ -7,4 +7,5 @@ mod latency;
 mod mock;
 mod reads;
 mod tokens;
+mod whole_tenants;
 mod writes;

@@ -143,6 +143,7 @@ fn parse_vector_update(context: &Context) -> Result<ParsedWrite> {
         items: items.collect::<Result<_>>()?,
         condition: body.update_filter.map(Into::into),
         requires_existing_ids: true,
+        is_dry_run: false,
     };
     Ok((body.shard_key, Operation::UpdateVectors(update)))
 }

@@ -107,6 +107,7 @@ impl ItemWriter<'_> {
     ) -> Result<Id<'v>> {
         let id = Id::from_message(item.id.as_ref())?;
         self.arrange_vectors(item, vectors)
+            .and_then(|()| self.view.check_alias_active(&self.tenant, &item.vectors))
             .map_err(|error| add_id_context(error, id))?;
         Ok(id)
     }

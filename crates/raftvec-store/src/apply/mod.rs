@@ -253,6 +253,11 @@ impl State {
                 response.partition = Some(self.apply_move_step(tenant, step)?.into());
                 0
             }
+            Operation::RecordRefusal(_) => {
+                return Err(Error::failed_precondition(
+                    "another shard has refused this write; use a new Idempotency-Key or write id",
+                ));
+            }
             Operation::CreateTenant(_) => {
                 self.view.create_tenant(tenant);
                 0

@@ -40,6 +40,7 @@ impl ItemWriter<'_> {
                 _ => None,
             };
             (self.view.check_alias_unambiguous(&entry.vectors))
+                .and_then(|()| self.view.check_alias_active(&self.tenant, &entry.vectors))
                 .map_err(|error| add_id_context(error, id))?;
             let mut entry_vectors = NewVectors::new();
             for vector in &entry.vectors {
@@ -83,6 +84,9 @@ impl ItemWriter<'_> {
                 .filter(|change| change.2)
                 .map(|change| change.0),
         )?;
+        if update.is_dry_run {
+            return Ok(0);
+        }
         for (item, vectors, is_replacement) in changes {
             self.store_vectors(item, vectors, is_replacement);
         }

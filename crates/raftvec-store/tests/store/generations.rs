@@ -120,6 +120,25 @@ fn unnamed_generation_is_renamed_before_another_is_added() {
 }
 
 #[test]
+fn alias_of_a_deactivated_generation_is_refused() {
+    let mut replica = Replica::new(&[""]);
+    replica.select_tenant("");
+    replica.write(change_generation(Change::Rename("a".into())));
+    replica.write(add_generation("b"));
+    replica.select_tenant("t");
+    replica.write(upsert_ids([1], &[""]));
+    replica.write(change_generation(Change::Deactivate("a".into())));
+    replica.assert_refused(upsert_ids([1], &[""]), ErrorCode::FailedPrecondition);
+    replica.write(upsert_ids([1], &["", "b"]));
+    let query = create_query(create_vector("", 0));
+    let result = replica.query_hits(query.clone());
+    assert_eq!(result.unwrap_err().code(), ErrorCode::FailedPrecondition);
+    assert_eq!(replica.query_ids(create_query(create_vector("a", 0))), [1]);
+    replica.write(change_generation(Change::Activate("a".into())));
+    assert_eq!(replica.query_ids(query), [1]);
+}
+
+#[test]
 fn renamed_generation_has_no_alias_in_format_version_1() {
     let mut replica = Replica::new(&[""]);
     replica.format_version = raftvec_api::CLUSTER_VERSION_1;

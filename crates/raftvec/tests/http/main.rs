@@ -13,5 +13,6 @@ mod paging;
 mod points;
 mod routing;
 mod selection;
+mod split_tenants;
 mod tenants;
 mod vector_updates;

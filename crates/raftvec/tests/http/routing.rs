@@ -256,3 +256,18 @@ async fn shard_zero_refuses_the_second_of_two_drops_that_rely_on_each_other() {
         assert_eq!(result.err().map(|error| error.code()), expected_code);
     }
 }
+
+#[tokio::test]
+async fn keyed_retry_of_a_refused_edit_stays_refused_on_every_shard() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let edit = json!({"points": Vec::from_iter(0..30), "payload": {"number": -1}});
+    let count = json!({"filter": {"must": [{"key": "number", "match": {"value": -1}}]}});
+    for (node_index, first_id) in [1, 0, 0].into_iter().enumerate() {
+        api.call(UPSERT, json!({"points": build_points(first_id..30)}))
+            .await;
+        let request = api.build_request(node_index, "POST /collections/c/points/payload", &edit);
+        let reply = send_request(request.header("idempotency-key", "key")).await;
+        reply.assert_error(404, &["id 0"]);
+        assert_eq!(api.call(COUNT, &count).await["count"], 0);
+    }
+}

@@ -1,5 +1,6 @@
 //! Vector updates and backfill while two generations exist.
 
+use raftvec_api::sharding::get_item_shard;
 use serde_json::{Value, json};
 
 use crate::api::*;
@@ -73,4 +74,35 @@ async fn replacing_a_vector_leaves_no_generation_stale() {
         assert_eq!(point["vector"], json!({"v1": [0.0, 1.0], "v2": [0.0, 2.0]}));
         assert_eq!(point["version"], replaced["version"]);
     }
+}
+
+#[tokio::test]
+async fn refused_replacement_applies_on_no_shard_although_another_vector_is_identical() {
+    let parameters = json!({"size": 2, "distance": "Cosine"});
+    let configuration = json!({"vectors": {"v1": parameters}, "shard_number": 2});
+    let api = Api::start_with_collection(configuration).await;
+    api.call(&format!("PUT {R}/generations/v2"), &parameters)
+        .await;
+    let find_id = |shard_index| {
+        (0..20)
+            .find(|&id: &u64| get_item_shard(&id.into(), &[0, 1]) == shard_index)
+            .unwrap()
+    };
+    let ids = [0, 1].map(find_id);
+    for body in [
+        build_update(0..20, &json!({"v1": [1, 2]})),
+        build_update(ids.into_iter(), &json!({"v1": [1, 2], "v2": [3, 4]})),
+    ] {
+        api.call("PUT /collections/c/points", body).await;
+    }
+    let update = build_update(0..20, &json!({"v2": [3, 4]}));
+    for replaced_id in ids {
+        let mut body = update.clone();
+        body["points"][replaced_id as usize]["vector"]["v2"] = json!([4, 3]);
+        let reply = api.send(UPDATE, body).await;
+        reply.assert_error(400, &["active generation \"v1\""]);
+        let status = api.call(&format!("GET {R}/generations"), "").await;
+        assert_eq!(status["generations"]["v2"]["missing_count"], 18);
+    }
+    assert_eq!(api.call(UPDATE, update).await["affected_count"], 20);
 }

@@ -31,6 +31,7 @@ async fn conditional_writes_and_edits_skip_deleted_items_and_survive_a_restart()
     let items = build_items(0..30, 1, &["v1"]).into_iter();
     let update = UpdateVectors {
         requires_existing_ids: false,
+        is_dry_run: false,
         items: Vec::from_iter(items.map(|Item { id, vectors, .. }| ItemVectors { id, vectors })),
         condition: Some(is_edited.clone()),
     };

@@ -106,6 +106,7 @@ impl TenantModel {
                     })),
                     condition: Some(!Filter::has_vector("optional")),
                     requires_existing_ids: false,
+                    is_dry_run: false,
                 };
                 (Operation::UpdateVectors(update), attached_count)
             }

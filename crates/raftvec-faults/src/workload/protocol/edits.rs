@@ -37,6 +37,7 @@ pub fn encode_edit(tenant: &Tenant, write_id: WriteId, edit: &Edit) -> Operation
                 items: keys.iter().map(build_entry).collect(),
                 condition: encode_filter(*condition),
                 requires_existing_ids: false,
+                is_dry_run: false,
             })
         }
         Edit::OverwritePayload(keys) => {

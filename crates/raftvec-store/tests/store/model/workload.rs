@@ -54,6 +54,7 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
         }),
         108..114 => Write::UpdateVectors(UpdateVectors {
             requires_existing_ids,
+            is_dry_run: false,
             items: batch
                 .map(|_| draw_item(random, model, tenant))
                 .map(|Item { id, vectors, .. }| ItemVectors { id, vectors })

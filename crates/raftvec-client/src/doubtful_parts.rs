@@ -1,0 +1,191 @@
+//! Keeps a write that one shard refuses for its stored items from applying on the others.
+//!
+//! Only that shard can tell a write to refuse from the retry of one that has applied, so the router
+//! finds its part and sends that first.
+
+use std::collections::{BTreeMap, HashSet};
+
+use raftvec_api::write_request::Operation;
+use raftvec_api::{
+    CLUSTER_VERSION_3, Error, ErrorCode, Filter, GenerationStatus, RecordRefusal, Result,
+    UpdateVectors,
+};
+
+use crate::preconditions::{check_vectors, describe};
+use crate::read::{count_matches, find_existing_ids};
+use crate::routing::Route;
+use crate::write::{PartResults, Writer};
+
+impl Writer<'_> {
+    /// Returns the index of one of `parts` that its shard will refuse because of the stored items,
+    /// unless it repeats a write that has applied.
+    pub(crate) async fn find_doubtful_part(
+        &self,
+        parts: &[(u32, Operation)],
+    ) -> Result<Option<usize>> {
+        match find_part_with_missing_id(self.route, parts).await? {
+            None if matches!(parts[0].1, Operation::UpdateVectors(_)) => {
+                Box::pin(self.find_part_with_incomplete_replacement(parts)).await
+            }
+            index => Ok(index),
+        }
+    }
+
+    /// Returns the index of one of `parts` that replaces a vector and omits an active generation.
+    async fn find_part_with_incomplete_replacement(
+        &self,
+        parts: &[(u32, Operation)],
+    ) -> Result<Option<usize>> {
+        let generations = describe(self.route).await?.generations;
+        let mut first_index = None;
+        for (index, (shard_index, part)) in parts.iter().enumerate() {
+            if let Operation::UpdateVectors(update) = part
+                && may_replace_incompletely(self.route, *shard_index, update, &generations).await?
+            {
+                if first_index.is_some() && self.is_dry_run_refused(*shard_index, update).await? {
+                    return Ok(Some(index));
+                }
+                first_index.get_or_insert(index);
+            }
+        }
+        Ok(first_index)
+    }
+
+    /// Only a shard can tell whether a vector is identical to the stored one, and so replaces nothing.
+    async fn is_dry_run_refused(&self, shard_index: u32, update: &UpdateVectors) -> Result<bool> {
+        if !has_cluster_version_3(self.route) {
+            return Ok(false);
+        }
+        let writer = Writer {
+            caller_write_id: None,
+            ..*self
+        };
+        let dry_run = Operation::UpdateVectors(UpdateVectors {
+            is_dry_run: true,
+            ..update.clone()
+        });
+        match writer.write_shard(shard_index, &dry_run).await {
+            Ok(_) => Ok(false),
+            Err(error) if is_final_refusal(&error) => Ok(true),
+            Err(error) => Err(crate::outcome::convert_to_refusal(error)),
+        }
+    }
+
+    /// Sends the other parts only once the first has applied.
+    pub(crate) async fn write_through_first_shard(
+        &self,
+        parts: &[(u32, Operation)],
+    ) -> Result<PartResults> {
+        let (first_part, other_parts) = parts.split_at(1);
+        let mut results = self.write_parts(first_part).await;
+        let other_results = match &results[0].1 {
+            Ok(_) => Ok(self.write_parts(other_parts).await),
+            Err(error) => self.record_refusal(error, other_parts).await,
+        };
+        results.extend(other_results.map_err(|error| Error {
+            unfinished_shard_indexes: self.route.shard_indexes.clone(),
+            ..error
+        })?);
+        Ok(results)
+    }
+
+    /// Makes the shards of `parts` refuse a retry too, although the cause of `refusal` may be gone
+    /// by then. A shard on which an earlier attempt has applied returns that result.
+    async fn record_refusal(
+        &self,
+        refusal: &Error,
+        parts: &[(u32, Operation)],
+    ) -> Result<PartResults> {
+        if self.caller_write_id.is_none()
+            || !is_final_refusal(refusal)
+            || !has_cluster_version_3(self.route)
+        {
+            return Err(refusal.clone());
+        }
+        let writer = Writer {
+            node_id: None,
+            ..*self
+        };
+        let build_part = |&(index, _)| (index, Operation::RecordRefusal(RecordRefusal {}));
+        let parts = Vec::from_iter(parts.iter().map(build_part));
+        let results = writer.write_parts(&parts).await;
+        let mut errors = results
+            .iter()
+            .filter_map(|(_, result)| result.as_ref().err());
+        // After a move, a retry gets the recorded refusal before it sends any part.
+        match errors
+            .find(|error| !is_final_refusal(error) && error.code() != ErrorCode::StaleLayout)
+        {
+            None => Ok(results),
+            Some(error) => Err(Error {
+                token: refusal.token.clone(),
+                ..Error::unavailable(format!(
+                    "one shard refused the write ({refusal}), and another could not record that: {}",
+                    error.message
+                ))
+            }),
+        }
+    }
+}
+
+fn has_cluster_version_3(route: &Route<'_>) -> bool {
+    let topology = route.topology.get_cached();
+    topology.is_some_and(|topology| topology.get_cluster_version() >= CLUSTER_VERSION_3)
+}
+
+/// Returns whether a shard answers each retry with `error`.
+fn is_final_refusal(error: &Error) -> bool {
+    use ErrorCode::{FailedPrecondition, InvalidArgument, NotFound};
+    matches!(
+        error.code(),
+        FailedPrecondition | InvalidArgument | NotFound
+    )
+}
+
+/// Returns whether an entry that omits an active generation has a stored or an earlier vector.
+async fn may_replace_incompletely(
+    route: &Route<'_>,
+    shard_index: u32,
+    update: &UpdateVectors,
+    generations: &[GenerationStatus],
+) -> Result<bool> {
+    let mut ids_by_generation = BTreeMap::<_, Vec<_>>::new();
+    let mut earlier_ids = HashSet::new();
+    for item in &update.items {
+        let is_repeated = !earlier_ids.insert(&item.id);
+        if check_vectors(generations, &item.vectors, true).is_ok() {
+            continue;
+        }
+        if is_repeated {
+            return Ok(true);
+        }
+        for vector in &item.vectors {
+            let ids = ids_by_generation.entry(&vector.generation).or_default();
+            ids.extend(item.id.clone());
+        }
+    }
+    for (generation, ids) in ids_by_generation {
+        let conditions = [Filter::has_id(ids), Filter::has_vector(generation)];
+        let filter = Filter::and(conditions.into_iter().chain(update.condition.clone()));
+        if count_matches(route, shard_index, filter).await? > 0 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the index of the first of `parts` that requires an id which does not exist.
+async fn find_part_with_missing_id(
+    route: &Route<'_>,
+    parts: &[(u32, Operation)],
+) -> Result<Option<usize>> {
+    let ids_by_part = Vec::from_iter(parts.iter().map(|(_, part)| part.list_required_ids()));
+    let required_ids = Vec::from_iter(ids_by_part.iter().flatten().copied().cloned());
+    if required_ids.is_empty() {
+        return Ok(None);
+    }
+    let existing_ids = Box::pin(find_existing_ids(route, required_ids)).await?;
+    Ok(ids_by_part
+        .iter()
+        .position(|ids| ids.iter().any(|id| !existing_ids.contains(id))))
+}
