@@ -70,7 +70,8 @@ impl<S: ShardMachine> Member<S> {
             extension: ReportExtension {
                 max_cluster_version: api::MAX_CLUSTER_VERSION,
                 core_count: self.context.config.core_count,
-                is_memory_full: memory.used_bytes > memory.growth_limit_bytes,
+                is_memory_full: memory.is_full,
+                available_replica_count: Some(count_available_replicas(&memory)),
                 replicas: view
                     .list_shards()
                     .map(|shard| {
@@ -84,6 +85,14 @@ impl<S: ShardMachine> Member<S> {
             },
         }
     }
+}
+
+/// Rounds down to a power of two, because each change of the report sends a heartbeat.
+fn count_available_replicas(memory: &api::MemoryUsage) -> u64 {
+    /// An empty replica takes about 240 kB.
+    const EMPTY_REPLICA_BYTES: u64 = 320 << 10;
+    let count = memory.growth_limit_bytes.saturating_sub(memory.used_bytes) / EMPTY_REPLICA_BYTES;
+    count.checked_ilog2().map_or(0, |exponent| 1 << exponent)
 }
 
 fn round_capacity(byte_count: u64) -> u64 {

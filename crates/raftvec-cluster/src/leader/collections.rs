@@ -1,10 +1,11 @@
 //! Creates and deletes collections.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use raftvec_api::limits::{DEFAULT_TARGET_SHARD_ITEM_COUNT, MAX_SHARD_COUNT};
-use raftvec_api::{CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec, Error, Result};
+use raftvec_api::{CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec, Error, ErrorCode, Result};
 use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
 
@@ -226,14 +227,47 @@ impl CatalogLeader {
                 .get_report(node_id)
                 .is_some_and(|report| !report.is_full())
         };
-        place_shards(state, has_space, spec.shard_count, spec.replication_factor)
-            .or_else(|| place_shards(state, is_live, spec.shard_count, spec.replication_factor))
-            .ok_or_else(|| {
-                Error::unavailable(format!(
-                    "replication_factor {} exceeds the number of reachable nodes",
-                    spec.replication_factor
-                ))
-            })
+        let place_on = |is_eligible: &dyn Fn(NodeId) -> bool| {
+            place_shards(
+                state,
+                is_eligible,
+                spec.shard_count,
+                spec.replication_factor,
+            )
+        };
+        let mut full_node_ids = BTreeSet::new();
+        while let Some(shard_voters) = place_on(&|id| has_space(id) && !full_node_ids.contains(&id))
+            .or_else(|| place_on(&|id| is_live(id) && !full_node_ids.contains(&id)))
+        {
+            let lacks_memory = |&node_id: &NodeId| {
+                let new_count = shard_voters
+                    .iter()
+                    .filter(|voters| voters.contains(&node_id))
+                    .count();
+                new_count > 0
+                    && observations.get_report(node_id).is_some_and(|report| {
+                        !report
+                            .has_memory_for(state.list_groups_on_node(node_id).count() + new_count)
+                    })
+            };
+            let node_ids = Vec::from_iter(state.nodes.keys().copied().filter(lacks_memory));
+            if node_ids.is_empty() {
+                return Ok(shard_voters);
+            }
+            full_node_ids.extend(node_ids);
+        }
+        if full_node_ids.is_empty() {
+            return Err(Error::unavailable(format!(
+                "replication_factor {} exceeds the number of reachable nodes",
+                spec.replication_factor
+            )));
+        }
+        let names = Vec::from_iter(full_node_ids.iter().map(|id| &state.nodes[id].name));
+        let message = format!(
+            "nodes {names:?} lack the memory for their replicas of {} new shards; delete data, or add memory or nodes",
+            spec.shard_count
+        );
+        Err(Error::new(ErrorCode::MemoryFull, message))
     }
 }
 

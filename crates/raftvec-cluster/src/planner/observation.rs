@@ -53,6 +53,9 @@ pub(crate) struct ReportExtension {
     /// By group id. Replicas whose fields all have their defaults are omitted.
     #[prost(btree_map = "uint64, message", tag = "4")]
     pub replicas: BTreeMap<GroupId, ReplicaExtension>,
+    /// A lower bound on the further empty replicas that fit into the memory. Release 0.2.0 lacks it.
+    #[prost(uint64, optional, tag = "10")]
+    pub available_replica_count: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -72,6 +75,12 @@ pub(crate) struct ReplicaExtension {
 impl NodeReport {
     pub fn is_full(&self) -> bool {
         self.is_disk_full || self.extension.is_memory_full
+    }
+
+    /// `replica_count` includes the replicas that the node has opened.
+    pub fn has_memory_for(&self, replica_count: usize) -> bool {
+        let new_count = replica_count.saturating_sub(self.replicas.len()) as u64;
+        (self.extension.available_replica_count).is_none_or(|count| new_count <= count)
     }
 }
 

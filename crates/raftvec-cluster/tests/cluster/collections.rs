@@ -201,3 +201,22 @@ async fn removing_a_dead_node_finishes_the_deletion_that_waits_for_it() {
     cluster.get_process(0).remove_node(request).await.unwrap();
     cluster.create_collection("items", 2, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_shards_are_placed_only_on_nodes_with_memory_for_them() {
+    let mut cluster = TestCluster::new(3, 3, 0);
+    cluster.nodes[0].memory_bytes = 1 << 20;
+    cluster.start_nodes();
+    cluster.initialize().await;
+    let process = cluster.get_process(0);
+    let result = process.create_collection(create_spec("a", 6, 3)).await;
+    assert_eq!(result.unwrap_err().code(), ErrorCode::MemoryFull);
+    let result = process.create_collection(create_spec("a", 6, 2)).await;
+    for shard in result.unwrap().shards {
+        assert!(!shard.node_ids.contains(&process.get_node_id().unwrap()));
+    }
+    process
+        .create_collection(create_spec("b", 1, 3))
+        .await
+        .unwrap();
+}

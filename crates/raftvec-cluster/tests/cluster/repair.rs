@@ -197,7 +197,8 @@ async fn diverged_leader_or_follower_is_rebuilt() {
 async fn repair_waits_for_enough_memory_but_a_node_always_recovers_its_own_replica() {
     let mut cluster = TestCluster::new(4, 3, 0);
     for node in &mut cluster.nodes {
-        node.memory_bytes = 0;
+        // Enough for an empty replica. The reported capacity is rounded down to 0.
+        node.memory_bytes = 1 << 20;
     }
     cluster.initialize().await;
     cluster.create_collection("items", 1, 3).await;

@@ -78,6 +78,24 @@ async fn create_tenant(context: &Context, shard_key: ShardKey) -> Result<()> {
     context.write(Some(shard_key), creation).await.map(drop)
 }
 
+/// Declares and then creates a tenant. Returns the indexes of its shards.
+async fn create_declared_tenant(
+    context: &Context,
+    shard_key: ShardKey,
+    expected_item_count: u64,
+) -> Result<Vec<u32>> {
+    let declaration = build_declaration(expected_item_count);
+    let response = context
+        .write(Some(ShardKey(shard_key.0.clone())), declaration)
+        .await?;
+    create_tenant(context, shard_key).await.map_err(|error| {
+        Error::outcome_unknown(format!(
+            "the tenant is declared, but its creation failed; repeat the request: {error}"
+        ))
+    })?;
+    Ok(response.layout.unwrap_or_default().shard_indexes)
+}
+
 pub async fn create_shard_key(context: Context) -> HttpResult {
     let body: ShardKeyBody = context.parse_body()?;
     let spec = get_spec(&context).await?;
@@ -89,11 +107,11 @@ pub async fn create_shard_key(context: Context) -> HttpResult {
         return Err(Error::invalid_argument(message).into());
     }
     if let Some(shard_count @ 2..) = body.shards_number {
-        let declaration = build_declaration(u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD);
-        let shard_key = ShardKey(body.shard_key.0.clone());
-        context.write(Some(shard_key), declaration).await?;
+        let item_count = u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD;
+        create_declared_tenant(&context, body.shard_key, item_count).await?;
+    } else {
+        create_tenant(&context, body.shard_key).await?;
     }
-    create_tenant(&context, body.shard_key).await?;
     Ok(context.build_response(true))
 }
 
@@ -119,11 +137,8 @@ pub async fn declare_tenant(context: Context) -> HttpResult {
         expected_item_count,
     } = context.parse_body()?;
     let shard_key = ShardKey(context.path.name.clone());
-    let declaration = build_declaration(expected_item_count);
-    let response = context.write(Some(shard_key), declaration).await?;
-    create_tenant(&context, ShardKey(context.path.name.clone())).await?;
-    let layout = response.layout.unwrap_or_default();
-    Ok(context.build_response(json!({"shard_indexes": layout.shard_indexes})))
+    let shard_indexes = create_declared_tenant(&context, shard_key, expected_item_count).await?;
+    Ok(context.build_response(json!({"shard_indexes": shard_indexes})))
 }
 
 pub async fn delete_tenant(context: Context) -> HttpResult {

@@ -1,4 +1,4 @@
-//! Nodes and commands on a machine whose disk or log reader hangs, or that has no CA certificates.
+//! Nodes and commands on a machine with a faulty disk, a blocked log reader or no CA certificates.
 
 use std::fs::File;
 use std::io::Write;
@@ -6,14 +6,29 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use raftvec_api::sharding::get_home_shard;
 use raftvec_api::{CollectionSpec, GenerationSpec, Item, Metric, Vector};
 use raftvec_faults::Preload;
 use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
 use rustix::fs::{CWD, Mode, mkfifoat};
+use serde_json::{Value, json};
 
 use crate::BINARY;
 
 const TIMEOUT: Duration = Duration::from_mins(1);
+
+async fn start_cluster_with_preloads(node_count: usize) -> Result<(LocalCluster, Vec<Preload>)> {
+    let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, node_count))?;
+    let mut preloads = Vec::new();
+    for node in &mut cluster.nodes {
+        let preload = Preload::create(node.data_directory.parent().unwrap())?;
+        node.environment = preload.build_environment(&node.data_directory).into();
+        preloads.push(preload);
+    }
+    cluster.start_nodes()?;
+    cluster.initialize().await?;
+    Ok((cluster, preloads))
+}
 
 #[tokio::test]
 async fn node_serves_and_stops_while_its_standard_error_is_a_full_pipe() -> Result<()> {
@@ -39,15 +54,7 @@ async fn node_serves_and_stops_while_its_standard_error_is_a_full_pipe() -> Resu
 
 #[tokio::test]
 async fn follower_with_a_hung_disk_is_not_fully_ready() -> Result<()> {
-    let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 3))?;
-    let mut preloads = Vec::new();
-    for node in &mut cluster.nodes {
-        let preload = Preload::create(node.data_directory.parent().unwrap())?;
-        node.environment = preload.build_environment(&node.data_directory).into();
-        preloads.push(preload);
-    }
-    cluster.start_nodes()?;
-    cluster.initialize().await?;
+    let (cluster, preloads) = start_cluster_with_preloads(3).await?;
     let client = cluster.connect()?;
     let spec = CollectionSpec {
         name: "a".into(),
@@ -103,4 +110,46 @@ async fn command_needs_no_system_certificates_for_plain_http() -> Result<()> {
         .await?;
     ensure!(output.status.success(), "{output:?}");
     Ok(())
+}
+
+#[tokio::test]
+async fn declaration_that_has_applied_is_not_reported_as_refused() -> Result<()> {
+    let (cluster, preloads) = start_cluster_with_preloads(2).await?;
+    let url = format!("http://{}", cluster.nodes[0].http_address);
+    let put_json = async |path: &str, body: Value| {
+        let request = reqwest::Client::new().put(format!("{url}{path}"));
+        request.json(&body).send().await
+    };
+    let spec = json!({"vectors": {"size": 1, "distance": "Dot"}, "sharding_method": "custom",
+        "shard_number": 2, "replication_factor": 1});
+    put_json("/collections/a?timeout=60", spec)
+        .await?
+        .error_for_status()?;
+    // Both tenants have home shard 1, and the declaration selects the emptier shard 0.
+    let mut tenants = (0..)
+        .map(|index| format!("t{index}"))
+        .filter(|name| get_home_shard(name, 2) == 1);
+    let upsert = json!({"shard_key": tenants.next(), "points": [{"id": 1, "vector": [1]}]});
+    put_json("/collections/a/points?timeout=60", upsert)
+        .await?
+        .error_for_status()?;
+    let replicas = cluster.nodes[0].get_status().await?.replicas;
+    let full_index = replicas[0].shard_index as usize;
+    preloads[full_index].set_disk_conditions(true, 0);
+    wait_until(TIMEOUT, || async {
+        ensure!(cluster.nodes[full_index].get_status().await?.is_disk_full);
+        Ok(())
+    })
+    .await?;
+    let path = format!("/raftvec/collections/a/tenants/{}", tenants.next().unwrap());
+    let response = put_json(&path, json!({"expected_item_count": 10})).await?;
+    assert_eq!(response.status(), 504, "{}", response.text().await?);
+    preloads[full_index].set_disk_conditions(false, 0);
+    wait_until(TIMEOUT, || async {
+        put_json(&path, json!({"expected_item_count": 10}))
+            .await?
+            .error_for_status()?;
+        Ok(())
+    })
+    .await
 }
