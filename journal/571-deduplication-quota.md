@@ -22,3 +22,6 @@ never raises `lowest_outstanding_sequence`.
 
 **Tests.** `record_quota_leaves_space_for_other_tenants`,
 `refusal_of_a_retired_layout_is_final_without_a_record`.
+
+**The reproduction scripts** later ended in `BrokenPipeError`. They reuse connections that were idle while
+the table filled, which a node closes after 120 s (journal 527). With new connections, both pass.

@@ -156,9 +156,6 @@ def test_idempotency_key_is_separate_for_each_tenant(node, key_path, admin, othe
     assert admin.get(path).json()["result"]["points_count"] == 2
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="only a key with tenants scopes its write ids"
-)
 def test_retry_with_a_key_of_another_scope_applies_once(admin, other_tenant, path):
     body = {"shard_key": "other", "points": [{"id": 1, "vector": [1, 0]}]}
     headers = {"idempotency-key": "1"}

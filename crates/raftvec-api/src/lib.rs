@@ -33,6 +33,7 @@ mod token;
 mod unique_keys;
 mod validation;
 mod version;
+mod write_id;
 
 pub use alternatives::Alternatives;
 pub use apply_error::{ApplyError, ApplyErrorKind};
@@ -53,6 +54,7 @@ pub use version::{
     CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, ClusterVersion, MAX_CLUSTER_VERSION,
     check_cluster_version,
 };
+pub use write_id::{ALLOCATED_ID_PREFIX, scope_to_tenant};
 
 /// gRPC metadata key and HTTP header that carry the API key.
 pub const API_KEY_HEADER: &str = "api-key";

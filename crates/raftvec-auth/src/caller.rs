@@ -7,6 +7,7 @@ use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{
     API_KEY_HEADER, ApiKeyScope, Error, ErrorCode, ReadRequest, Result, WriteId, WriteRequest,
+    scope_to_tenant,
 };
 
 use crate::key_store::{KeyHash, KeyState};
@@ -112,21 +113,19 @@ impl Caller {
 
     /// Moves the id into a namespace of `tenant`, if the key is limited to tenants.
     ///
-    /// A shard has one deduplication table for all tenants. With another tenant's client id, a
-    /// caller could otherwise read that tenant's recorded results, or have its next write
-    /// acknowledged as a duplicate and discarded.
+    /// A shard also looks up `client_id` as it is, and before cluster version 3 records it so. With
+    /// another tenant's client id, a caller could otherwise read that tenant's recorded results, or
+    /// have its next write acknowledged as a duplicate and discarded.
     pub fn scope_write_id(&self, tenant: &str, write_id: &mut Option<WriteId>) -> Result<()> {
         // An id of another length is left for validation to refuse.
-        if let Some(WriteId { client_id, .. }) = write_id
-            && client_id.len() == CLIENT_ID_BYTES
+        if let Some(write_id) = write_id
+            && write_id.client_id.len() == CLIENT_ID_BYTES
             && self.inspect_key(|key| Ok(key.permissions.tenants.is_some()))?
         {
-            let mut hasher = blake3::Hasher::new();
-            let hash = hasher
-                .update(client_id)
-                .update(tenant.as_bytes())
-                .finalize();
-            *client_id = hash.as_bytes()[..CLIENT_ID_BYTES].to_vec().into();
+            if write_id.unscoped_client_ids.is_empty() {
+                write_id.unscoped_client_ids = vec![write_id.client_id.clone()];
+            }
+            write_id.client_id = scope_to_tenant(&write_id.client_id, tenant);
         }
         Ok(())
     }

@@ -24,11 +24,12 @@ pub(crate) async fn forward_write(
             .topology
             .check_node_cluster_by_ping(&dispatch.replica.host.node)
             .await?;
+        let request = WriteRequest {
+            timeout_ms: Some(route.compute_node_timeout_ms()),
+            ..request.clone()
+        };
         let connector = &route.topology.connector;
-        match connector
-            .write(&dispatch.replica.host.node, request.clone())
-            .await
-        {
+        match connector.write(&dispatch.replica.host.node, request).await {
             // The node's router has retried already, and its error describes the applied parts.
             Err(error) if !error.is_refusal() && error.token.is_some() => Ok(Err(error)),
             result => result.map(Ok),

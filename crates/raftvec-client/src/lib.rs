@@ -44,6 +44,7 @@ mod retry;
 mod routing;
 mod schema_agreement;
 mod selection;
+mod sequence_fence;
 mod session;
 mod shard_caller;
 mod tenant_agreement;
@@ -61,4 +62,4 @@ pub use grpc::{ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_
 pub use layout_changes::DECLARED_ITEMS_PER_SHARD;
 pub use session::Session;
 pub use shard_caller::ShardCaller;
-pub use write_id::{is_allocated_id, scope_to_layout};
+pub use write_id::scope_to_layout;

@@ -1,7 +1,6 @@
 //! Fans a read out to its shards.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use raftvec_api::read_request::Operation;
@@ -9,7 +8,6 @@ use raftvec_api::{
     Count, Describe, Description, Filter, Get, ItemId, Projection, Query, ReadRequest,
     ReadResponse, Result, Scroll, SessionToken, read_response,
 };
-use tokio::time::Instant;
 
 use crate::batching::Dispatch;
 use crate::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
@@ -22,8 +20,6 @@ use crate::selection::Destination;
 /// Ids are spread by hash, so twice a shard's mean share of a page plus this margin almost always
 /// covers its real share. Otherwise the page is short, but still correct.
 const SCROLL_LIMIT_MARGIN: u32 = 32;
-/// A node stops a read this long before the deadline, so that its explanation arrives in time.
-const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Reader<'a> {
     pub route: &'a Route<'a>,
@@ -177,15 +173,13 @@ impl Reader<'_> {
     ) -> ReadRequest {
         let uuid = &self.route.collection.uuid;
         let position = self.request.get_token_position(uuid, shard_index);
-        let timeout = self.route.deadline - Instant::now();
-        let timeout = timeout - MAX_RESPONSE_MARGIN.min(timeout / 8);
         ReadRequest {
             target: Some(self.route.build_target(shard_index)),
             tokens: Vec::from_iter(
                 position.map(|position| SessionToken::new(uuid, shard_index, position)),
             ),
             max_staleness_ms: self.request.max_staleness_ms,
-            timeout_ms: Some(timeout.as_millis() as u64),
+            timeout_ms: Some(self.route.compute_node_timeout_ms()),
             is_hedge: dispatch.is_hedge,
             is_delayed: dispatch.is_delayed,
             operation: Some(operation.clone()),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use crate::hedging::HedgePolicy;
 use crate::layout_cache::LayoutCache;
 use crate::replica::{PerClass, Replica, RequestClass};
+use crate::sequence_fence::FinishedSequences;
 use crate::topology::TopologyCache;
 use crate::write_id::WriteIdAllocator;
 
@@ -25,6 +27,8 @@ use crate::write_id::WriteIdAllocator;
 /// that retries do not multiply the load.
 const MAX_OVERLOAD_RETRY_COUNT: usize = 16;
 const MAX_LAYOUT_REFRESH_COUNT: usize = 16;
+/// A node stops a request this long before the deadline, so that its explanation arrives in time.
+const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(100);
 
 /// Lives as long as the collection's UUID, across topology versions.
 pub(crate) struct CollectionState {
@@ -36,6 +40,7 @@ pub(crate) struct CollectionState {
     /// Exceeds that of `spec` once shards have been added.
     shard_count: AtomicU32,
     pub layouts: LayoutCache,
+    pub finished_sequences: FinishedSequences,
     pub is_deleted: AtomicBool,
     /// Concurrent declarations would see the same loads and choose the same shards.
     pub declaration_lock: tokio::sync::Mutex<()>,
@@ -51,6 +56,7 @@ impl CollectionState {
             shard_count: AtomicU32::new(spec.shard_count),
             spec,
             layouts: LayoutCache::default(),
+            finished_sequences: FinishedSequences::default(),
             is_deleted: AtomicBool::new(false),
             declaration_lock: tokio::sync::Mutex::new(()),
             layout_refresh_permits: Arc::new(Semaphore::new(MAX_LAYOUT_REFRESH_COUNT)),
@@ -182,6 +188,12 @@ impl<'a> Route<'a> {
 
     pub fn get_shard(&self, shard_index: u32) -> Result<&ShardState> {
         self.collection.get_shard(shard_index)
+    }
+
+    /// Returns the `timeout_ms` of a request that is sent now.
+    pub fn compute_node_timeout_ms(&self) -> u64 {
+        let timeout = self.deadline - Instant::now();
+        (timeout - MAX_RESPONSE_MARGIN.min(timeout / 8)).as_millis() as u64
     }
 
     pub fn build_target(&self, shard_index: u32) -> Target {

@@ -313,6 +313,7 @@ impl Session {
             target: Some(self.target.clone()),
             write_id,
             operation: Some(operation),
+            timeout_ms: None,
         };
         let write = self.client.write(request, self.write_options);
         let earlier_uuids = self.list_collection_uuids();

@@ -186,6 +186,7 @@ impl Writer<'_> {
                     target: Some(self.route.build_target(shard.index)),
                     write_id: Some(write_id.clone()),
                     operation: Some(operation.clone()),
+                    timeout_ms: None,
                 };
                 self.route
                     .topology

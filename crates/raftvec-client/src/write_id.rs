@@ -4,17 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftvec_api::WriteId;
 use raftvec_api::limits::CLIENT_ID_BYTES;
+use raftvec_api::{ALLOCATED_ID_PREFIX, WriteId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
-
-/// Starts each allocated client id. The other 12 bytes are random.
-const ALLOCATED_ID_PREFIX: [u8; 4] = [0xe5, 0x1c, 0x9a, 0x73];
-
-/// Returns whether a router allocated the id, which it then sends to only one collection UUID.
-pub fn is_allocated_id(write_id: &WriteId) -> bool {
-    write_id.client_id.starts_with(&ALLOCATED_ID_PREFIX)
-}
 
 /// Numbers the writes to one shard. With one sequence for all shards, a write that waits for an
 /// unavailable shard would make every other shard retain the results of all later writes.
@@ -52,7 +44,7 @@ impl WriteIdAllocator {
                 client_id: self.client_id.clone(),
                 sequence,
                 lowest_outstanding_sequence,
-                observed_index: 0,
+                ..WriteId::default()
             },
         }
     }
@@ -82,8 +74,12 @@ impl Drop for OutstandingWrite<'_> {
 pub fn scope_to_layout(write_id: &WriteId, layout_version: u64) -> WriteId {
     let mut scoped_id = write_id.clone();
     if layout_version != 0 {
-        let hash = xxh3_128_with_seed(&write_id.client_id, layout_version);
-        scoped_id.client_id = Bytes::copy_from_slice(&hash.to_le_bytes());
+        for client_id in
+            (scoped_id.unscoped_client_ids.iter_mut()).chain([&mut scoped_id.client_id])
+        {
+            let hash = xxh3_128_with_seed(client_id, layout_version);
+            *client_id = Bytes::copy_from_slice(&hash.to_le_bytes());
+        }
     }
     scoped_id
 }

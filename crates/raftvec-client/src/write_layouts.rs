@@ -94,10 +94,14 @@ impl Writer<'_> {
                 }
             }
             if has_failed || !is_refused_as_stale {
+                let has_reached_all_shards = results.len() == route.shard_indexes.len();
                 applied_results.extend(results);
                 let response = merge_write_results(applied_results)?;
                 check_tenant_agreement(&route, operation, &response).await?;
-                return Ok(response);
+                return match self.fence_abandoned_sequences(has_reached_all_shards).await {
+                    Ok(()) => Ok(response),
+                    Err(error) => Err(error.add_token(&response.token.unwrap_or_default())),
+                };
             }
             results.retain(|(_, result)| result.is_ok());
             if !results.is_empty() {

@@ -99,8 +99,17 @@ pub trait ShardMachine: StateMachine {
     /// Returns the totals of each tenant that had a read recently.
     fn list_tenant_read_totals(&self) -> Vec<(String, ReadTotals)>;
 
-    /// Returns the ids of the recent writes, or `None` if they are unknown. It may block.
-    fn collect_write_ids(&self) -> Option<crate::WriteIdSet> {
+    /// Returns a log index and the ids of the recent writes through it, from `machine` or the newest
+    /// snapshot, whichever is later. It may block.
+    fn collect_write_ids(
+        _machine: Option<&Self>,
+        _repository: &raftvec_snapshot::Repository,
+    ) -> raftvec_snapshot::Result<(u64, crate::WriteIdSet)> {
+        Ok(Default::default())
+    }
+
+    /// Returns how `command` changes those ids. It may block.
+    fn decode_write_id_change(_command: bytes::Bytes) -> Option<crate::WriteIdChange> {
         None
     }
 }

@@ -1,86 +1,33 @@
 //! Keeps the write ids of a deleted collection, so that a retry cannot apply to its successor.
 //!
 //! The ids are too many for the catalog. Each voter saves those of its replica when it deletes it,
-//! and the catalog lists the voters until the ids expire.
+//! and the catalog lists the voters until the ids expire. The successor's nodes save a copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use raftvec_api::{Error, Result, WriteId};
-use raftvec_replication::GroupId;
-use serde::{Deserialize, Serialize};
+use raftvec_api::{Error, Result};
+use raftvec_replication::{GroupId, ReplicationError};
 use tokio::sync::OnceCell;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::{CatalogState, DeletedShard};
 use crate::context::NodeContext;
 use crate::member::Member;
 use crate::protocol::{PEER_TIMEOUT, Request};
 use crate::retry::wait_until;
+use crate::write_id_set::{WriteIdSet, collect_write_ids};
 use crate::{ClusterNode, ShardMachine};
 
 const FILE_PREFIX: &str = "deleted-writes-";
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) type DeletedWriteCache = Mutex<BTreeMap<GroupId, Arc<OnceCell<Arc<WriteIdSet>>>>>;
-
-/// The ids in a shard's deduplication table. It holds hashes, and no data of the collection.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct WriteIdSet {
-    /// Each client id's hash with its greatest sequence, in ascending order.
-    clients: Vec<(u64, u64)>,
-    /// By the hash of a tenant's name. Version 0 is omitted.
-    layout_versions: BTreeSet<(u64, u64)>,
-}
-
-impl WriteIdSet {
-    /// Takes each client id with its greatest sequence, and each tenant with the layout versions
-    /// to which routers may have scoped its ids.
-    pub fn new(
-        clients: impl IntoIterator<Item = (impl AsRef<[u8]>, u64)>,
-        layout_versions: impl IntoIterator<Item = (String, u64)>,
-    ) -> Self {
-        let mut clients = Vec::from_iter(clients.into_iter().map(hash_key));
-        clients.sort_unstable();
-        let layout_versions = layout_versions.into_iter().map(hash_key);
-        Self {
-            clients,
-            layout_versions: layout_versions
-                .filter(|&(_, version)| version > 0)
-                .collect(),
-        }
-    }
-
-    /// Returns whether the shard answered this write or a later one of its client.
-    pub fn contains_id(&self, write_id: &WriteId) -> bool {
-        let key = hash_key((&write_id.client_id, write_id.sequence));
-        let index = self.clients.partition_point(|client| *client < key);
-        (self.clients.get(index)).is_some_and(|client| client.0 == key.0)
-    }
-
-    /// Lists the layout versions to which the ids of `tenant` may be scoped.
-    pub fn list_layout_versions(&self, tenant: &str) -> impl Iterator<Item = u64> {
-        let range = hash_key((tenant, 0))..=hash_key((tenant, u64::MAX));
-        let entries = self.layout_versions.range(range);
-        entries.map(|&(_, version)| version).chain([0])
-    }
-
-    fn merge_set(mut self, other: Self) -> Self {
-        self.clients.extend(other.clients);
-        self.clients.sort();
-        self.clients.dedup();
-        self.clients.shrink_to_fit();
-        self.layout_versions.extend(other.layout_versions);
-        self
-    }
-}
-
-fn hash_key((key, value): (impl AsRef<[u8]>, u64)) -> (u64, u64) {
-    (xxh3_64(key.as_ref()), value)
-}
 
 fn format_file_name(group_id: GroupId) -> String {
     format!("{FILE_PREFIX}{group_id}")
@@ -97,7 +44,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         try_join_all(shards.iter().map(|shard| async move {
             let cache = &context.deleted_write_cache;
             let cell = cache.lock().entry(shard.group_id).or_default().clone();
-            let fetch = || context.fetch_write_ids(state, shard);
+            let fetch = || context.fetch_write_ids(state, shard).map_ok(Arc::new);
             cell.get_or_try_init(fetch).await.cloned()
         }))
         .await
@@ -110,16 +57,17 @@ impl NodeContext {
         &self,
         state: &CatalogState,
         shard: &DeletedShard,
-    ) -> Result<Arc<WriteIdSet>> {
+    ) -> Result<WriteIdSet> {
+        let (voters, other_nodes): (Vec<_>, Vec<_>) =
+            (state.nodes.keys().copied()).partition(|node_id| shard.node_ids.contains(node_id));
         let request = Request::ReadDeletedWrites(shard.group_id);
-        let mut calls = Vec::new();
-        for node_id in &shard.node_ids {
-            if state.nodes.contains_key(node_id) {
-                calls.push(self.call_node::<Option<WriteIdSet>>(*node_id, &request, FETCH_TIMEOUT));
-            }
-        }
-        let responses = join_all(calls).await;
+        let call_node =
+            |node_id| self.call_node::<Option<WriteIdSet>>(node_id, &request, FETCH_TIMEOUT);
+        let mut responses = join_all(voters.into_iter().map(call_node)).await;
         let has_failure = responses.iter().any(Result::is_err);
+        if !responses.iter().flatten().any(Option::is_some) {
+            responses = join_all(other_nodes.into_iter().map(call_node)).await;
+        }
         let sets = responses.into_iter().flatten().flatten();
         match sets.reduce(WriteIdSet::merge_set) {
             None if has_failure => Err(Error::unavailable(format!(
@@ -127,27 +75,17 @@ impl NodeContext {
                  nodes {:?} do not answer",
                 shard.node_ids
             ))),
-            merged => Ok(Arc::new(merged.unwrap_or_default())),
+            merged => Ok(merged.unwrap_or_default()),
         }
     }
 
-    /// Saves the write ids of a stopped replica, if `state` lists its shard as deleted.
-    pub async fn save_deleted_writes(
-        &self,
-        state: &CatalogState,
-        group_id: GroupId,
-        machine: Arc<impl ShardMachine>,
-    ) {
-        if !list_deleted_groups(state).contains(&group_id) {
-            return;
-        }
-        let executor = self.node_file.executor;
+    /// Adds `write_ids` to those that this node has saved for `group_id`.
+    async fn save_write_ids(&self, group_id: GroupId, write_ids: WriteIdSet) -> Result<()> {
         let name = format_file_name(group_id);
-        if let Some(write_ids) = executor.run(move || machine.collect_write_ids()).await
-            && let Err(error) = self.node_file.write_sibling(name, write_ids).await
-        {
-            tracing::warn!(group_id, %error, "cannot save the write ids of a deleted replica");
-        }
+        // After a crash during the removal of a replica, its files have fewer ids than were saved.
+        let saved_ids = self.node_file.read_sibling(name.clone()).await;
+        let write_ids = write_ids.merge_set(saved_ids.ok().flatten().unwrap_or_default());
+        self.node_file.write_sibling(name, write_ids).await
     }
 
     /// Removes the saved and cached ids of all groups but `retained_ids`.
@@ -166,6 +104,87 @@ pub(crate) fn list_deleted_groups(state: &CatalogState) -> BTreeSet<GroupId> {
 }
 
 impl<S: ShardMachine> Member<S> {
+    /// Removes a replica. If `state` lists its shard as deleted, it first saves its write ids.
+    pub async fn remove_replica(
+        &self,
+        state: &CatalogState,
+        group_id: GroupId,
+        machine: Option<Arc<S>>,
+    ) -> Result<(), ReplicationError> {
+        let context = &self.context;
+        let mut unsaved_ids = None;
+        if list_deleted_groups(state).contains(&group_id) {
+            match collect_write_ids(&self.host, context.node_file.executor, group_id, machine).await
+            {
+                Ok(Some(write_ids)) => {
+                    let result = context.save_write_ids(group_id, write_ids.clone()).await;
+                    unsaved_ids = result.is_err().then_some(write_ids);
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::warn!(group_id, %error, "cannot read the write ids of a deleted replica")
+                }
+            }
+        }
+        let removal = self.host.remove_replica(group_id).await;
+        // A full disk has space only after the removal.
+        if let Some(write_ids) = unsaved_ids
+            && let Err(error) = context.save_write_ids(group_id, write_ids).await
+        {
+            tracing::warn!(group_id, %error, "cannot save the write ids of a deleted replica");
+        }
+        removal
+    }
+
+    /// Copies the ids of each deleted collection whose successor has a replica on this node, so that
+    /// the successor's keyed writes do not depend on the former voters.
+    pub async fn copy_deleted_writes(&self) -> Infallible {
+        let mut copies = self.context.catalog.subscribe();
+        let mut copied_ids = BTreeSet::new();
+        loop {
+            let state = copies.borrow_and_update().state.clone();
+            let mut has_failure = false;
+            if let Some(state) = state {
+                copied_ids = &copied_ids & &list_deleted_groups(&state);
+                for shard in self.list_predecessor_shards(&state) {
+                    if copied_ids.contains(&shard.group_id)
+                        || self.copy_write_ids(&state, shard).await.is_ok()
+                    {
+                        copied_ids.insert(shard.group_id);
+                    } else {
+                        has_failure = true;
+                    }
+                }
+            }
+            if has_failure || copies.changed().await.is_err() {
+                tokio::time::sleep(COPY_RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    fn list_predecessor_shards<'a>(&self, state: &'a CatalogState) -> Vec<&'a DeletedShard> {
+        let mut predecessor_shards = Vec::new();
+        for (name, shards) in &state.extension.retry_records.deleted_shards {
+            if let Some(successor) = state.collections.get(name)
+                && successor
+                    .shards
+                    .iter()
+                    .any(|group| group.has_member(self.node_id))
+            {
+                predecessor_shards.extend(shards);
+            }
+        }
+        predecessor_shards
+    }
+
+    async fn copy_write_ids(&self, state: &CatalogState, shard: &DeletedShard) -> Result<()> {
+        if self.read_deleted_writes(shard.group_id).await?.is_some() {
+            return Ok(());
+        }
+        let write_ids = self.context.fetch_write_ids(state, shard).await?;
+        self.context.save_write_ids(shard.group_id, write_ids).await
+    }
+
     pub async fn read_deleted_writes(&self, group_id: GroupId) -> Result<Option<WriteIdSet>> {
         let is_deleted = || !self.stored_group_ids.lock().contains(&group_id);
         wait_until(PEER_TIMEOUT, is_deleted).await;

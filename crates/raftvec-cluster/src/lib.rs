@@ -28,10 +28,11 @@ mod reconciler;
 mod recover;
 mod retry;
 mod status;
+mod write_id_set;
 
 pub use catalog::RequestId;
 pub use config::{ClusterConfig, NodeResources, ShardFactory, ShardMachine};
-pub use deleted_writes::WriteIdSet;
 pub use load_meter::{LoadMeter, ReadTotals};
 pub use member::ShardReplica;
 pub use node::ClusterNode;
+pub use write_id_set::{WriteIdChange, WriteIdSet};

@@ -290,6 +290,7 @@ impl<S: ShardMachine> SharedState<S> {
             reason = member.host.wait_for_fatal_error() => Err(Error::unavailable(reason)),
             result = member.maintain_contact() => result,
             never = reconciler.run(member, &node_file, saved_version) => Ok(never),
+            never = member.copy_deleted_writes() => Ok(never),
             never = run_load_meters(member) => Ok(never),
             never = run_executor(member) => Ok(never),
         }

@@ -278,12 +278,8 @@ impl<S: ShardMachine> Reconciler<S> {
         if group_id == CATALOG_GROUP_ID {
             self.catalog_replica = None;
         }
-        let removal = self.host.remove_replica(group_id).await;
-        if let Some(machine) = shard.map(|shard| shard.machine.clone()) {
-            let context = &member.context;
-            context.save_deleted_writes(state, group_id, machine).await;
-        }
-        match removal {
+        let machine = shard.map(|shard| shard.machine.clone());
+        match member.remove_replica(state, group_id, machine).await {
             Ok(()) => {
                 tracing::info!(group_id, "deleted a replica");
                 self.stored_group_ids.lock().remove(&group_id);

@@ -8,19 +8,18 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, Result, WriteId, WriteResponse};
+use raftvec_api::{Error, Result, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::error::{HttpError, HttpResult};
 use crate::json::ShardKey;
 use crate::json::body::JsonBody;
 use crate::json::output::write_json;
+use crate::keyed_request::KeyedRequest;
 use crate::offload::run_by_size;
 use crate::response_writer::ResponseWriter;
 use crate::session_header::{merge_request_tokens, register_session};
@@ -63,7 +62,7 @@ pub(crate) struct Context {
     caller: Caller,
     session: Session,
     header_tenant: Option<String>,
-    write_id: Option<WriteId>,
+    keyed_request: Option<Box<KeyedRequest>>,
     start_time: Instant,
 }
 
@@ -90,7 +89,14 @@ impl FromRequest<Arc<RouterState>> for Context {
         Ok(Self {
             session: apply_query_parameters(&session, &parts, body.len())?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
-            write_id: derive_write_id(&parts, &body)?,
+            keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
+                Box::new(KeyedRequest {
+                    key: key.to_owned(),
+                    method: parts.method,
+                    uri: parts.uri,
+                    body: body.clone(),
+                })
+            }),
             state: state.clone(),
             caller,
             path,
@@ -109,18 +115,15 @@ impl Context {
 
     /// Returns the client for the request's one change of a collection or the cluster.
     pub fn get_admin_client(&self) -> Result<Client> {
-        // The write id omits the collection, which nested routers remove from the path.
-        let request_id = self.write_id.as_ref().map(|id| {
-            let hash = xxh3_128(&[&id.client_id, self.path.collection.as_bytes()].concat());
-            Bytes::copy_from_slice(&hash.to_le_bytes())
-        });
+        let request_id = (self.keyed_request.as_ref())
+            .map(|request| request.derive_request_id(&self.path.collection));
         Ok(self
             .get_client(Action::Administer)?
             .with_request_id(request_id))
     }
 
     pub fn has_idempotency_key(&self) -> bool {
-        self.write_id.is_some()
+        self.keyed_request.is_some()
     }
 
     /// Returns `None` on a proxy, and on a node that has not joined a cluster.
@@ -220,7 +223,8 @@ impl Context {
     ) -> Result<WriteResponse> {
         self.caller
             .check_action(Action::Write(&tenant, &operation))?;
-        let mut write_id = self.write_id.clone();
+        let mut write_id = (self.keyed_request.as_ref())
+            .map(|request| request.derive_write_id(self.header_tenant.as_deref(), &tenant));
         self.caller.scope_write_id(&tenant, &mut write_id)?;
         let session = self.session.with_tenant(tenant);
         session.write(operation, write_id).await
@@ -327,27 +331,6 @@ fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> R
             "header {ROUTING_HEADER} is {other:?}; expected \"local\""
         ))),
     }
-}
-
-/// Derives the same id on any node from an `Idempotency-Key`. The id also covers the target and the
-/// body, so that reusing a key for another write cannot silently discard that write.
-fn derive_write_id(parts: &Parts, body: &[u8]) -> Result<Option<WriteId>> {
-    let Some(key) = get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)? else {
-        return Ok(None);
-    };
-    let tenant = get_header(&parts.headers, TENANT_HEADER)?.unwrap_or_default();
-    let mut hasher = Xxh3::new();
-    for field in [key, tenant, parts.method.as_str(), parts.uri.path()] {
-        hasher.update(&(field.len() as u64).to_le_bytes());
-        hasher.update(field.as_bytes());
-    }
-    hasher.update(body);
-    Ok(Some(WriteId {
-        client_id: Bytes::copy_from_slice(&hasher.digest128().to_le_bytes()),
-        sequence: 1,
-        lowest_outstanding_sequence: 1,
-        observed_index: 0,
-    }))
 }
 
 #[cfg(test)]

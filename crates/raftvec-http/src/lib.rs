@@ -9,6 +9,7 @@ mod full_page;
 mod groups;
 mod hit_source;
 mod json;
+mod keyed_request;
 mod mmr;
 mod offload;
 mod response_writer;

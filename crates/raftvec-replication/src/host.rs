@@ -7,6 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use parking_lot::RwLock;
+use raftvec_log::{GroupIdentity, GroupLog, LogError};
+use raftvec_snapshot::Repository;
 use raftvec_transfer::{Donor, Fetcher};
 use raftvec_transport::Handler;
 use tokio::sync::{Notify, SetOnce};
@@ -57,6 +59,28 @@ impl Group {
 impl HostOptions {
     pub(crate) fn get_group_directory(&self, group_id: GroupId) -> PathBuf {
         self.snapshot_directory.join(format!("group-{group_id}"))
+    }
+
+    /// This call blocks.
+    pub(crate) fn open_repository(
+        &self,
+        group_id: GroupId,
+    ) -> raftvec_snapshot::Result<Repository> {
+        let directory = self.get_group_directory(group_id);
+        Repository::open(
+            self.file_system.clone(),
+            &directory,
+            self.cluster_id.as_u128(),
+            group_id,
+        )
+    }
+
+    pub(crate) fn open_log(&self, group_id: GroupId) -> Result<GroupLog, LogError> {
+        self.log_store.open_group(GroupIdentity {
+            cluster_id: self.cluster_id.as_u128(),
+            node_id: self.node_id,
+            group_id,
+        })
     }
 }
 

@@ -38,6 +38,7 @@ mod snapshot;
 mod stall;
 mod state_machine;
 mod status;
+mod stopped_replica;
 
 pub use config::{AddressResolver, HostOptions, ReplicationConfig};
 pub use demotion::DemotionArbiter;
@@ -52,6 +53,7 @@ pub use replica::Replica;
 pub use snapshot::SnapshotReservation;
 pub use state_machine::{RecoveryWork, SnapshotWriter, StateMachine};
 pub use status::{ReplicaPhase, ReplicaStatus};
+pub use stopped_replica::StoppedReplica;
 
 /// Identifies a node within its cluster.
 pub type NodeId = u64;

@@ -114,15 +114,7 @@ impl Supervisor {
             return Ok(repository.clone());
         }
         let (host, group_id) = (self.group.host.clone(), self.group.group_id);
-        let open = move || {
-            let directory = host.get_group_directory(group_id);
-            Repository::open(
-                host.file_system.clone(),
-                &directory,
-                host.cluster_id.as_u128(),
-                group_id,
-            )
-        };
+        let open = move || host.open_repository(group_id);
         let repository = self.group.run_blocking(open).await?;
         for damage in repository.take_manifest_damage() {
             self.group.record_damage(damage);

@@ -101,6 +101,7 @@ mod tests {
                     target: create_target(tenant),
                     write_id: None,
                     operation: Some(operation),
+                    timeout_ms: None,
                 })),
             };
             assert_eq!(

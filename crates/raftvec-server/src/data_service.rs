@@ -26,6 +26,12 @@ fn has_route(target: &Option<Target>) -> bool {
     target.as_ref().is_some_and(|target| target.route.is_some())
 }
 
+fn build_options(timeout_ms: Option<u64>) -> RequestOptions {
+    let mut options = RequestOptions::default();
+    options.timeout = timeout_ms.map_or(options.timeout, Duration::from_millis);
+    options
+}
+
 impl DataService {
     pub async fn handle_write(
         &self,
@@ -35,8 +41,9 @@ impl DataService {
         caller.authorize_write(&mut request)?;
         if !has_route(&request.target) {
             (request.operation.iter()).try_for_each(|operation| operation.check_payload_keys())?;
+            let options = build_options(request.timeout_ms);
             // The router's future is many times the size of the other branch's.
-            return Box::pin(self.router.write(request, RequestOptions::default())).await;
+            return Box::pin(self.router.write(request, options)).await;
         }
         request.validate()?;
         self.shards.write(request).await
@@ -50,10 +57,7 @@ impl DataService {
     ) -> Result<ReadResponse> {
         caller.authorize_read(&request)?;
         if !has_route(&request.target) {
-            let mut options = RequestOptions::default();
-            options.timeout = request
-                .timeout_ms
-                .map_or(options.timeout, Duration::from_millis);
+            let options = build_options(request.timeout_ms);
             return Box::pin(self.router.read(*request, options)).await;
         }
         request.validate()?;

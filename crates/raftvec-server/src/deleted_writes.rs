@@ -2,9 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use prost::Message;
+use raftvec_api::shard_command::Kind;
 use raftvec_api::sharding::get_tenant;
-use raftvec_api::{Error, Result, WriteRequest};
-use raftvec_client::{is_allocated_id, scope_to_layout};
+use raftvec_api::{ALLOCATED_ID_PREFIX, Error, Result, ShardCommand, WriteRequest};
+use raftvec_client::scope_to_layout;
+use raftvec_cluster::WriteIdChange;
 
 use crate::{ClusterNode, ShardReplica};
 
@@ -15,7 +19,10 @@ pub async fn check_deleted_writes(
     shard: &ShardReplica,
     request: &WriteRequest,
 ) -> Result<()> {
-    let write_id = request.write_id.as_ref().filter(|id| !is_allocated_id(id));
+    let write_id = request.write_id.as_ref().filter(|id| {
+        !id.get_unscoped_client_id()
+            .starts_with(&ALLOCATED_ID_PREFIX)
+    });
     let (Some(write_id), Some(spec)) = (write_id, &shard.collection.spec) else {
         return Ok(());
     };
@@ -24,8 +31,11 @@ pub async fn check_deleted_writes(
     let tenant = get_tenant(&request.target);
     let versions = sets.iter().flat_map(|set| set.list_layout_versions(tenant));
     for version in BTreeSet::from_iter(versions) {
-        let scoped_id = scope_to_layout(write_id, version);
-        if sets.iter().any(|set| set.contains_id(&scoped_id)) {
+        let record_ids = scope_to_layout(write_id, version).list_record_ids(tenant);
+        if (record_ids.iter()).any(|id| {
+            sets.iter()
+                .any(|set| set.contains_id(id, write_id.sequence))
+        }) {
             return Err(Error::failed_precondition(format!(
                 "the idempotency key or write_id was used for a deleted collection named {:?}; \
                  use a new one",
@@ -34,4 +44,22 @@ pub async fn check_deleted_writes(
         }
     }
     Ok(())
+}
+
+/// Returns what `command` would change in the deduplication table.
+pub fn decode_write_id_change(command: Bytes) -> Option<WriteIdChange> {
+    let request = match ShardCommand::decode(command).ok()?.kind? {
+        Kind::Write(request) => request,
+        Kind::PlannedWrite(write) => write.request?,
+        Kind::ExpireClientsThroughIndex(index) => return Some(WriteIdChange::Expiry(index)),
+        _ => return None,
+    };
+    let (target, write_id) = request.target.zip(request.write_id)?;
+    Some(WriteIdChange::from_write(
+        (
+            &write_id.list_record_ids(&target.tenant)[0],
+            write_id.sequence,
+        ),
+        (&target.tenant, target.get_layout_version()),
+    ))
 }

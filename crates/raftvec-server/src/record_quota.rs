@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Result, WriteRequest};
-use raftvec_client::is_allocated_id;
 use raftvec_transfer::BlockingExecutor;
 
 use crate::ShardReplica;
 
 /// Exempts the ids that routers allocate, whose one record serves all tenants.
 pub async fn check_record_quota(shard: &ShardReplica, request: &WriteRequest) -> Result<()> {
-    let write_id = request.write_id.as_ref().filter(|id| !is_allocated_id(id));
+    let write_id = request.write_id.as_ref().filter(|id| !id.is_allocated());
     let Some(write_id) = write_id.filter(|_| shard.machine.shard.needs_record_quota()) else {
         return Ok(());
     };

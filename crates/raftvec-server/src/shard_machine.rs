@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftvec_api::{Collection, ReplicaStatus};
-use raftvec_cluster::{ReadTotals, WriteIdSet};
+use raftvec_cluster::{ReadTotals, WriteIdChange, WriteIdSet};
 use raftvec_priority::{ThreadPriority, lower_thread_priority};
 use raftvec_replication::{ApplyError, RecoveryWork, SnapshotWriter, StateMachine};
 use raftvec_resources::get_background_thread_count;
 use raftvec_snapshot::{Manifest, Repository};
-use raftvec_store::{Shard, ShardConfig};
+use raftvec_store::{RecordedWrites, Shard, ShardConfig};
 
 use crate::announced_growth::AnnouncedGrowth;
 use crate::command_scope::get_command_scope;
+use crate::deleted_writes::decode_write_id_change;
 use crate::edit_pressure::apply_entries;
 use crate::latency_counts::LatencyCounts;
 use crate::link_throttle::LinkThrottle;
@@ -162,15 +163,28 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
             + statistics.index_bytes
     }
 
-    fn collect_write_ids(&self) -> Option<WriteIdSet> {
-        let shard = &self.shard;
-        let is_loaded = shard
-            .create_token()
-            .positions
-            .values()
-            .any(|&index| index > 0);
-        is_loaded
-            .then(|| WriteIdSet::new(shard.list_client_sequences(), shard.list_layout_versions()))
+    fn collect_write_ids(
+        machine: Option<&Self>,
+        repository: &Repository,
+    ) -> raftvec_snapshot::Result<(u64, WriteIdSet)> {
+        let applied_writes = machine.map(|machine| machine.shard.collect_recorded_writes());
+        let applied_index = applied_writes.as_ref().map(|writes| writes.applied_index);
+        let writes = match repository.get_newest_snapshot() {
+            Some(snapshot) if Some(snapshot.manifest().last_applied_index) > applied_index => {
+                Some(RecordedWrites::load(repository, snapshot.manifest())?)
+            }
+            _ => applied_writes,
+        };
+        Ok(writes.map_or_else(Default::default, |writes| {
+            (
+                writes.applied_index,
+                WriteIdSet::new(writes.client_sequences, writes.layout_versions),
+            )
+        }))
+    }
+
+    fn decode_write_id_change(command: Bytes) -> Option<WriteIdChange> {
+        decode_write_id_change(command)
     }
 
     fn get_read_totals(&self) -> ReadTotals {

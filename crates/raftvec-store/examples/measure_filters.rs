@@ -146,6 +146,7 @@ impl Testbed {
                     target: Some(Target::default()),
                     write_id: None,
                     operation: Some(write_request::Operation::Upsert(Upsert { items })),
+                    timeout_ms: None,
                 })),
             };
             let log_index = self.shard.get_applied_index() + 1;

@@ -115,23 +115,28 @@ impl DeduplicationTable {
     }
 
     /// Decides whether the write in the entry at `log_index` applies. Errors are not recorded.
+    ///
+    /// An earlier attempt may be recorded under any of `record_ids`. A new write gets the first.
     pub fn admit_write(
         &mut self,
         write_id: &WriteId,
+        record_ids: &[Bytes],
         log_index: u64,
         max_result_count: usize,
     ) -> Result<Admission> {
-        let client_id = ClientId::try_from(&*write_id.client_id).map_err(|_| {
+        let client_id = ClientId::try_from(&*record_ids[0]).map_err(|_| {
             let length = write_id.client_id.len();
             Error::invalid_argument(format!(
                 "client_id has {length} bytes; expected {CLIENT_ID_BYTES}"
             ))
         })?;
-        let mut releases_results = false;
-        if let Some(client) = self.records.clients.get(&client_id) {
-            if let Some(result) = client.find_result(write_id.sequence) {
-                return Ok(Admission::Duplicate(result.clone()));
-            }
+        let clients = record_ids.iter().filter_map(|id| self.find_client(id));
+        if let Some(result) =
+            (clients.clone()).find_map(|client| client.find_result(write_id.sequence))
+        {
+            return Ok(Admission::Duplicate(result.clone()));
+        }
+        for client in clients {
             if write_id.sequence < client.lowest_outstanding_sequence {
                 // This is not a refusal, because an earlier attempt may have applied.
                 return Err(Error::outcome_unknown(format!(
@@ -139,8 +144,10 @@ impl DeduplicationTable {
                     write_id.sequence, client.lowest_outstanding_sequence
                 )));
             }
-            releases_results = client.count_results_below(write_id.lowest_outstanding_sequence) > 0;
         }
+        let releases_results = self.find_client(&client_id).is_some_and(|client| {
+            client.count_results_below(write_id.lowest_outstanding_sequence) > 0
+        });
         self.check_not_expired(write_id, log_index)?;
         if self.result_count >= max_result_count && !releases_results {
             return Err(Error::overloaded(format!(
@@ -150,6 +157,12 @@ impl DeduplicationTable {
         Ok(Admission::New(client_id))
     }
 
+    fn find_client(&self, client_id: &[u8]) -> Option<&ClientRecord> {
+        self.records
+            .clients
+            .get(&ClientId::try_from(client_id).ok()?)
+    }
+
     pub fn check_quota(
         &self,
         tenant: &str,
@@ -157,8 +170,8 @@ impl DeduplicationTable {
         max_result_count: usize,
     ) -> Result<()> {
         let free_count = max_result_count.saturating_sub(self.result_count);
-        let is_known = ClientId::try_from(&*write_id.client_id)
-            .is_ok_and(|id| self.records.clients.contains_key(&id));
+        let record_ids = write_id.list_record_ids(tenant);
+        let is_known = record_ids.iter().any(|id| self.find_client(id).is_some());
         match self.tenant_record_counts.get(&xxh3_64(tenant.as_bytes())) {
             Some(&count) if !is_known && count >= free_count * TENANT_RECORDS_PER_FREE_ENTRY => {
                 Err(Error::overloaded(format!(

@@ -175,12 +175,12 @@ impl View {
         }
     }
 
-    /// Returns the items that a deletion is limited to. An explicit tenant must end up empty.
+    /// Returns the items that a deletion is limited to. Before cluster version 3, the deletion of an
+    /// explicit tenant has no limit.
     pub fn find_remainder<'a>(&self, deletion: &'a DeleteTenant) -> Option<&'a Filter> {
-        deletion
-            .remainder
-            .as_ref()
-            .filter(|_| !self.has_explicit_tenants)
+        deletion.remainder.as_ref().filter(|_| {
+            !self.has_explicit_tenants || self.format_version >= raftvec_api::CLUSTER_VERSION_3
+        })
     }
 
     /// An error reveals the tenant's state as a result does.

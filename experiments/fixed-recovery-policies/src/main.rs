@@ -66,9 +66,10 @@ impl Experiment {
                 client_id: vec![1; limits::CLIENT_ID_BYTES].into(),
                 sequence: index,
                 lowest_outstanding_sequence: index,
-                observed_index: 0,
+                ..WriteId::default()
             }),
-        };
+timeout_ms: None,
+};
         let command = ShardCommand {
             format_version: SHARD_COMMAND_FORMAT_VERSION,
             kind: Some(shard_command::Kind::Write(request)),

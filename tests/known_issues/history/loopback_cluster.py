@@ -4,7 +4,6 @@ import http.client
 import json
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -91,12 +90,6 @@ class Cluster:
     def kill_node(self, node):
         self.processes[node].kill()
         self.processes[node].wait()
-
-    def pause_node(self, node):
-        self.processes[node].send_signal(signal.SIGSTOP)
-
-    def resume_node(self, node):
-        self.processes[node].send_signal(signal.SIGCONT)
 
     def wait_until_ready(self):
         wait_until(

@@ -256,11 +256,19 @@ impl Target {
 
 impl WriteId {
     fn validate(&self) -> Result<()> {
-        if self.client_id.len() != CLIENT_ID_BYTES {
-            return Err(Error::invalid_argument(format!(
-                "client_id has {} bytes; expected {CLIENT_ID_BYTES}",
-                self.client_id.len()
-            )));
+        let unscoped_ids = &self.unscoped_client_ids;
+        check_range(
+            "the length of unscoped_client_ids",
+            unscoped_ids.len(),
+            0..=2,
+        )?;
+        for client_id in unscoped_ids.iter().chain([&self.client_id]) {
+            if client_id.len() != CLIENT_ID_BYTES {
+                return Err(Error::invalid_argument(format!(
+                    "client_id has {} bytes; expected {CLIENT_ID_BYTES}",
+                    client_id.len()
+                )));
+            }
         }
         check_range(
             "lowest_outstanding_sequence",

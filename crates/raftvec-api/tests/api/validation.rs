@@ -24,6 +24,7 @@ fn validate_upsert(edit_item: impl FnOnce(&mut Item)) -> Result<()> {
         target: create_target(),
         write_id: None,
         operation,
+        timeout_ms: None,
     }
     .validate()
 }

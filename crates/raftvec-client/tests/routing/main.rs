@@ -3,6 +3,7 @@
 mod all_tenants;
 mod cluster_identity;
 mod expensive_reads;
+mod keyed_writes;
 mod latency;
 mod mock;
 mod reads;

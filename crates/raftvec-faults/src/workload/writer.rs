@@ -161,9 +161,10 @@ impl Writer {
                 client_id: client_id.to_le_bytes().to_vec().into(),
                 sequence,
                 lowest_outstanding_sequence: sequence,
-                observed_index: 0,
+                ..WriteId::default()
             }),
             operation: Some(operation),
+            timeout_ms: None,
         }
     }
 

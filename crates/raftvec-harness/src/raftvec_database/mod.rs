@@ -124,6 +124,7 @@ impl RaftvecDatabase {
             target: Some(self.build_target(tenant)),
             write_id: None,
             operation: Some(operation),
+            timeout_ms: None,
         };
         let result = self
             .select_client()

@@ -65,7 +65,7 @@ pub(super) fn encode_entry(entry: &Entry) -> Bytes {
     }
 }
 
-pub(super) fn decode_entry(bytes: &Bytes) -> Result<Entry, DecodeError> {
+pub(crate) fn decode_entry(bytes: &Bytes) -> Result<Entry, DecodeError> {
     let ((log_id, kind), command) = decode_prefix::<(LogId, EntryKind)>(bytes)?;
     let payload = match kind {
         EntryKind::Blank => EntryPayload::Blank,

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::applier::Applier;
 pub(crate) use self::log::{RaftLog, read_value};
-pub(crate) use self::log_codec::encode_value;
+pub(crate) use self::log_codec::{decode_entry, encode_value};
 pub(crate) use self::membership::{Members, Membership};
 use self::network::Network;
 use crate::error::Failure;

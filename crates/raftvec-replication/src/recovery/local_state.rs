@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
-use raftvec_log::GroupIdentity;
 use raftvec_rejoin::DiskState;
 use raftvec_snapshot::Repository;
 use tokio_util::sync::CancellationToken;
@@ -29,11 +28,7 @@ impl LocalState {
         repository: Repository,
         instance_token: &CancellationToken,
     ) -> Result<Self, Failure> {
-        let store = group.host.log_store.open_group(GroupIdentity {
-            cluster_id: group.host.cluster_id.as_u128(),
-            node_id: group.host.node_id,
-            group_id: group.group_id,
-        })?;
+        let store = group.host.open_log(group.group_id)?;
         if group.rejoin_record.get().is_none() {
             _ = group.rejoin_record.set(RejoinRecord::load(store.clone())?);
         }

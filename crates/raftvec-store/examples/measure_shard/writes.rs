@@ -111,8 +111,9 @@ impl WriteGenerator {
                 client_id: vec![1; limits::CLIENT_ID_BYTES].into(),
                 sequence: self.last_index,
                 lowest_outstanding_sequence: self.last_index,
-                observed_index: 0,
+                ..WriteId::default()
             }),
+            timeout_ms: None,
         };
         let command = ShardCommand {
             format_version: MAX_CLUSTER_VERSION,

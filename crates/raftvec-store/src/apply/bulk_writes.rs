@@ -164,8 +164,10 @@ impl State {
             action,
             rows: Bytes::copy_from_slice(&plan.matching_rows),
             finished_count: 0,
-            write_id: (request.write_id.as_ref())
-                .map(|id| (Bytes::copy_from_slice(&id.client_id), id.sequence)),
+            write_id: (request.write_id.as_ref()).map(|id| {
+                let record_ids = self.list_record_ids(id, tenant_name);
+                (Bytes::copy_from_slice(&record_ids[0]), id.sequence)
+            }),
         });
         self.view.tenants.insert(tenant_name, tenant);
         Ok(row_count)
@@ -208,7 +210,7 @@ impl State {
 
     fn finish_bulk_write(&mut self, tenant_name: &str, write: &BulkWrite) {
         self.view.earlier_views.remove(tenant_name);
-        if write.action == Action::DeleteTenant {
+        if matches!(write.action, Action::DeleteTenant | Action::DeleteRemainder) {
             self.view.mark_tenant_deleted(tenant_name);
         }
         if write.action == Action::DeleteRemainder {

@@ -23,7 +23,8 @@ use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     ApplyError, CLUSTER_VERSION_2, DeleteTenant, Error, ErrorCode, Result, ShardCommandResult,
-    WritePlan, WriteRequest, WriteResponse, require_field, shard_command, shard_command_result,
+    WriteId, WritePlan, WriteRequest, WriteResponse, require_field, shard_command,
+    shard_command_result,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_resharding::Access;
@@ -136,9 +137,10 @@ impl State {
         };
         let log_index = self.view.applied_index;
         let max_result_count = self.view.config.max_recorded_result_count;
+        let record_ids = self.list_record_ids(write_id, get_tenant(&request.target));
         match self
             .deduplication
-            .admit_write(write_id, log_index, max_result_count)?
+            .admit_write(write_id, &record_ids, log_index, max_result_count)?
         {
             Admission::Duplicate(result) => Ok(result),
             Admission::New(client_id) => {
@@ -173,6 +175,15 @@ impl State {
                 );
                 Ok(result)
             }
+        }
+    }
+
+    /// Like [`WriteId::list_record_ids`], at the cluster version that the log has reached.
+    fn list_record_ids(&self, write_id: &WriteId, tenant: &str) -> Vec<Bytes> {
+        if self.view.format_version >= raftvec_api::CLUSTER_VERSION_3 {
+            write_id.list_record_ids(tenant)
+        } else {
+            vec![write_id.client_id.clone()]
         }
     }
 

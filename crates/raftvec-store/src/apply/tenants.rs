@@ -1,6 +1,6 @@
 //! Creates and declares tenants, and sets whether they must be created.
 
-use raftvec_api::{DeclareTenant, Error, Result, TenantLayout, TenantPolicy};
+use raftvec_api::{CLUSTER_VERSION_3, DeclareTenant, Error, Result, TenantLayout, TenantPolicy};
 
 use crate::tenant::{Declaration, Tenant};
 use crate::view::View;
@@ -13,8 +13,12 @@ impl View {
     }
 
     /// Without explicit tenants, an upsert would have to clear the mark on all the tenant's shards.
+    ///
+    /// Items that the remainder of a deletion has left were written after the tenant was created again.
     pub(super) fn mark_tenant_deleted(&mut self, name: &str) {
-        if self.has_explicit_tenants {
+        let has_later_items =
+            self.format_version >= CLUSTER_VERSION_3 && self.get_tenant(name).item_count > 0;
+        if self.has_explicit_tenants && !has_later_items {
             let mut tenant = self.get_tenant(name).into_owned();
             tenant.extension.is_deleted = true;
             self.tenants.insert(name, tenant);

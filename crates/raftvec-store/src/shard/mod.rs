@@ -21,6 +21,7 @@ use raftvec_api::{ItemId, ReadRequest, ReadResponse, Result, SessionToken, Targe
 use raftvec_resources::Deadline;
 use raftvec_snapshot::{Manifest, Repository, confirm_loaded_files};
 
+pub use self::recorded_writes::RecordedWrites;
 pub use self::statistics::ShardStatistics;
 use crate::apply::State;
 use crate::filter::Priority;

@@ -4,6 +4,9 @@ use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::{Result, WriteId};
 
 use super::Shard;
+use crate::deduplication::ClientRecords;
+use crate::placement::Placements;
+use crate::tenant::TenantTable;
 
 impl Shard {
     /// Returns, without blocking, whether writes need [`Self::check_record_quota`].
@@ -21,22 +24,45 @@ impl Shard {
             .check_quota(tenant, write_id, max_result_count)
     }
 
-    /// Returns each recorded client id with its greatest sequence.
-    pub fn list_client_sequences(&self) -> Vec<([u8; CLIENT_ID_BYTES], u64)> {
-        let records = self.state.read().deduplication.get_records().clone();
-        records.list_sequences()
+    /// Returns the recorded writes at the last applied position.
+    pub fn collect_recorded_writes(&self) -> RecordedWrites {
+        let state = self.state.read();
+        let (view, records) = (&state.view, state.deduplication.get_records());
+        RecordedWrites::new(view.applied_index, records, &view.tenants, &view.placements)
     }
+}
 
-    /// Returns each tenant with the versions of its current and recently retired layouts.
-    pub fn list_layout_versions(&self) -> Vec<(String, u64)> {
-        let view = self.published_view.load();
-        let names = view.tenants.iter().map(|(name, _)| name);
-        let mut versions = Vec::new();
-        for name in names.chain(view.placements.keys().map(AsRef::as_ref)) {
-            let layout = view.get_layout(name);
-            let layouts = layout.previous.iter().chain([&layout]);
-            versions.extend(layouts.map(|layout| (name.to_owned(), layout.version)));
+/// What identifies the writes in a deduplication table.
+pub struct RecordedWrites {
+    /// The log index of the table.
+    pub applied_index: u64,
+    /// Each recorded client id with its greatest sequence.
+    pub client_sequences: Vec<([u8; CLIENT_ID_BYTES], u64)>,
+    /// Each declared or moved tenant with the versions of its current and recently retired layouts.
+    pub layout_versions: Vec<(String, u64)>,
+}
+
+impl RecordedWrites {
+    pub(crate) fn new(
+        applied_index: u64,
+        records: &ClientRecords,
+        tenants: &TenantTable,
+        placements: &Placements,
+    ) -> Self {
+        let mut layout_versions = Vec::new();
+        for (name, tenant) in tenants.iter() {
+            let declaration = tenant.declaration.as_ref();
+            layout_versions.extend(declaration.map(|layout| (name.to_owned(), layout.version)));
         }
-        versions
+        for (name, placement) in placements {
+            let layouts =
+                (placement.layout.iter()).flat_map(|layout| layout.previous.iter().chain([layout]));
+            layout_versions.extend(layouts.map(|layout| (name.to_string(), layout.version)));
+        }
+        Self {
+            applied_index,
+            client_sequences: records.list_sequences(),
+            layout_versions,
+        }
     }
 }

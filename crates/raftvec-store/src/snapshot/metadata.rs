@@ -1,10 +1,10 @@
-//! Reads what a restore compares between shards, without loading rows.
+//! Reads parts of a snapshot's state, without loading rows.
 
 use raftvec_snapshot::{Manifest, Repository, Result};
 
 use super::SavedState;
 use super::restore::decode_root;
-use crate::ShardMetadata;
+use crate::{RecordedWrites, ShardMetadata};
 
 impl ShardMetadata {
     /// Reads the state files of `manifest`.
@@ -23,5 +23,19 @@ impl ShardMetadata {
             tenants: state.tenants.with_extensions(&state.extension.tenants),
             placements: state.extension.placements,
         })
+    }
+}
+
+impl RecordedWrites {
+    /// Reads the state files of `manifest`, and none of its rows.
+    pub fn load(repository: &Repository, manifest: &Manifest) -> raftvec_snapshot::Result<Self> {
+        let (root, _) = decode_root(manifest)?;
+        let state = SavedState::load(repository, root.state_file, root.state_delta_files)?.state;
+        Ok(Self::new(
+            state.applied_index,
+            &state.clients,
+            &state.tenants,
+            &state.extension.placements,
+        ))
     }
 }

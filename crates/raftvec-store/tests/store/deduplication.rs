@@ -13,6 +13,7 @@ fn create_id(
         sequence,
         lowest_outstanding_sequence,
         observed_index,
+        ..WriteId::default()
     })
 }
 
@@ -166,4 +167,40 @@ fn record_quota_leaves_space_for_other_tenants() {
     assert_eq!(check_quota(&replica, "other", 18), Ok(()));
     expire_clients(&mut replica, 5);
     assert_eq!(check_quota(&replica, TENANT, 18), Ok(()));
+}
+
+#[test]
+fn each_tenant_has_its_own_sequences_from_cluster_version_3() {
+    for (format_version, expected_count) in [(2, 0), (3, 1)] {
+        let mut replica = Replica::new(&["a"]);
+        replica.format_version = format_version;
+        upsert_one(&mut replica, create_id(1, 2, 2, 0)).unwrap();
+        for (tenant, sequence) in [("equal", 2), ("lower", 1)] {
+            _ = upsert_one(
+                replica.select_tenant(tenant),
+                create_id(1, sequence, sequence, 0),
+            );
+            assert_eq!(replica.count_items(None), Ok(expected_count), "{tenant}");
+        }
+    }
+}
+
+#[test]
+fn record_of_cluster_version_2_holds_at_version_3() {
+    let mut replica = Replica::new(&["a"]);
+    replica.format_version = 2;
+    let first_result = upsert_one(&mut replica, create_id(1, 2, 2, 0));
+    replica.format_version = 3;
+    replica
+        .try_write_with_id(delete_ids([1]), create_id(1, 3, 0, 0))
+        .unwrap();
+    for unscoped_client_ids in [vec![], vec![vec![9; 16].into()]] {
+        let write_id = create_id(1, 2, 2, 0).map(|id| WriteId {
+            unscoped_client_ids,
+            ..id
+        });
+        assert_eq!(upsert_one(&mut replica, write_id), first_result);
+    }
+    upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
+    assert_eq!(replica.count_items(None), Ok(0));
 }

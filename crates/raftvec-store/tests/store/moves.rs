@@ -215,14 +215,21 @@ fn recent_moves_are_limited_until_their_layouts_expire() {
 }
 
 #[test]
-fn remainder_of_a_deletion_spares_the_deleted_slices_unless_tenants_are_explicit() {
+fn remainder_of_a_deletion_spares_the_deleted_slices() {
     let slices = IdSlices {
         slice_count: 2,
         indexes: vec![0],
     };
     let spared_ids = Vec::from_iter((0..100).filter(|&id| slices.contains(&id.into())));
-    for (is_explicit, expected_ids) in [(false, spared_ids), (true, Vec::new())] {
-        let [mut shard, _] = Collection::new().shards;
+    for (format_version, is_explicit, expected_ids) in [
+        (2, false, &spared_ids[..]),
+        (2, true, &[]),
+        (3, false, &spared_ids),
+        (3, true, &spared_ids),
+    ] {
+        let mut shard = Replica::new(&["a"]);
+        shard.format_version = format_version;
+        shard.write(upsert_ids(0..100, &["a"]));
         shard
             .select_tenant("")
             .write(Write::SetTenantPolicy(TenantPolicy { is_explicit }));
@@ -230,9 +237,27 @@ fn remainder_of_a_deletion_spares_the_deleted_slices_unless_tenants_are_explicit
         shard
             .select_tenant(TENANT)
             .write(Write::DeleteTenant(DeleteTenant { remainder }));
-        shard.write(Write::CreateTenant(CreateTenant {}));
+        if expected_ids.is_empty() {
+            shard.write(Write::CreateTenant(CreateTenant {}));
+        }
         assert_eq!(shard.list_ids(), expected_ids);
     }
+}
+
+#[test]
+fn remainder_that_leaves_no_item_deletes_an_explicit_tenant() {
+    let [mut shard, _] = Collection::new().shards;
+    shard
+        .select_tenant("")
+        .write(Write::SetTenantPolicy(TenantPolicy { is_explicit: true }));
+    let remainder = Some(Filter::and([]));
+    shard
+        .select_tenant(TENANT)
+        .write(Write::DeleteTenant(DeleteTenant { remainder }));
+    assert_eq!(
+        shard.count_items(None).unwrap_err().code(),
+        ErrorCode::NotFound
+    );
 }
 
 #[test]

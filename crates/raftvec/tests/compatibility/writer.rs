@@ -178,7 +178,7 @@ pub async fn send_identified_write(session: &Session) -> Result<()> {
         client_id: vec![7; limits::CLIENT_ID_BYTES].into(),
         sequence: 1,
         lowest_outstanding_sequence: 1,
-        observed_index: 0,
+        ..WriteId::default()
     };
     let items = build_items(0..1, 0, &["v1", "v2"]);
     session

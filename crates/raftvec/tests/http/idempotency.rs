@@ -1,5 +1,11 @@
 //! `Idempotency-Key` on collection and cluster routes, and across a collection's re-creation.
 
+use std::time::Duration;
+
+use anyhow::ensure;
+use raftvec_api::SaveSnapshotsRequest;
+use raftvec_api::admin_client::AdminClient;
+use raftvec_harness::wait_until;
 use serde_json::{Value, json};
 
 use crate::api::*;
@@ -8,10 +14,21 @@ const CREATE: &str = "PUT /collections/c";
 const DELETE: &str = "DELETE /collections/c";
 const UPSERT: &str = "PUT /collections/c/points";
 const COUNT: &str = "POST /collections/c/points/count";
+const TIMEOUT: Duration = Duration::from_mins(2);
 
 async fn send_keyed(api: &Api, node_index: usize, route: &str, body: &Value) -> Reply {
     let request = api.build_request(node_index, route, body);
     send_request(request.header("Idempotency-Key", "key")).await
+}
+
+/// Repeats a keyed request through node 0 until its status is not that of a transient error.
+async fn retry_keyed(api: &Api, route: &str, body: &Value) -> Reply {
+    let send = || async {
+        let reply = send_keyed(api, 0, route, body).await;
+        ensure!(![429, 503, 504].contains(&reply.status), "{}", reply.body);
+        Ok(reply)
+    };
+    wait_until(TIMEOUT, send).await.unwrap()
 }
 
 #[tokio::test]
@@ -161,4 +178,117 @@ async fn recreated_collection_refuses_keys_from_every_shard_of_a_declared_tenant
     }
     let result = api.call(COUNT, json!({"shard_key": "declared"})).await;
     assert_eq!(result["count"], 20);
+}
+
+#[tokio::test]
+async fn retry_applies_once_with_and_without_the_tenant_header() {
+    let mut configuration = build_configuration("Dot");
+    configuration["sharding_method"] = "custom".into();
+    let api = Api::start_with_collection(configuration).await;
+    let declaration = json!({"shard_key": "declared", "shards_number": 2});
+    api.call("PUT /collections/c/shards", declaration).await;
+    for (tenant, header_flags) in [("declared", [true, false]), ("implicit", [false, true])] {
+        let body = json!({"shard_key": tenant, "points": build_points(0..10)});
+        for (has_header, expected_count) in header_flags.into_iter().zip([10, 0]) {
+            let mut request = api.build_request(0, UPSERT, &body);
+            if has_header {
+                request = request.header("x-raftvec-tenant", tenant);
+            }
+            send_request(request.header("Idempotency-Key", "key"))
+                .await
+                .get_result();
+            let selection = json!({"shard_key": tenant});
+            assert_eq!(api.call(COUNT, &selection).await["count"], expected_count);
+            api.call(
+                "POST /collections/c/points/delete",
+                json!({"shard_key": tenant, "points": Vec::from_iter(0..10)}),
+            )
+            .await;
+        }
+    }
+}
+
+/// Starts a cluster whose collection has one replica of each shard, and returns the bodies of its
+/// keyed upserts. The first half of them are in snapshots, and the others only in the logs.
+async fn start_with_keyed_writes() -> (Api, Vec<Value>) {
+    let mut configuration = build_configuration("Dot");
+    configuration["replication_factor"] = 1.into();
+    let api = Api::start_with_collection(configuration).await;
+    let bodies = Vec::from_iter((0..40).map(|id| json!({"points": build_points(id..=id)})));
+    for (index, body) in bodies.iter().enumerate() {
+        if index == bodies.len() / 2 {
+            for address in api.cluster.list_grpc_addresses() {
+                let client = AdminClient::connect(format!("http://{address}")).await;
+                client
+                    .unwrap()
+                    .save_snapshots(SaveSnapshotsRequest::default())
+                    .await
+                    .unwrap();
+            }
+        }
+        retry_keyed(&api, UPSERT, body).await.get_result();
+    }
+    (api, bodies)
+}
+
+async fn assert_only_new_keys_apply(api: &Api, earlier_bodies: &[Value]) {
+    for body in earlier_bodies {
+        let reply = retry_keyed(api, UPSERT, body).await;
+        reply.assert_error(409, &["deleted collection"]);
+    }
+    let body = json!({"points": build_points(0..10)});
+    retry_keyed(api, UPSERT, &body).await.get_result();
+}
+
+#[tokio::test]
+async fn node_that_was_down_during_a_deletion_keeps_the_write_ids() {
+    let (mut api, bodies) = start_with_keyed_writes().await;
+    api.cluster.nodes[2].kill().unwrap();
+    // The deletion is not acknowledged while a shard's only voter may still serve it.
+    let check_deletion = || async {
+        let reply = send_keyed(&api, 0, "GET /collections/c/exists", &json!({})).await;
+        ensure!(reply.body["result"]["exists"] == false, "{}", reply.body);
+        Ok(())
+    };
+    let body = json!({});
+    tokio::select! {
+        reply = retry_keyed(&api, DELETE, &body) => drop(reply.get_result()),
+        result = wait_until(TIMEOUT, check_deletion) => result.unwrap(),
+    }
+    api.cluster.nodes[2].start().unwrap();
+    api.cluster.wait_until_ready().await.unwrap();
+    retry_keyed(&api, CREATE, &build_configuration("Dot"))
+        .await
+        .get_result();
+    assert_only_new_keys_apply(&api, &bodies).await;
+}
+
+#[tokio::test]
+async fn keyed_writes_do_not_need_the_voters_of_a_deleted_collection() {
+    let (mut api, bodies) = start_with_keyed_writes().await;
+    retry_keyed(&api, DELETE, &json!({})).await.get_result();
+    retry_keyed(&api, CREATE, &build_configuration("Dot"))
+        .await
+        .get_result();
+    let check_copies = || async {
+        let directory = api.cluster.nodes[0].data_directory.join("cluster");
+        let names = std::fs::read_dir(directory)?
+            .flatten()
+            .map(|entry| entry.file_name());
+        let group_ids = names.filter_map(|name| {
+            name.to_str()?
+                .strip_prefix("deleted-writes-")?
+                .parse::<u64>()
+                .ok()
+        });
+        ensure!(
+            group_ids.count() == 3,
+            "node 0 lacks the write ids of a shard"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_copies).await.unwrap();
+    api.cluster.wait_until_ready().await.unwrap();
+    api.cluster.nodes[2].kill().unwrap();
+    assert_only_new_keys_apply(&api, &bodies).await;
 }

@@ -71,6 +71,7 @@ async fn burst_is_partly_refused_and_refused_writes_have_no_effect() -> Result<(
             target: Some(target.clone()),
             write_id: None,
             operation: Some(operation),
+            timeout_ms: None,
         };
         DataClient::new(channel)
             .write(request)

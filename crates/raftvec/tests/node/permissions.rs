@@ -163,6 +163,7 @@ async fn unary_calls_are_checked_with_and_without_a_route() -> Result<()> {
                 target: read.target.clone(),
                 write_id: None,
                 operation: Some(build_upsert()),
+                timeout_ms: None,
             };
             assert_denied(client.read(build_request("key-a", read)).await);
             assert_denied(client.write(build_request("key-a", write)).await);
@@ -189,11 +190,21 @@ async fn write_id_deduplicates_only_within_a_tenant() -> Result<()> {
         sequence: 1,
         ..WriteId::default()
     });
-    for (key, tenant) in [("key-a", "a"), ("key-b", "b"), ("writer", "c")] {
+    for (key, tenant) in [
+        ("key-a", "a"),
+        ("key-b", "b"),
+        ("writer", "c"),
+        ("writer", "d"),
+    ] {
         let session = fixture.open_session(key, tenant)?;
         session.write(build_upsert(), write_id.clone()).await?;
         assert_eq!(session.delete_tenant().await?.affected_count, 1, "{key}");
         session.write(build_upsert(), write_id.clone()).await?;
+        let admin_session = fixture.open_session("admin", tenant)?;
+        admin_session
+            .write(build_upsert(), write_id.clone())
+            .await?;
+        assert_eq!(admin_session.count(None).await, Ok(0), "{key}");
         assert_eq!(session.count(None).await, Ok(0), "{key}");
     }
     Ok(())

@@ -102,7 +102,7 @@ fn build_write_id(sequence: u64) -> Option<WriteId> {
         client_id: vec![1; 16].into(),
         sequence,
         lowest_outstanding_sequence: sequence,
-        observed_index: 0,
+        ..WriteId::default()
     })
 }
 

@@ -167,6 +167,7 @@ async fn any_node_forwards_unrouted_grpc_requests() {
             target: target.clone(),
             write_id: None,
             operation: Some(upsert),
+            timeout_ms: None,
         })
         .await
         .unwrap();

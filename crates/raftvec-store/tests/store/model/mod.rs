@@ -57,7 +57,7 @@ impl CheckedReplica {
             client_id: vec![7; 16].into(),
             sequence: self.history.len() as u64,
             lowest_outstanding_sequence: lowest_sequence as u64,
-            observed_index: 0,
+            ..WriteId::default()
         };
         if self.random.random_bool(0.2)
             && let Some(write) = self.planned_write.take()

@@ -78,6 +78,7 @@ impl Replica {
             target: self.target.clone(),
             write_id,
             operation: Some(operation),
+            timeout_ms: None,
         }
     }
 
