@@ -9,6 +9,7 @@ kernel. The resumed node aborted, as docs/snapshots.md says it must. The test wa
 
 The first guess, an abort at the memory limit, did not explain the duration. 15 plain runs passed. Restarting the node
 until a pause caught it with 17 leases took 74 attempts, and `/proc/locks` then showed the test waiting for them.
+That run took 955 s, and its node aborted.
 
 **Fix.** The test opens the files with `O_NONBLOCK`. If one has a lease, it resumes the node and tries again. It damages
 the same files and has the same assertions, and passed when a pause caught 18 leases. A test cluster now also prints its
