@@ -41,6 +41,24 @@ pub(crate) fn parse_datetime(text: &str) -> Option<i64> {
     Some(local_us as i64 - i64::from(offset_s) * 1_000_000)
 }
 
+/// Removes the fractional digits after the ninth, which [`parse_datetime`] refuses.
+pub(crate) fn truncate_fraction(text: &str) -> Cow<'_, str> {
+    const NANOSECOND_LENGTH: usize = "2000-01-01T00:00:00.000000000".len();
+    match text.split_at_checked(NANOSECOND_LENGTH) {
+        Some((head, tail))
+            if tail.starts_with(is_digit)
+                && head.trim_end_matches(is_digit).len() == NANOSECOND_LENGTH - 9 =>
+        {
+            [head, tail.trim_start_matches(is_digit)].concat().into()
+        }
+        _ => text.into(),
+    }
+}
+
+fn is_digit(character: char) -> bool {
+    character.is_ascii_digit()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,6 +1,6 @@
 //! The values in a JSON payload, and the paths that select them.
 
-use crate::datetime::parse_datetime;
+use crate::datetime::{parse_datetime, truncate_fraction};
 use crate::exact_number::ExactNumber;
 use crate::json_scanner::JsonScanner;
 use crate::limits::MAX_KEY_BYTES;
@@ -45,6 +45,8 @@ impl PayloadValue<String> {
 pub enum Conversion {
     /// Each datetime string becomes its microseconds since the Unix epoch. Other values are omitted.
     Datetime,
+    /// Like `Datetime`, but a string may have more than nine fractional digits.
+    LongDatetime,
     /// Each null becomes `true`. Other values are omitted.
     Null,
     /// Each value other than null and `[]` becomes `true`. An array counts as one value.
@@ -52,10 +54,20 @@ pub enum Conversion {
 }
 
 impl Conversion {
+    /// Returns the conversion of datetime ranges in a log of `format_version`.
+    pub fn for_datetimes(format_version: u32) -> Self {
+        if format_version >= crate::CLUSTER_VERSION_3 {
+            Self::LongDatetime
+        } else {
+            Self::Datetime
+        }
+    }
+
     /// No valid key ends with one of these.
     fn get_suffix(self) -> &'static str {
         match self {
             Self::Datetime => "[datetime]",
+            Self::LongDatetime => "[long_datetime]",
             Self::Null => "[null]",
             Self::Presence => "[presence]",
         }
@@ -93,7 +105,12 @@ impl PayloadPath {
 
     /// Parses the key of a saved index, which may name a conversion.
     pub fn from_index_key(key: &str) -> Result<Self> {
-        for conversion in [Conversion::Datetime, Conversion::Null, Conversion::Presence] {
+        for conversion in [
+            Conversion::Datetime,
+            Conversion::LongDatetime,
+            Conversion::Null,
+            Conversion::Presence,
+        ] {
             if let Some(key) = key.strip_suffix(conversion.get_suffix()) {
                 return Ok(Self::parse(key)?.with_conversion(conversion));
             }
@@ -111,8 +128,15 @@ impl PayloadPath {
             (Some(Conversion::Null), None) | (Some(Conversion::Presence), Some(_)) => {
                 visit(PayloadValue::Boolean(true))
             }
-            (Some(Conversion::Datetime), Some(PayloadValue::Text(text))) => {
-                if let Some(time_us) = parse_datetime(text) {
+            (
+                Some(Conversion::Datetime | Conversion::LongDatetime),
+                Some(PayloadValue::Text(text)),
+            ) => {
+                let text = match self.conversion {
+                    Some(Conversion::LongDatetime) => truncate_fraction(text),
+                    _ => text.into(),
+                };
+                if let Some(time_us) = parse_datetime(&text) {
                     visit(PayloadValue::Number(i128::from(time_us).into()));
                 }
             }

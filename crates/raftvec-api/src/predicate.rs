@@ -250,7 +250,8 @@ impl Compiler {
                     ValueTest::NotIn(Vec::new()),
                 ),
                 Kind::DatetimeRange(range) => Condition::AnyValue(
-                    PayloadPath::parse(&range.key)?.with_conversion(Conversion::Datetime),
+                    PayloadPath::parse(&range.key)?
+                        .with_conversion(Conversion::for_datetimes(self.format_version)),
                     ValueTest::Range(compile_datetime_range(range)?),
                 ),
                 Kind::InIdSlices(slices) => {

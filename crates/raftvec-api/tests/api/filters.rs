@@ -319,7 +319,11 @@ fn key_of_a_saved_index_keeps_its_conversion() {
         PayloadPath::from_index_key(&plain.to_key()),
         Ok(plain.clone())
     );
-    for conversion in [Conversion::Datetime, Conversion::Null] {
+    for conversion in [
+        Conversion::Datetime,
+        Conversion::LongDatetime,
+        Conversion::Null,
+    ] {
         let path = plain.clone().with_conversion(conversion);
         assert!(PayloadPath::parse(&path.to_key()).is_err());
         assert_eq!(PayloadPath::from_index_key(&path.to_key()), Ok(path));

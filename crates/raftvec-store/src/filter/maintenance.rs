@@ -24,6 +24,7 @@ pub(super) struct Refresh {
     time: Instant,
     applied_index: u64,
     indexed_keys: IndexedKeys,
+    format_version: u32,
 }
 
 impl PayloadIndexes {
@@ -44,10 +45,11 @@ impl PayloadIndexes {
             time: Instant::now(),
             applied_index: view.applied_index,
             indexed_keys: view.indexed_keys.clone(),
+            format_version: view.format_version,
         });
         let previous_paths = previous
             .as_ref()
-            .map(|refresh| parse_keys(&refresh.indexed_keys));
+            .map(|refresh| parse_keys(&refresh.indexed_keys, refresh.format_version));
         self.update_fields(view, &previous_paths.unwrap_or_default());
         if previous.is_none_or(|refresh| refresh.applied_index != view.applied_index) {
             for field in self.fields.read().values().flatten() {
@@ -78,7 +80,10 @@ impl PayloadIndexes {
     }
 
     fn update_fields(&self, view: &View, previous_paths: &[PayloadPath]) {
-        let (paths, spaces) = (parse_keys(&view.indexed_keys), list_spaces(view));
+        let (paths, spaces) = (
+            parse_keys(&view.indexed_keys, view.format_version),
+            list_spaces(view),
+        );
         self.fields.write().retain(|space, fields| {
             fields.retain(|field| {
                 paths.contains(&field.path)
@@ -96,11 +101,11 @@ impl PayloadIndexes {
 }
 
 /// Keys are validated before they enter the log, so there is no error to report.
-fn parse_keys(keys: &IndexedKeys) -> Vec<PayloadPath> {
+fn parse_keys(keys: &IndexedKeys, format_version: u32) -> Vec<PayloadPath> {
     let paths = keys.iter().filter_map(|(key, &field_type)| {
         let path = PayloadPath::parse(key).ok()?;
         Some(if field_type == i32::from(PayloadFieldType::Datetime) {
-            path.with_conversion(Conversion::Datetime)
+            path.with_conversion(Conversion::for_datetimes(format_version))
         } else {
             path
         })

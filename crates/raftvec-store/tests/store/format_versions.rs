@@ -76,3 +76,28 @@ fn array_of_nulls_is_empty_only_before_format_version_3() {
         assert_eq!(replica.list_ids(), expected_ids);
     }
 }
+
+#[test]
+fn long_fraction_is_in_a_datetime_range_from_format_version_3() {
+    let range = raftvec_api::DatetimeRangeCondition {
+        key: "time".into(),
+        gte: Some("2024-06-15T10:00:00.999999Z".into()),
+        lt: Some("2024-06-15T10:00:01Z".into()),
+        ..Default::default()
+    };
+    let filter = raftvec_api::Filter {
+        kind: Some(raftvec_api::filter::Kind::DatetimeRange(range)),
+    };
+    let mut replica = Replica::new(&["a"]);
+    for (format_version, digit_count, expected_ids) in
+        [(2, 10, vec![1]), (3, 10, vec![]), (3, 90, vec![])]
+    {
+        replica.format_version = format_version;
+        let mut item = create_item(1, 1, &["a"]);
+        let fraction = "9".repeat(digit_count);
+        item.payload = format!(r#"{{"time": "2024-06-15T12:00:00.{fraction}+02:00"}}"#).into();
+        replica.select_tenant("t").write(upsert_items([item]));
+        replica.write(Write::DeleteByFilter(filter.clone()));
+        assert_eq!(replica.list_ids(), expected_ids);
+    }
+}
