@@ -10,7 +10,8 @@ an explicit tenant, because a tenant that is marked as deleted must be empty.
 
 **Fix.** From cluster version 3 the limit always applies, and a shard marks the tenant as deleted only if
 no item is left there. Any item that is left was written after a later creation. As without a move, the
-tenant can then be deleted on only some shards, until it is created or deleted again.
+tenant can then be deleted on only some shards, until it is created or deleted again. The retry reports
+that with `OUTCOME_UNKNOWN`.
 
 **Cost.** None.
 
