@@ -97,8 +97,10 @@ pub async fn export_rows(
     );
     let current_specs = current.generations.iter().flat_map(|status| &status.spec);
     for GenerationSpec { name, .. } in select_generations(options, &description)? {
+        let is_being_dropped = current.partial_generations.contains(name)
+            && !description.partial_generations.contains(name);
         ensure!(
-            current_specs.clone().any(|spec| spec.name == *name),
+            !is_being_dropped && current_specs.clone().any(|spec| spec.name == *name),
             "generation {name:?} was dropped or renamed during the export; repeat the export"
         );
     }

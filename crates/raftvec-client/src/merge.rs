@@ -275,8 +275,21 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         .first()
         .map_or_else(Vec::new, |part| part.payload_indexes.clone());
     payload_indexes.retain(|spec| parts.iter().all(|part| part.payload_indexes.contains(spec)));
+    let names = generations
+        .iter()
+        .flat_map(|status| &status.spec)
+        .map(|spec| spec.name.clone());
+    let partial_generations = Vec::from_iter(names.filter(|name| {
+        !parts.iter().all(|part| {
+            part.generations
+                .iter()
+                .flat_map(|status| &status.spec)
+                .any(|spec| spec.name == *name)
+        })
+    }));
     Description {
         item_count,
+        partial_generations,
         generations,
         payload_indexes,
         tenants: tenants.collect(),

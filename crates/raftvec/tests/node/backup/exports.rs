@@ -62,3 +62,29 @@ async fn export_fails_if_its_collection_is_recreated() -> Result<()> {
     assert!(error.contains("created again"), "{error}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_fails_if_its_generation_is_dropped_on_some_shards() -> Result<()> {
+    let fixture = Fixture::start(2).await?;
+    let (client, session) = (
+        fixture.cluster.connect()?,
+        fixture.open_session("passages")?,
+    );
+    session
+        .with_tenant("acme")
+        .declare_tenant(3_000_000)
+        .await?;
+    let begin_drop = async move {
+        for change in [
+            Kind::Add(create_generation("v2")),
+            Kind::Deactivate("v1".into()),
+        ] {
+            session.change_generation(change).await.unwrap();
+        }
+        let change = Kind::ForceDrop("v1".into());
+        consistency::begin_change(&client, change).await.unwrap();
+    };
+    let error = fixture.fail_export(begin_drop).await?;
+    assert!(error.contains("was dropped"), "{error}");
+    Ok(())
+}
