@@ -64,6 +64,13 @@ impl ClientRecords {
             .collect()
     }
 
+    /// Iterates over the client id and sequence of each result, in ascending order.
+    pub fn iter_write_ids(&self) -> impl Iterator<Item = (&ClientId, u64)> {
+        self.clients.iter().flat_map(|(client_id, client)| {
+            (client.results.iter()).map(move |(sequence, _)| (client_id, *sequence))
+        })
+    }
+
     pub fn compute_delta(&self, previous: &Self) -> ClientDelta {
         ClientDelta {
             clients: MapDelta::compute(&previous.clients, &self.clients),
@@ -212,8 +219,34 @@ impl DeduplicationTable {
             .insert(result_index, (write_id.sequence, result));
     }
 
-    /// Removes the results for which `convert_result` returns `None`.
-    pub fn replace_results(&mut self, convert_result: impl Fn(&[u8]) -> Option<Bytes>) {
+    pub fn find_result(&self, client_id: &[u8], sequence: u64) -> Option<&Bytes> {
+        self.find_client(client_id)?.find_result(sequence)
+    }
+
+    pub fn remove_result(&mut self, client_id: &[u8], sequence: u64) {
+        if let Some(client) = self.records.clients.get_mut(client_id)
+            && client.find_result(sequence).is_some()
+        {
+            client.results.remove(client.count_results_below(sequence));
+            self.result_count -= 1;
+        }
+    }
+
+    /// Replaces a client's record with one that has `result` at sequence 0, and expires like
+    /// a write at `log_index`.
+    pub fn set_only_result(&mut self, client_id: ClientId, log_index: u64, result: Bytes) {
+        let record = ClientRecord {
+            last_write_index: log_index,
+            results: vec![(0, result)],
+            ..ClientRecord::default()
+        };
+        self.records.clients.insert(client_id, record);
+        *self = Self::from_records(std::mem::take(&mut self.records));
+    }
+
+    /// Visits the results in the order of [`ClientRecords::iter_write_ids`], and removes those for
+    /// which `convert_result` returns `None`.
+    pub fn replace_results(&mut self, mut convert_result: impl FnMut(&[u8]) -> Option<Bytes>) {
         for (client_id, mut client) in std::mem::take(&mut self.records.clients) {
             client.results.retain_mut(|(_, result)| {
                 convert_result(result)
@@ -232,7 +265,7 @@ impl DeduplicationTable {
             .and_then(|id| self.records.clients.get_mut(&id));
         let mut results = client.into_iter().flat_map(|client| &mut client.results);
         if let Some((_, recorded)) = results.find(|(recorded, _)| *recorded == sequence) {
-            *recorded = crate::adoption::copy_annotation(recorded, &result);
+            *recorded = result;
         }
     }
 

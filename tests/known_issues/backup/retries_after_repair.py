@@ -45,13 +45,13 @@ def apply_partly(cluster, node, request):
     cluster.wait_ready()
 
 
-def upgrade_cluster(cluster):
+def upgrade_cluster(cluster, is_complete):
     cluster.binary = BINARY
-    for node in cluster.nodes:
+    for node in list(cluster.nodes)[: None if is_complete else -1]:
         cluster.stop_node(node)
         cluster.start_node(node)
         cluster.wait_ready()
-    cluster.wait_for_version(2 if BINARY == VERSION_2_BINARY else 3)
+    cluster.wait_for_version(3 if is_complete else 2)
 
 
 def restore_collection(cluster):

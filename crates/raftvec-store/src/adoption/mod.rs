@@ -15,8 +15,7 @@ use raftvec_api::{
 use raftvec_snapshot::{Error, FileHandle, Manifest, Repository, Result, SnapshotContents};
 
 pub use self::plan::{ShardMetadata, plan_repairs};
-use self::write_results::adopt_result;
-pub(crate) use self::write_results::copy_annotation;
+use self::write_results::adopt_results;
 use crate::apply::{State, decode_entries};
 use crate::snapshot::restore_state;
 use crate::view::View;
@@ -59,11 +58,7 @@ pub fn adopt_snapshot(
     }
     repair_schema(&mut state.view, &adoption.repair);
     if adoption.keeps_write_ids {
-        let uuid = &config.collection_uuid;
-        let deduplication = &mut state.deduplication;
-        deduplication.replace_results(|result| {
-            adopt_result(result, uuid, &adoption.repair, state.view.format_version)
-        });
+        adopt_results(&mut state.deduplication, &config.collection_uuid, adoption);
     } else {
         state.deduplication.expire_clients(adoption.log_index);
     }

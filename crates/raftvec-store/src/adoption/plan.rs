@@ -15,6 +15,9 @@ use raftvec_api::{
 };
 use raftvec_resharding::Access;
 
+use super::write_results::count_result_shards;
+use crate::apply::BulkWrite;
+use crate::deduplication::ClientRecords;
 use crate::generation::GenerationMetadata;
 use crate::placement::{Placements, get_min_shard_count};
 use crate::tenant::TenantTable;
@@ -33,6 +36,7 @@ pub struct ShardMetadata {
     pub(crate) indexed_keys: IndexedKeys,
     pub(crate) tenants: TenantTable,
     pub(crate) placements: Placements,
+    pub(crate) clients: ClientRecords,
 }
 
 /// Returns one repair for each of `shards`, which are all shards of the collection `spec`.
@@ -51,6 +55,7 @@ pub fn plan_repairs(
         shards[index] = ShardMetadata {
             tenants: TenantTable::default(),
             placements: Placements::new(),
+            clients: ClientRecords::default(),
             ..shards[0].clone()
         };
     }
@@ -85,10 +90,39 @@ pub fn plan_repairs(
     for name in generations.keys() {
         plan_deactivations(spec, &shards, name, &mut repairs);
     }
-    for index in unused_indexes {
+    for &index in &unused_indexes {
         repairs[index] = ShardRepair::default();
     }
+    add_shard_counts(
+        spec,
+        &shards,
+        shards.len() - unused_indexes.len(),
+        &mut repairs,
+    );
     repairs
+}
+
+/// Lets each repaired shard tell a change that had reached all its shards from a partly applied one.
+fn add_shard_counts(
+    spec: &CollectionSpec,
+    shards: &[ShardMetadata],
+    used_shard_count: usize,
+    repairs: &mut [ShardRepair],
+) {
+    let is_empty = |repair: &ShardRepair| *repair == ShardRepair::default();
+    if repairs.iter().all(is_empty) {
+        return;
+    }
+    count_result_shards(shards, repairs);
+    let tenants = list_spanning_tenants(spec, shards).into_iter();
+    let mut counts =
+        BTreeMap::from_iter(tenants.map(|(name, indexes)| (name.to_owned(), indexes.len() as u32)));
+    counts
+        .entry(String::new())
+        .or_insert(used_shard_count as u32);
+    for repair in repairs.iter_mut().filter(|repair| !is_empty(repair)) {
+        repair.tenant_shard_counts.clone_from(&counts);
+    }
 }
 
 /// Removes a tenant from the other shards if its home shard was captured before the declaration.
@@ -126,7 +160,10 @@ fn undo_tenant_restrictions(
     for (tenant, shard_indexes) in list_spanning_tenants(spec, shards) {
         let is_deleted = |&index: &usize| {
             let record = shards[index].tenants.get(tenant);
-            record.is_some_and(|record| record.extension.is_deleted)
+            record.is_some_and(|record| {
+                let bulk_write = record.extension.bulk_write.as_ref();
+                record.extension.is_deleted || bulk_write.is_some_and(BulkWrite::deletes_tenant)
+            })
         };
         if !shard_indexes.iter().all(is_deleted) {
             for shard_index in shard_indexes.into_iter().filter(is_deleted) {

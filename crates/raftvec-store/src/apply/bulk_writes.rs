@@ -41,6 +41,10 @@ pub(crate) struct BulkWrite {
 }
 
 impl BulkWrite {
+    pub fn deletes_tenant(&self) -> bool {
+        self.action == Action::DeleteTenant
+    }
+
     /// Returns the fraction of its rows that a payload edit has yet to copy, or `None` for a delete.
     pub fn get_remaining_edit_fraction(&self) -> Option<f64> {
         matches!(self.action, Action::EditPayloads { .. }).then(|| {

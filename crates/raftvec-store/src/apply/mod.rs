@@ -138,6 +138,7 @@ impl State {
         let log_index = self.view.applied_index;
         let max_result_count = self.view.config.max_recorded_result_count;
         let record_ids = self.list_record_ids(write_id, get_tenant(&request.target));
+        self.forget_undone_write(request, &record_ids, write_id.sequence);
         match self
             .deduplication
             .admit_write(write_id, &record_ids, log_index, max_result_count)?
@@ -165,13 +166,12 @@ impl State {
                     is_recorded: true,
                     ..error
                 }));
-                let recorded_result = self.view.annotate_result(result.clone(), request);
                 self.deduplication.record_result(
                     get_tenant(&request.target),
                     client_id,
                     write_id,
                     log_index,
-                    recorded_result,
+                    result.clone(),
                 );
                 Ok(result)
             }

@@ -22,6 +22,7 @@ impl ShardMetadata {
             indexed_keys: state.indexed_keys,
             tenants: state.tenants.with_extensions(&state.extension.tenants),
             placements: state.extension.placements,
+            clients: state.clients,
         })
     }
 }

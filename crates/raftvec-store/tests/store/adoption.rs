@@ -185,11 +185,13 @@ fn renamed_generation_that_a_restore_adds_back_has_its_alias_and_the_same_schema
         .write(change_generation(Change::Drop("v1".into())));
     shards[1]
         .select_tenant(TENANT)
-        .write(upsert_ids([1], &[""]));
+        .write(upsert_ids([1], &["v1"]));
     let mut restored = restore_shards(&shards, true);
     restored[0]
         .select_tenant(TENANT)
-        .write(upsert_ids([10], &[""]));
+        .write(upsert_ids([10], &["v1"]));
+    let alias_filter = Some(Filter::has_vector(""));
+    assert_eq!(restored[0].count_items(alias_filter).unwrap(), 1);
     let items = restored[0].save_and_restore().get_items([9, 10]).unwrap();
     assert_eq!(items[0].vectors, [create_vector("v2", 9)]);
     assert_eq!(items[1].vectors[0].generation, "v1");
@@ -287,4 +289,91 @@ fn first_read_of_a_restored_shard_follows_the_cluster_version() {
         restored.select_tenant(TENANT).count_items(filter).unwrap(),
         0
     );
+}
+
+fn write_with_key(shard: &mut Replica, key: u8, operation: Write) -> Result<WriteResponse> {
+    let write_id = WriteId {
+        client_id: vec![key; 16].into(),
+        ..WriteId::default()
+    };
+    shard.try_write_with_id(operation, Some(write_id))
+}
+
+/// Returns two shards that each have an item of the explicit [`TENANT`], and its layout version.
+fn create_explicit_tenant(format_version: u32) -> ([Replica; 2], u64) {
+    let mut shards = create_shards(&["v1"], true);
+    for shard in &mut shards {
+        shard.format_version = format_version;
+        shard.write(Write::SetTenantPolicy(TenantPolicy { is_explicit: true }));
+    }
+    let layout_version = declare_spanning_tenant(&mut shards[0]);
+    for shard in &mut shards {
+        shard.select_route(TENANT, layout_version);
+        shard.write(Write::CreateTenant(Default::default()));
+        shard.write(upsert_ids([1], &["v1"]));
+    }
+    (shards, layout_version)
+}
+
+#[test]
+fn retry_of_an_undone_tenant_deletion_applies_once_and_no_other_retry_does() {
+    let deletion = Write::DeleteTenant(Default::default());
+    for (deletion_version, backup_version) in [(2, 2), (2, 3), (3, 3)] {
+        // The second deletion finds the tenant deleted by the first.
+        for retried_key in [1, 2] {
+            let (mut shards, layout_version) = create_explicit_tenant(deletion_version);
+            write_with_key(&mut shards[0], 3, upsert_ids([7], &["v1"])).unwrap();
+            write_with_key(&mut shards[0], 1, deletion.clone()).unwrap();
+            write_with_key(&mut shards[0], 2, deletion.clone()).unwrap_err();
+            for shard in &mut shards {
+                shard.format_version = backup_version;
+                shard.select_tenant("").write(create_payload_index("group"));
+            }
+            // The second restore has no repair.
+            let [mut restored, _] = restore_shards(&restore_shards(&shards, true), true);
+            restored.select_route(TENANT, layout_version);
+            write_with_key(&mut restored, 3, upsert_ids([7], &["v1"])).unwrap();
+            assert_eq!(restored.count_items(None).unwrap(), 0);
+
+            write_with_key(&mut restored, retried_key, deletion.clone()).unwrap();
+            restored.assert_refused(upsert_ids([8], &["v1"]), ErrorCode::NotFound);
+            restored.write(Write::CreateTenant(Default::default()));
+            restored.write(upsert_ids([9], &["v1"]));
+            write_with_key(&mut restored, retried_key, deletion.clone()).unwrap();
+            assert_eq!(restored.list_ids(), [9]);
+        }
+    }
+}
+
+#[test]
+fn retry_of_a_finished_tenant_deletion_is_recognized_after_a_partial_creation() {
+    let deletion = Write::DeleteTenant(Default::default());
+    for format_version in [CLUSTER_VERSION_2, CLUSTER_VERSION_3] {
+        let (mut shards, layout_version) = create_explicit_tenant(format_version);
+        for shard in &mut shards {
+            write_with_key(shard, 1, deletion.clone()).unwrap();
+        }
+        shards[0].write(Write::CreateTenant(Default::default()));
+        for mut restored in restore_shards(&shards, true) {
+            restored.select_route(TENANT, layout_version);
+            restored.write(upsert_ids([2], &["v1"]));
+            write_with_key(&mut restored, 1, deletion.clone()).unwrap();
+            assert_eq!(restored.list_ids(), [2]);
+        }
+    }
+}
+
+#[test]
+fn retry_of_a_finished_index_creation_is_recognized_after_a_partial_drop() {
+    let mut shards = create_shards(&["v1"], true);
+    for shard in &mut shards {
+        write_with_key(shard, 1, create_payload_index("group")).unwrap();
+    }
+    shards[0].write(Write::ChangePayloadIndex(PayloadIndexChange {
+        kind: Some(payload_index_change::Kind::Drop("group".into())),
+    }));
+    for mut restored in restore_shards(&shards, true) {
+        write_with_key(&mut restored, 1, create_payload_index("group")).unwrap();
+        assert_eq!(restored.get_description().payload_indexes, []);
+    }
 }

@@ -1,5 +1,5 @@
-"""A backup of 0.2.0 has a partly deleted explicit tenant. After its restore, retries of other tenants' upserts
-revive deleted items. The control omits the tenant deletion."""
+"""A backup has a partly deleted explicit tenant. After its restore at cluster version 2, retries of other tenants'
+upserts revive deleted items (journal 724). The control finishes the upgrade before the restore."""
 
 from operator_cluster import IS_CONTROL, Cluster, run_check
 from retries_after_repair import (
@@ -18,14 +18,13 @@ def find_problems():
     with Cluster(binary=VERSION_2_BINARY) as cluster:
         cluster.wait_for_version(2)
         node = create_tenants(cluster)
-        if not IS_CONTROL:
-            apply_partly(cluster, node, DELETION)
+        apply_partly(cluster, node, DELETION)
         tenants = [f"t{index}" for index in range(6)]
         for tenant in tenants:
             cluster.call(*build_upsert(tenant, [7]), {"Idempotency-Key": tenant})
             cluster.call("POST", f"{C}/points/delete", {"shard_key": tenant, "points": [7]})
         cluster.run_checked("backup", "c", cluster.root / "b")
-        upgrade_cluster(cluster)
+        upgrade_cluster(cluster, is_complete=IS_CONTROL)
         restore_collection(cluster)
         for tenant in tenants:
             cluster.call(*build_upsert(tenant, [7]), {"Idempotency-Key": tenant})
