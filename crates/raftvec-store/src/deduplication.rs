@@ -258,6 +258,18 @@ impl DeduplicationTable {
         *self = Self::from_records(std::mem::take(&mut self.records));
     }
 
+    /// Changes the results for which `find_replacement` returns one. The other records stay shared
+    /// with the last snapshot.
+    pub fn update_results(&mut self, find_replacement: impl Fn(&[u8]) -> Option<Bytes>) {
+        for (client_id, client) in &self.records.clients.clone() {
+            for (sequence, result) in &client.results {
+                if let Some(replacement) = find_replacement(result) {
+                    self.replace_result(client_id, *sequence, replacement);
+                }
+            }
+        }
+    }
+
     /// Changes the result of a write, if it is still recorded.
     pub fn replace_result(&mut self, client_id: &[u8], sequence: u64, result: Bytes) {
         let client = ClientId::try_from(client_id)

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use raftvec_api::limits::MAX_SHARD_COUNT;
 use raftvec_api::move_step::Kind;
 use raftvec_api::{
-    Cutover, Error, MoveStep, MoveTenant, PartitionState, Result, RowImport, TenantMove,
+    CLUSTER_VERSION_3, Cutover, Error, MoveStep, MoveTenant, PartitionState, Result, RowImport,
+    TenantMove,
 };
 use raftvec_resharding::{Access, Effect, Placement, StepContext};
 
@@ -53,7 +54,16 @@ impl State {
             (Effect::Promote, Some(Kind::Switch(cutover))) => {
                 self.promote_staging(name, cutover)?
             }
-            (Effect::DropRows, _) => self.remove_rows(name)?,
+            (Effect::DropRows, _) => {
+                // The log of a source may hold refused writes although the tenant has no record.
+                let shard_index = view.config.shard_index;
+                if view.format_version >= CLUSTER_VERSION_3
+                    && home_layout.is_none_or(|layout| layout.shard_indexes.contains(&shard_index))
+                {
+                    self.view.request_purge();
+                }
+                self.remove_rows(name)?
+            }
             _ => {}
         }
         self.view

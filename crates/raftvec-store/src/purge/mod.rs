@@ -3,6 +3,7 @@
 //! A *sweep* visits every segment once, in the log entries that the leader proposes for it. The
 //! replicas then replace the snapshots and the log that precede it (`docs/purge.md`).
 
+mod refusals;
 mod requests;
 
 use std::time::Duration;

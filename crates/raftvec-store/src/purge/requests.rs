@@ -1,9 +1,10 @@
-//! The entries that need a purge although they delete no tenant's rows.
+//! The requests for a purge that follow from an entry, and its effects outside the segments.
 
 use raftvec_api::write_request::Operation;
 use raftvec_api::{CLUSTER_VERSION_1, CLUSTER_VERSION_3, IdList, TenantLayout, WriteRequest};
 use raftvec_resharding::Access;
 
+use super::refusals::redact_item_id;
 use crate::apply::{DecodedEntry, State};
 use crate::index_removal::{IndexRemoval, IndexRemovals};
 use crate::placement::Scope;
@@ -28,6 +29,9 @@ impl State {
         }
         if view.purge.requested_index == view.applied_index {
             view.remove_empty_indexes(&mut self.index_removals);
+        }
+        if view.purge.started_index == view.applied_index {
+            self.deduplication.update_results(redact_item_id);
         }
     }
 }

@@ -364,3 +364,35 @@ fn earlier_shard_purges_a_write_that_reaches_its_log_after_the_move() {
         source.shard.get_applied_index()
     );
 }
+
+#[test]
+fn earlier_shard_without_a_record_purges_the_writes_that_it_refused() {
+    let shards = [0, 1].map(|shard_index| {
+        let mut config = create_config(&["a"]);
+        config.spec.shard_count = 2;
+        Replica::from_config(ShardConfig {
+            shard_index,
+            ..config
+        })
+    });
+    let home_index = sharding::get_home_shard(TENANT, 2);
+    let (mut collection, source_index) = (Collection { shards }, 1 - home_index as usize);
+    collection.shards[home_index as usize].write(Write::DeclareTenant(DeclareTenant {
+        shard_indexes: vec![0, 1],
+        expected_item_count: 1,
+    }));
+    let source = collection.shards[source_index].select_route(TENANT, 1);
+    source.assert_refused(upsert_ids([1], &[]), ErrorCode::InvalidArgument);
+    let home = &mut collection.shards[home_index as usize];
+    home.write(Write::MoveTenant(MoveTenant::from_operator(vec![
+        home_index,
+    ])));
+    let coordinator = Coordinator::new(home_index, home.shard.find_move(TENANT).unwrap(), "");
+    collection.run_attempt(coordinator).unwrap();
+    assert!(
+        collection.shards[source_index]
+            .shard
+            .get_purge_target_index()
+            > 1
+    );
+}

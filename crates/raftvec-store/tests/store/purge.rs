@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use raftvec_store::read_purged_index;
 
-use crate::bulk_writes::set_field;
+use crate::bulk_writes::{create_write_id, set_field};
 use crate::support::*;
 
 const INTERVAL: Duration = Duration::from_secs(100);
@@ -183,4 +183,28 @@ fn request_of_version_1_that_deleted_nothing_does_not_stay_pending() {
     replica.write(Write::DeleteTenant(DeleteTenant::default()));
     adopt_newest_version(&mut replica);
     assert_eq!(replica.shard.get_purge_target_index(), 0);
+}
+
+#[test]
+fn purge_removes_the_id_from_a_recorded_refusal_and_keeps_its_code() {
+    let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
+    replica.write(upsert_ids([0], &["a"]));
+    let upsert = upsert_items([create_item(DELETED_TEXT, 0, &[])]);
+    let error = replica
+        .try_write_with_id(upsert.clone(), create_write_id())
+        .unwrap_err();
+    assert!(error.message.contains(DELETED_TEXT));
+    replica.write(Write::DeleteTenant(DeleteTenant::default()));
+    let purged = finish_purge(&mut replica, &repository);
+    assert!(!has_bytes(&repository, &purged, DELETED_TEXT.as_bytes()));
+    let retry_error = replica
+        .try_write_with_id(upsert, create_write_id())
+        .unwrap_err();
+    assert_eq!(
+        Error {
+            message: error.message.clone(),
+            ..retry_error
+        },
+        error
+    );
 }
