@@ -12,6 +12,7 @@ use raftvec_replication::{GroupId, NodeId, Replica, ReplicaHost, StateMachine};
 use crate::catalog::{CatalogMachine, CatalogState};
 use crate::context::{Freshness, NodeContext};
 use crate::leader::{CatalogLeader, LeaderState};
+use crate::membership::REMOVAL_CHECK_MESSAGE;
 use crate::planner::Instruction;
 use crate::{LoadMeter, ShardMachine};
 
@@ -76,7 +77,11 @@ impl<S: ShardMachine> LocalView<S> {
                 "collection {collection_uuid} is being created"
             )));
         }
-        self.find_shard(collection_uuid, shard_index)
+        let shard = self.find_shard(collection_uuid, shard_index)?;
+        if self.freshness < Freshness::MembershipVerified {
+            return Err(Error::unavailable(REMOVAL_CHECK_MESSAGE));
+        }
+        Ok(shard)
     }
 
     /// Returns the replica of a shard, or `None` if its collection is not being restored.
@@ -135,7 +140,7 @@ impl<S: ShardMachine> LocalView<S> {
 
     /// Returns whether every replica that the topology lists on this node serves or `is_exempt`.
     pub fn are_shards_serving(&self, is_exempt: impl Fn(&Replica) -> bool) -> bool {
-        self.freshness >= Freshness::ComparedWithPeers
+        self.freshness >= Freshness::MembershipVerified
             && self
                 .collections
                 .values()

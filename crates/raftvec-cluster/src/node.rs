@@ -222,6 +222,9 @@ impl<S: ShardMachine> ClusterNode<S> {
         status
             .replicas
             .sort_by(|left, right| left.collection.cmp(&right.collection));
+        if view.freshness < Freshness::MembershipVerified {
+            context.report_removal_check(&mut status.replicas);
+        }
         status.catalog_replica = view
             .catalog_replica
             .as_ref()

@@ -4,6 +4,7 @@ use raftvec_api::{GroupOutage, NodeStatus, ReplicaStatus};
 use raftvec_replication::ReplicaPhase;
 
 use crate::catalog::{CatalogState, Group};
+use crate::membership::REMOVAL_CHECK_MESSAGE;
 
 const RECOVER_COMMAND: &str = "`raftvec cluster recover --no-disk-restored`";
 
@@ -90,7 +91,14 @@ fn describe_outage(voters: &[Voter]) -> Option<(bool, String)> {
     }
     let blocked = list_names(&|replica| replica.is_blocked_by_rejoin_rule);
     let damaged = list_names(&|replica| replica.has_lost_data);
-    let description = if blocked.is_empty() {
+    let unverified = list_names(&|replica| replica.waiting_for == REMOVAL_CHECK_MESSAGE);
+    let description = if !unverified.is_empty() {
+        format!(
+            "{} cannot verify that they have not been removed. Start the catalog's nodes, or, if \
+             none of them was removed and no disk was restored, run {RECOVER_COMMAND}.",
+            unverified.join(", ")
+        )
+    } else if blocked.is_empty() {
         format!(
             "{} are running but have no leader. Check their network, disks and logs.",
             stalled.join(", ")

@@ -11,6 +11,7 @@ use raftvec_api::{
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::CatalogState;
+use crate::context::Freshness;
 use crate::member::Member;
 use crate::protocol::Request;
 use crate::{ClusterNode, ShardMachine};
@@ -69,6 +70,7 @@ impl<S: ShardMachine> ClusterNode<S> {
 impl<S: ShardMachine> Member<S> {
     /// Returns how many of the node's replicas were waiting.
     pub fn vouch_for_disks(&self) -> u32 {
+        self.context.raise_freshness(Freshness::MembershipVerified);
         let view = self.view.load();
         let replicas = view.list_replicas().into_iter();
         let waiting = replicas.filter(|(replica, _)| replica.vouch_for_disks());

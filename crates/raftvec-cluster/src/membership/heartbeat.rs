@@ -132,6 +132,9 @@ impl<S: ShardMachine> Member<S> {
                 round.check_cluster_id(state.cluster_id)?;
             }
             context.raise_freshness(Freshness::ComparedWithPeers);
+            if context.get_freshness() < Freshness::MembershipVerified {
+                context.compare_with_catalog_voters().await;
+            }
             if state.catalog_group.may_be_single_voter(self.node_id)
                 && context.get_freshness() < Freshness::ComparedWithAllPeers
                 && self.probe_all_peers(&state).await

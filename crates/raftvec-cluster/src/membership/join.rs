@@ -119,7 +119,7 @@ impl NodeContext {
                 return Err(error);
             }
         }
-        Ok((peer_state, Freshness::ComparedWithPeers))
+        Ok((peer_state, Freshness::MembershipVerified))
     }
 
     /// The cluster exists from the moment at which this node's file is durable. No other node
@@ -141,7 +141,7 @@ impl NodeContext {
             .map_err(|error| {
                 Error::failed_precondition(format!("cannot save the new cluster: {error}"))
             })?;
-        Ok((state, Freshness::ComparedWithPeers))
+        Ok((state, Freshness::MembershipVerified))
     }
 
     /// Records this node's rack and addresses in the catalog, and returns the current state.

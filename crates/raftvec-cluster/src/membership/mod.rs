@@ -7,9 +7,11 @@ mod join;
 mod node_file;
 mod older_node;
 mod probe;
+mod removal_check;
 
 use bootstrap::WaitingNode;
 pub(crate) use contacts::Contacts;
 pub(crate) use heartbeat::{HEARTBEAT_INTERVAL, REPORT_INTERVAL};
 pub(crate) use node_file::{NodeFile, StoredNode};
 pub(crate) use probe::PeerIdentity;
+pub(crate) use removal_check::REMOVAL_CHECK_MESSAGE;

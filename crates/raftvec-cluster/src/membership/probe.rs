@@ -43,6 +43,13 @@ pub(crate) struct ProbeResponse {
     changed_addresses: Vec<(NodeId, String)>,
 }
 
+impl ProbeResponse {
+    pub(super) fn is_from_member(&self, cluster_id: Uuid, node_id: NodeId) -> bool {
+        let member = self.responder.member;
+        member.is_some_and(|member| (member.cluster_id, member.node_id) == (cluster_id, node_id))
+    }
+}
+
 /// The responses to one round of probes.
 pub(super) struct ProbeRound {
     /// One element for each probed join address.

@@ -9,6 +9,7 @@ mod overrides;
 mod power_loss;
 mod random_faults;
 mod read_replicas;
+mod removed_nodes;
 mod repair;
 mod scale;
 mod single_voters;

@@ -14,6 +14,15 @@ async fn override_from_first_node(fixture: &mut Fixture) {
     }
     fixture.cluster.start_nodes().unwrap();
     let force_rejoin = || async {
+        // An override has no effect on a replica that has not finished its first poll.
+        for node in &fixture.cluster.nodes[1..] {
+            let status = node.get_status().await?;
+            let replicas = status.replicas.iter().chain(&status.catalog_replica);
+            let has_polled = |replica: &&ReplicaStatus| {
+                replica.phase == "serving" || !replica.waiting_for.is_empty()
+            };
+            ensure!(replicas.filter(has_polled).count() == 2, "{status:?}");
+        }
         for collection in ["", COLLECTION] {
             let request = ForceRejoinRequest {
                 collection: collection.into(),
@@ -22,8 +31,9 @@ async fn override_from_first_node(fixture: &mut Fixture) {
             };
             fixture.cluster.connect()?.force_rejoin(request).await?;
         }
-        let session = fixture.open_new_session().with_timeout(SHORT_TIMEOUT);
-        Ok(session.count(None).await?)
+        let status = fixture.cluster.connect()?.get_cluster_status().await?;
+        ensure!(status.outages.is_empty(), "{:?}", status.outages);
+        Ok(())
     };
     wait_until(TIMEOUT, force_rejoin).await.unwrap();
     fixture.cluster.wait_until_ready().await.unwrap();

@@ -1,0 +1,62 @@
+//! A starting node serves no client until it knows that it was not removed while it was stopped.
+//!
+//! Removed nodes may hold the majority of a deleted collection's shard. The catalog leader can tell,
+//! and so can any set of the catalog's voters without which nothing commits.
+
+use std::future::ready;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use raftvec_api::{CLUSTER_VERSION_2, ReplicaStatus};
+use raftvec_replication::{NodeId, ReplicaPhase};
+
+use crate::context::{Freshness, NodeContext};
+
+pub(crate) const REMOVAL_CHECK_MESSAGE: &str =
+    "waiting for the catalog's nodes to confirm that this node has not been removed";
+
+/// After this time from the node's start, the status asks for an operator.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl NodeContext {
+    /// Raises the freshness if half of the catalog's voters answer, and none has a newer copy.
+    pub(super) async fn compare_with_catalog_voters(&self) {
+        let Ok(state) = self.get_state() else {
+            return;
+        };
+        let voters = &state.catalog_group.voters;
+        let probe_voter = |&node_id: &NodeId| {
+            let (address, cluster_id) = (self.find_address(&state, node_id), state.cluster_id);
+            async move {
+                if self.node_id.get() == Some(&node_id) {
+                    return Some(());
+                }
+                let response = self.send_probe(&address?).await?;
+                response.is_from_member(cluster_id, node_id).then_some(())
+            }
+        };
+        // Before that version, `cluster recover` could not end the wait.
+        let required_count = match state.extension.cluster_version {
+            CLUSTER_VERSION_2.. => voters.len().div_ceil(2),
+            _ => 0,
+        };
+        let probes = FuturesUnordered::from_iter(voters.iter().map(probe_voter));
+        let answer_count = probes.filter_map(ready).take(required_count).count().await;
+        let is_newest = (self.get_state()).is_ok_and(|newest| newest.version == state.version);
+        if answer_count == required_count && is_newest {
+            self.raise_freshness(Freshness::MembershipVerified);
+        }
+    }
+
+    /// Shows the wait on those of `replicas` that would otherwise serve.
+    pub fn report_removal_check(&self, replicas: &mut [ReplicaStatus]) {
+        for replica in replicas {
+            if replica.phase == ReplicaPhase::Serving.to_string() {
+                replica.phase = ReplicaPhase::PollingPeers.to_string();
+                REMOVAL_CHECK_MESSAGE.clone_into(&mut replica.waiting_for);
+                replica.is_stalled = self.started_at.elapsed() >= STALL_TIMEOUT;
+            }
+        }
+    }
+}
