@@ -28,6 +28,9 @@ a move. The entry of [741](741-override-and-item-versions.md) ends the recovery.
 
 - An overridden shard serves only once every shard of its collection has a leader. A running move that involves it fails.
 - If the source and only some targets of a split are rolled back, the source's old rows for those targets are not copied again.
+- A layout that no log has any longer stays in the routers' caches (`override_loses_tenant_layout.py`). Inferring a lost
+  declaration from the rows' hashes was rejected: a shard without rows leaves no trace, and a wrong guess would delete the rows
+  that such a router writes there meanwhile.
 - It needs cluster version 3. An override during an upgrade is reconciled when the upgrade ends, which deletes what was written
   to the second copy meanwhile. Overrides by earlier releases are not reconciled, for that reason.
 
