@@ -1,10 +1,15 @@
 //! `force-rejoin` shortens a log, and affects only the writes in the lost entries.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use raftvec_api::*;
 use raftvec_harness::wait_until;
 
 use crate::fixture::*;
+
+/// Each override restarts the replicas that are catching up, so quick retries prevent an election.
+const OVERRIDE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Continues from node 0, which is stopped, while the other two nodes lose their disks.
 async fn override_from_first_node(fixture: &mut Fixture) {
@@ -13,6 +18,11 @@ async fn override_from_first_node(fixture: &mut Fixture) {
         node.wipe_disk().unwrap();
     }
     fixture.cluster.start_nodes().unwrap();
+    let check_no_outage = || async {
+        let status = fixture.cluster.connect()?.get_cluster_status().await?;
+        ensure!(status.outages.is_empty(), "{:?}", status.outages);
+        Ok(())
+    };
     let force_rejoin = || async {
         // An override has no effect on a replica that has not finished its first poll.
         for node in &fixture.cluster.nodes[1..] {
@@ -31,9 +41,7 @@ async fn override_from_first_node(fixture: &mut Fixture) {
             };
             fixture.cluster.connect()?.force_rejoin(request).await?;
         }
-        let status = fixture.cluster.connect()?.get_cluster_status().await?;
-        ensure!(status.outages.is_empty(), "{:?}", status.outages);
-        Ok(())
+        wait_until(OVERRIDE_RETRY_INTERVAL, check_no_outage).await
     };
     wait_until(TIMEOUT, force_rejoin).await.unwrap();
     fixture.cluster.wait_until_ready().await.unwrap();
