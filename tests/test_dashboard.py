@@ -6,7 +6,7 @@ import shutil
 import numpy as np
 import pytest
 from browser import expect, open_dashboard
-from local_cluster import run_cluster, wait_until
+from local_cluster import run_cluster, run_proxy, wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>&amp;\"'"
 PATH = f"/collections/{MARKUP}"
@@ -53,6 +53,12 @@ def enter_key(page, key):
 def page(nodes):
     with open_dashboard(nodes[0]) as page:
         yield page
+
+
+@pytest.fixture
+def proxy(binary, tmp_path, nodes):
+    with run_proxy(binary, tmp_path, nodes) as proxy:
+        yield proxy
 
 
 def test_key_is_requested_once(page):
@@ -105,6 +111,23 @@ def test_overload_is_shown_as_refusals(page, nodes):
     expect(page.get_by_label("Refusals by code")).to_contain_text("OVERLOADEDn2")
     line = page.get_by_label("Requests chart").locator("path.failed")
     expect(line).to_have_attribute("d", re.compile(r"L[\d.]+ 0\.0"))
+
+
+@pytest.mark.parametrize(
+    ("key", "generation", "expected_code"),
+    [("limited", "v1", "OVERLOADED"), ("viewer", MARKUP, "GENERATION_INCOMPLETE")],
+)
+def test_refused_queries_of_a_proxy_are_shown(page, proxy, key, generation, expected_code):
+    enter_key(page, "viewer")
+    tile = page.get_by_label("Refusals", exact=True)
+    query = {"query": [0] * DIMENSION, "using": generation}
+    with proxy.connect(key) as client:
+
+        def query_and_find_refusal():
+            client.post(f"{PATH}/points/query", json=query)
+            return expected_code in tile.inner_text()
+
+        wait_until(query_and_find_refusal)
 
 
 def test_coverage_recall_and_latency_are_shown(page, admin):

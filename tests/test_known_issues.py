@@ -66,14 +66,3 @@ def test_catalog_recovers_when_a_demoted_voter_restores_the_majority(binary, tmp
             time.sleep(1)
             response = http.put("/collections/second", json=body, params={"timeout": 20})
         assert response.is_success, response.text
-
-
-def test_status_counts_the_refusals_of_an_incomplete_generation(http, path):
-    parameters = {"size": 1, "distance": "Dot"}
-    http.put(path, json={"vectors": {"v1": parameters}}).raise_for_status()
-    points = [{"id": 1, "vector": {"v1": [1]}}]
-    http.put(f"{path}/points", json={"points": points}).raise_for_status()
-    http.put(f"/raftvec{path}/generations/v2", json=parameters).raise_for_status()
-    response = http.post(f"{path}/points/query", json={"query": [1], "using": "v2"})
-    code = response.json()["status"]["code"]
-    assert code in http.get("/raftvec/cluster").text

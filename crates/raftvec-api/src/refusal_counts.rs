@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{Error, ErrorCode};
 
-const COUNTED_CODES: [ErrorCode; 7] = [
+const COUNTED_CODES: [ErrorCode; 8] = [
     ErrorCode::Overloaded,
     ErrorCode::Unavailable,
     ErrorCode::DiskFull,
@@ -14,6 +14,7 @@ const COUNTED_CODES: [ErrorCode; 7] = [
     ErrorCode::DeadlineExceeded,
     ErrorCode::OutcomeUnknown,
     ErrorCode::Internal,
+    ErrorCode::GenerationIncomplete,
 ];
 
 /// The errors of this node's replicas and gRPC ports. A router may have retried them elsewhere.

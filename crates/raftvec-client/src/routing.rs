@@ -201,6 +201,7 @@ impl<'a> Route<'a> {
             collection: self.collection.spec.name.clone(),
             tenant: self.tenant.to_owned(),
             route: Some(ShardRoute {
+                unreachable_leader_node_id: None,
                 collection_uuid: self.collection.uuid.clone(),
                 shard_index,
                 layout_version: self.layout_version,

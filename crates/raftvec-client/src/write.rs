@@ -1,6 +1,7 @@
 //! Splits a write across its shards.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::join_all;
 use raftvec_api::payload_edit::Selection;
@@ -9,6 +10,7 @@ use raftvec_api::{
     Backfill, ConditionalUpsert, ErrorCode, IdList, PayloadEdit, Result, UpdateVectors, Upsert,
     WriteId, WriteRequest, WriteResponse,
 };
+use tokio::time::Instant;
 
 use crate::outcome::call_shard;
 use crate::preconditions::check_preconditions;
@@ -16,6 +18,18 @@ use crate::replica::RequestClass;
 use crate::routing::{Route, ShardState};
 use crate::selection::Destination;
 use crate::write_id::scope_to_layout;
+
+/// Longer than an election, after which the followers no longer name a leader that has failed.
+const RELAY_DELAY: Duration = Duration::from_secs(2);
+
+fn find_unreachable_leader(shard: &ShardState) -> Option<u64> {
+    let node_id = (*shard.leader_node_id.lock())?;
+    let replicas = shard.replicas.load();
+    let leader = replicas
+        .iter()
+        .find(|replica| replica.get_node_id() == node_id)?;
+    (!leader.host.has_responded_recently()).then_some(node_id)
+}
 
 /// The result of each part of a write, with its shard index.
 pub(crate) type PartResults = Vec<(u32, Result<WriteResponse>)>;
@@ -174,6 +188,7 @@ impl Writer<'_> {
         write_id: &WriteId,
         operation: &Operation,
     ) -> Result<WriteResponse> {
+        let start_time = Instant::now();
         call_shard(
             self.route,
             shard,
@@ -182,8 +197,15 @@ impl Writer<'_> {
                 node_id: self.node_id,
             },
             |dispatch| async move {
+                let mut target = self.route.build_target(shard.index);
+                if let Some(route) = &mut target.route
+                    && self.node_id.is_none()
+                    && start_time.elapsed() >= RELAY_DELAY
+                {
+                    route.unreachable_leader_node_id = find_unreachable_leader(shard);
+                }
                 let request = WriteRequest {
-                    target: Some(self.route.build_target(shard.index)),
+                    target: Some(target),
                     write_id: Some(write_id.clone()),
                     operation: Some(operation.clone()),
                     timeout_ms: None,

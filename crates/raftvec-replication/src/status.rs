@@ -210,7 +210,7 @@ impl Group {
                 self.format_nodes(&status.voters)
             )),
             (ReplicaPhase::CatchingUp, Some(leader)) => Some(format!(
-                "waiting to apply the commit position of leader {}; applied_index={}",
+                "waiting to apply a commit position that a majority confirms; last known leader: {}; applied_index={}",
                 self.host.address_resolver.get_node_name(leader),
                 status.applied_index
             )),

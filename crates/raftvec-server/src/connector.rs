@@ -7,16 +7,19 @@ use async_trait::async_trait;
 use prost::Message;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
-    GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, Topology, WriteRequest,
-    WriteResponse,
+    Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, Topology,
+    WriteRequest, WriteResponse,
 };
 use raftvec_client::{GrpcChannel, GrpcConnector, NodeConnector};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::ClusterNode;
 use crate::admin_service::read_topology;
 use crate::memory::reserve_response;
 use crate::shard_service::ShardService;
+
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Calls this node's replicas directly, and other nodes on their peer ports.
 pub struct ForwardingConnector {
@@ -24,6 +27,49 @@ pub struct ForwardingConnector {
     pub peer_address: String,
     pub shards: Arc<ShardService>,
     pub peers: GrpcConnector,
+}
+
+impl ForwardingConnector {
+    /// Executes a routed write. A follower passes it on to a leader that the sender cannot reach.
+    pub async fn write_or_relay(&self, mut request: WriteRequest) -> Result<WriteResponse> {
+        let route = request
+            .target
+            .as_mut()
+            .and_then(|target| target.route.as_mut());
+        let Some(node_id) = route.and_then(|route| route.unreachable_leader_node_id.take()) else {
+            return self.shards.write(request).await;
+        };
+        Box::pin(self.relay_write(node_id, request)).await
+    }
+
+    async fn relay_write(&self, node_id: u64, request: WriteRequest) -> Result<WriteResponse> {
+        let refusal = match self.shards.write(request.clone()).await {
+            Err(error)
+                if error.code() == ErrorCode::NotLeader
+                    && error.leader_node_id == Some(node_id) =>
+            {
+                error
+            }
+            result => return result,
+        };
+        let topology = self.cluster.get_topology()?;
+        let Some(leader) = topology.nodes.iter().find(|node| node.id == node_id) else {
+            return Err(refusal);
+        };
+        // A write that is sent to a failed node has an unknown outcome.
+        if !matches!(
+            timeout(PING_TIMEOUT, self.peers.ping(leader)).await,
+            Ok(Ok(()))
+        ) {
+            return Err(refusal);
+        }
+        let result = timeout(RELAY_TIMEOUT, self.peers.write(leader, request)).await;
+        result.map_err(|_| {
+            Error::outcome_unknown(format!(
+                "node {node_id} did not answer within {RELAY_TIMEOUT:?}"
+            ))
+        })?
+    }
 }
 
 #[async_trait]

@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use prost::Message;
 use raftvec_api::data_server::Data;
-use raftvec_api::{ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse};
+use raftvec_api::{
+    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse,
+};
 use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
 
 use crate::admission::BodyReservation;
+use crate::connector::ForwardingConnector;
 use crate::memory::reserve_response;
 use crate::shard_service::ShardService;
 
@@ -20,10 +23,15 @@ use crate::shard_service::ShardService;
 pub struct DataService {
     pub shards: Arc<ShardService>,
     pub router: Client,
+    pub connector: Arc<ForwardingConnector>,
 }
 
 fn has_route(target: &Option<Target>) -> bool {
     target.as_ref().is_some_and(|target| target.route.is_some())
+}
+
+fn count_refusal(error: &Error) {
+    REPLICA_REFUSALS.record_error(error);
 }
 
 fn build_options(timeout_ms: Option<u64>) -> RequestOptions {
@@ -38,7 +46,9 @@ impl DataService {
         caller: &Caller,
         mut request: WriteRequest,
     ) -> Result<WriteResponse> {
-        caller.authorize_write(&mut request)?;
+        caller
+            .authorize_write(&mut request)
+            .inspect_err(count_refusal)?;
         if !has_route(&request.target) {
             (request.operation.iter()).try_for_each(|operation| operation.check_payload_keys())?;
             let options = build_options(request.timeout_ms);
@@ -46,7 +56,7 @@ impl DataService {
             return Box::pin(self.router.write(request, options)).await;
         }
         request.validate()?;
-        self.shards.write(request).await
+        self.connector.write_or_relay(request).await
     }
 
     pub async fn handle_read(
@@ -55,7 +65,7 @@ impl DataService {
         request: Box<ReadRequest>,
         arrival_time: Instant,
     ) -> Result<ReadResponse> {
-        caller.authorize_read(&request)?;
+        caller.authorize_read(&request).inspect_err(count_refusal)?;
         if !has_route(&request.target) {
             let options = build_options(request.timeout_ms);
             return Box::pin(self.router.read(*request, options)).await;

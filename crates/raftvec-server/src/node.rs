@@ -235,11 +235,16 @@ impl Node {
             shards: shards.clone(),
             peers,
         };
-        let router = Client::with_connector([peer_address], Arc::new(connector));
+        let connector = Arc::new(connector);
+        let router = Client::with_connector([peer_address], connector.clone());
         Ok(Self {
             cluster,
             metrics,
-            data_service: DataService { shards, router },
+            data_service: DataService {
+                shards,
+                router,
+                connector,
+            },
             scheduler,
             shutdown_request: CancellationToken::new(),
         })

@@ -6,6 +6,7 @@ const RECENT_MOVE_COUNT = 10;
 const BUSIEST_COUNT = 5;
 const OPERATIONS = ["read", "write"];
 const REFUSAL_FIELDS = ["replica_refusal_counts", "http_refusal_counts"];
+const COUNTER_FIELDS = [...REFUSAL_FIELDS, ...OPERATIONS.map((operation) => `${operation}_latency_counts`)];
 
 export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
 
@@ -140,6 +141,13 @@ export class ClusterModel {
 
 /** Keeps the previous sample whatever its age, because a background tab polls rarely. */
 function appendSample(samples, sample) {
+  const hasDecreased = (field) =>
+    Object.entries(samples.at(-1)?.status[field] ?? {}).some(([key, count]) => (sample.status[field][key] ?? 0) < count);
+  // A restart resets the counts, so all of them are newer than the previous sample.
+  if (COUNTER_FIELDS.some(hasDecreased)) {
+    const status = Object.fromEntries(COUNTER_FIELDS.map((field) => [field, {}]));
+    return [{ status, timeMs: samples.at(-1).timeMs }, sample];
+  }
   const isKept = ({ timeMs }, index) =>
     index === samples.length - 1 || sample.timeMs - timeMs < LATENCY_WINDOW_MS;
   return [...samples.filter(isKept), sample];
@@ -150,8 +158,7 @@ function listCounterRates(samples, field) {
   const [first, last] = [samples[0], samples.at(-1)];
   if (first === last) return [];
   const durationS = (last.timeMs - first.timeMs) / 1000;
-  // A restart resets the counts.
-  const computeRate = (key, count) => Math.max(0, count - (first.status[field][key] ?? 0)) / durationS;
+  const computeRate = (key, count) => (count - (first.status[field][key] ?? 0)) / durationS;
   return Object.entries(last.status[field]).map(([key, count]) => [key, computeRate(key, count)]);
 }
 

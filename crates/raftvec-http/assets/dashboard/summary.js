@@ -24,7 +24,8 @@ function renderLatencyTile(label, latency) {
   return createTile(label, formatLatency(latency?.p99Ms), detail ?? "no recent requests");
 }
 
-function renderRefusalTile({ refusalRate, requestRate, refusals }) {
+function renderRefusalTile({ refusalRate, requestRate, refusals, history }) {
+  if (history.length < 2) return createTile("Refusals", ABSENT, "not measured yet");
   const share = refusalRate / (refusalRate + requestRate);
   const detail = refusals.map(({ code }) => code).join(", ");
   if (refusalRate === 0) return createTile("Refusals", "0/s", "none recently", "healthy");
@@ -36,7 +37,7 @@ function renderRefusalTile({ refusalRate, requestRate, refusals }) {
 function renderCapacityTile(label, nodes, isFull, formatValue) {
   if (nodes.length === 0) return createTile(label, ABSENT, "no node reports it");
   const fullCount = nodes.filter(isFull).length;
-  const detail = fullCount > 0 ? `${fullCount} full: growth is refused` : `the least, on ${nodes[0].name}`;
+  const detail = fullCount > 0 ? `${fullCount} full: growth may be refused` : `the least, on ${nodes[0].name}`;
   return createTile(label, formatValue(nodes[0]), detail, fullCount > 0 ? "failed" : "healthy");
 }
 

@@ -38,7 +38,7 @@ function renderRefusals({ refusals }) {
   if (refusals.length === 0) return [];
   const table = createTable("Refusals by code", refusals, [
     ["Code", ({ code }) => code],
-    ["Most on", ({ nodeName }) => nodeName],
+    ["Most answered by", ({ nodeName }) => nodeName],
     ["By replicas/s", ({ replicaRate }) => formatRounded(replicaRate), "number"],
     ["To HTTP clients/s", ({ httpRate }) => formatRounded(httpRate), "number"],
   ]);

@@ -17,6 +17,7 @@ mod permissions;
 mod purge;
 mod rolling_restart;
 mod streams;
+mod unreachable_leader;
 mod vector_files;
 
 use anyhow::{Result, ensure};
