@@ -12,6 +12,7 @@ use super::file_name::FileName;
 use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository, Role, Snapshot};
 use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
+use crate::file_system::remove_or_warn;
 use crate::{Block, Error, FileRef, Manifest, Result};
 
 /// A download needs the disk's whole throughput, so it syncs less often than a save.
@@ -66,7 +67,8 @@ impl Repository {
     }
 
     /// Opens `file` to receive blocks, keeping the valid blocks of an interrupted download or a
-    /// quarantined copy.
+    /// quarantined copy. If that copy has failed a write or a sync, its sectors may be bad, so the
+    /// blocks go to a temporary file. The copy is kept until that file is complete and durable.
     pub fn open_partial_file(&self, file: &FileRef) -> Result<PartialFile> {
         let path = self.get_path(FileName::Partial(*file));
         if file.length > MAX_CONTENT_BYTES {
@@ -75,20 +77,28 @@ impl Repository {
         let handle = self.pin_file(*file);
         let directory = self.lock_directory();
         self.rename_quarantined_file(file)?;
-        let output = SyncingFile::open(self.file_system(), path.clone(), SYNC_INTERVAL_BYTES)?;
+        let is_temporary = self.lock_state().unwritable_files.contains(file);
+        let output_path = if is_temporary {
+            self.allocate_temporary_path()
+        } else {
+            path.clone()
+        };
+        let output = SyncingFile::open(self.file_system(), output_path, SYNC_INTERVAL_BYTES)
+            .inspect_err(|error| self.record_output_error(file, error))?;
         drop(directory);
-        if self.is_directory_sync_due(file) {
-            self.sync_directory()?;
-        }
         let missing_blocks = (0..file.get_block_count()).collect();
         let partial = PartialFile {
             repository: self.clone(),
             handle,
+            is_temporary,
             state: Mutex::new(PartialState {
                 output,
                 missing_blocks,
             }),
         };
+        if self.is_directory_sync_due(file) {
+            self.sync_directory()?;
+        }
         // After a failed sync, blocks verify from the page cache, but no later sync stores them
         // unless they are written again.
         // An unreadable block counts as missing, because overwriting it can repair the sector.
@@ -98,6 +108,16 @@ impl Repository {
             }
         }
         Ok(partial)
+    }
+
+    /// Selects the output of the next attempt. A full disk has no space for a second copy.
+    fn record_output_error(&self, file: &FileRef, error: &Error) {
+        let unwritable_files = &mut self.lock_state().unwritable_files;
+        if error.is_disk_full() {
+            unwritable_files.remove(file);
+        } else {
+            unwritable_files.insert(*file);
+        }
     }
 
     fn is_directory_sync_due(&self, opened_file: &FileRef) -> bool {
@@ -110,10 +130,12 @@ impl Repository {
     }
 }
 
-/// A data file that receives its blocks in any order. Dropping it keeps the blocks on disk.
+/// A data file that receives its blocks in any order. Dropping it keeps the `.partial` file.
 pub struct PartialFile {
     repository: Repository,
     handle: FileHandle,
+    /// The output is a temporary file, and not the `.partial` file.
+    is_temporary: bool,
     state: Mutex<PartialState>,
 }
 
@@ -143,8 +165,9 @@ impl PartialFile {
         }
         let mut state = self.state.lock();
         let output = &mut state.output;
-        output.write_at(file.get_block_offset(block_index), &block.data)?;
-        output.write_at(file.get_checksum_offset(block_index), &block.checksum)?;
+        (output.write_at(file.get_block_offset(block_index), &block.data))
+            .and_then(|()| output.write_at(file.get_checksum_offset(block_index), &block.checksum))
+            .inspect_err(|error| self.repository.record_output_error(&file, error))?;
         state.missing_blocks.remove(&block_index);
         Ok(())
     }
@@ -156,8 +179,9 @@ impl PartialFile {
         if !state.missing_blocks.is_empty() {
             return Err(Error::MissingFile { file });
         }
-        state.output.write_at(file.get_trailer_offset(), TRAILER)?;
-        state.output.sync()?;
+        (state.output.write_at(file.get_trailer_offset(), TRAILER))
+            .and_then(|()| state.output.sync())
+            .inspect_err(|error| self.repository.record_output_error(&file, error))?;
         let _directory = self.repository.lock_directory();
         // A local writer or a concurrent download may have completed the same file. In a backup,
         // a damaged copy keeps its name until it is replaced here.
@@ -166,5 +190,16 @@ impl PartialFile {
                 .commit_file(state.output.path(), &self.handle)?;
         }
         Ok(self.handle.clone())
+    }
+}
+
+impl Drop for PartialFile {
+    fn drop(&mut self) {
+        if self.is_temporary {
+            remove_or_warn(
+                self.repository.file_system(),
+                self.state.get_mut().output.path(),
+            );
+        }
     }
 }

@@ -73,6 +73,8 @@ struct State {
     files: BTreeSet<FileRef>,
     /// Quarantined files that still have their `.data` name.
     pending_renames: BTreeSet<FileRef>,
+    /// Files whose `.partial` copy has failed a write or a sync, and is now only read.
+    unwritable_files: BTreeSet<FileRef>,
     pins: PinTable,
     snapshots: BTreeMap<ManifestId, Snapshot>,
     download: Option<Snapshot>,
@@ -231,6 +233,7 @@ impl Repository {
         let mut state = self.lock_state();
         state.files.insert(handle.file_ref());
         state.pending_renames.remove(&handle.file_ref());
+        state.unwritable_files.remove(&handle.file_ref());
         Ok(())
     }
 }

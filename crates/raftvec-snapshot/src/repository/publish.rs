@@ -191,12 +191,14 @@ fn take_garbage(state: &mut State, names: &[String]) -> Vec<FileName> {
     let State {
         files,
         pending_renames,
+        unwritable_files,
         pins,
         ..
     } = state;
     pins.remove_released();
     files.retain(|file| pins.contains(file));
     pending_renames.retain(|file| pins.contains(file));
+    unwritable_files.retain(|file| pins.contains(file));
     let is_garbage = |name: &FileName| match name {
         FileName::Data(file) => !files.contains(file) && !pending_renames.contains(file),
         FileName::Partial(file) => files.contains(file) || !pins.contains(file),

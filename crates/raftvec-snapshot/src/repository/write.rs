@@ -1,6 +1,6 @@
 //! Creation of data files from local content.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use super::file_name::format_temporary_name;
@@ -22,11 +22,15 @@ impl Repository {
         if let Ok(handle) = self.verify_file(&file) {
             return Ok(handle);
         }
-        let shared = &self.shared;
-        let number = shared.temporary_file_count.fetch_add(1, Ordering::Relaxed);
-        let path = shared.directory.join(format_temporary_name(number));
+        let path = self.allocate_temporary_path();
         self.write_and_commit(&path, file, parts)
             .inspect_err(|_| remove_or_warn(self.file_system(), &path))
+    }
+
+    pub(super) fn allocate_temporary_path(&self) -> PathBuf {
+        let shared = &self.shared;
+        let number = shared.temporary_file_count.fetch_add(1, Ordering::Relaxed);
+        shared.directory.join(format_temporary_name(number))
     }
 
     /// Writes one block at a time. A larger write would allocate huge pages in the page cache, whose

@@ -224,6 +224,46 @@ fn failed_fsync_of_a_repair_keeps_the_quarantined_file() {
 }
 
 #[test]
+fn file_whose_fsync_keeps_failing_is_repaired_in_a_new_file() {
+    let (disk, repository) = create_repository(&[1]);
+    let file = get_file(1, TAIL_FILE);
+    disk.fail_syncs_of_file(&repository.get_file_path(&file))
+        .unwrap();
+    quarantine_intact_file(&disk, &repository, &file);
+    let expected_paths = disk.list_files();
+    repair_without_peers(&repository, &file).unwrap_err();
+    disk.fail_sync_after(0);
+    repair_without_peers(&repository, &file).unwrap_err();
+    disk.fail_reads_after(Some(0));
+    repair_without_peers(&repository, &file).unwrap_err();
+    disk.fail_reads_after(None);
+    repository.collect_garbage().unwrap();
+    assert_eq!(disk.list_files(), expected_paths);
+
+    repair_without_peers(&repository, &file).unwrap();
+    repository.collect_garbage().unwrap();
+    assert_no_garbage(&disk, &repository);
+    let repository = open_repository(&disk.crash(CrashMode::DropUnsynced)).unwrap();
+    assert_eq!(get_newest_index(&repository), Some(1));
+    assert_snapshots_load(&repository);
+}
+
+#[test]
+fn repair_reuses_the_quarantined_file_if_a_new_one_does_not_fit() {
+    let (disk, repository) = create_repository(&[1]);
+    let file = get_file(1, TAIL_FILE);
+    quarantine_intact_file(&disk, &repository, &file);
+    let partial = repository.open_partial_file(&file).unwrap();
+    disk.fail_sync_after(0);
+    partial.finish().unwrap_err();
+    disk.set_capacity(disk.get_used_bytes());
+    let error = repair_without_peers(&repository, &file).unwrap_err();
+    assert!(error.is_disk_full(), "{error}");
+    repair_without_peers(&repository, &file).unwrap();
+    assert_snapshots_load(&repository);
+}
+
+#[test]
 fn failed_rename_of_a_quarantine_keeps_the_file_for_its_repair() {
     let (disk, repository) = create_repository(&[1]);
     let file = get_file(1, TAIL_FILE);

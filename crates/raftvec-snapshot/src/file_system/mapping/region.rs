@@ -38,12 +38,16 @@ impl Region {
         let region = Self::map(length, libc::PROT_READ, 0, file.as_raw_fd())?;
         // `mlock` populates under the lock of the address space, which other loading threads then
         // wait for. A page fault does not, but it reports an unreadable page as a `SIGBUS`.
-        // If pages are missing, `mlock` therefore reads them or reports the error.
+        // `mlock` can retry such a page forever, so neither may be the one that reads the disk.
         let is_cached =
             region.is_cached()? || (fill_page_cache(file).is_ok() && region.is_cached()?);
-        let flags = if is_cached { libc::MLOCK_ONFAULT } else { 0 };
+        if !is_cached {
+            return Err(io::Error::other(
+                "cannot read the whole file into the page cache",
+            ));
+        }
         // SAFETY: the region owns the range.
-        let status = unsafe { libc::mlock2(region.address, length, flags) };
+        let status = unsafe { libc::mlock2(region.address, length, libc::MLOCK_ONFAULT) };
         check_status("mlock, which RLIMIT_MEMLOCK limits,", status)?;
         for byte in region.as_slice().iter().step_by(PAGE_BYTES) {
             std::hint::black_box(*byte);
@@ -124,5 +128,23 @@ impl Drop for Region {
     fn drop(&mut self) {
         // SAFETY: the region owns the range, and no slice outlives it.
         unsafe { libc::munmap(self.address, self.length) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    /// Like an unreadable sector, a hole in tmpfs stays out of the page cache when it is read.
+    #[test]
+    fn file_with_a_page_that_cannot_be_cached_is_not_locked() {
+        let file = File::from(memfd_create("sparse", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(PAGE_BYTES as u64).unwrap();
+        // SAFETY: nothing else refers to the file.
+        let result = unsafe { Region::map_and_lock(&file) };
+        let error = result.err().expect("the file was locked");
+        assert!(error.to_string().contains("page cache"), "{error}");
     }
 }

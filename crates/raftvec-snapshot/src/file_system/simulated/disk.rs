@@ -16,6 +16,8 @@ pub(super) struct Inode {
     pub durable: Vec<u8>,
     /// Ranges of `visible` that the next sync writes.
     pub dirty_ranges: Vec<Range<usize>>,
+    /// Every sync fails.
+    pub is_unwritable: bool,
 }
 
 impl Inode {

@@ -172,6 +172,12 @@ impl SimulatedFileSystem {
         self.state.lock().syncs_before_failure = Some(sync_count);
     }
 
+    /// Makes every sync of the file that is now at `path` fail with `EIO`, under any name.
+    pub fn fail_syncs_of_file(&self, path: &Path) -> io::Result<()> {
+        self.state.lock().disk.get_file(path)?.is_unwritable = true;
+        Ok(())
+    }
+
     /// Lets `read_count` more reads of file contents succeed. All later ones fail with `EIO`, until
     /// this is called with `None`.
     pub fn fail_reads_after(&self, read_count: Option<u64>) {
@@ -352,8 +358,11 @@ impl WritableFile for SimulatedFile {
 
     fn sync(&mut self) -> io::Result<()> {
         let mut state = begin_mutation(&self.state)?;
-        let result = state.count_sync();
+        let mut result = state.count_sync();
         if let Some(inode) = state.disk.get_open_file(&self.opened_path, self.inode_id) {
+            if inode.is_unwritable {
+                result = Err(rustix::io::Errno::IO.into());
+            }
             inode.write_back(|| result.is_ok());
         }
         result
