@@ -1,5 +1,6 @@
 //! The raft-engine backend: one writer thread and one reader thread per store.
 
+mod append_history;
 mod entry;
 mod epochs;
 mod erasure;
@@ -11,6 +12,7 @@ mod marker_files;
 mod reader;
 mod recovery;
 mod rewriter;
+mod scrub;
 mod stored_record;
 mod writer;
 
@@ -58,6 +60,8 @@ pub struct LogConfig {
     pub file_bytes: u64,
     /// How often to look for files that can be freed.
     pub purge_interval: Duration,
+    /// The pause between passes that verify the live entries, at 1 MiB for each `purge_interval`.
+    pub scrub_interval: Duration,
 }
 
 impl LogConfig {
@@ -69,6 +73,7 @@ impl LogConfig {
             tail_bytes_per_group: 8 << 20,
             file_bytes: 16 << 20,
             purge_interval: Duration::from_secs(1),
+            scrub_interval: Duration::from_mins(1),
         }
     }
 }
@@ -144,6 +149,7 @@ impl LogStore {
                     failure: &failure,
                     damaged_indexes: &damaged_indexes,
                     directory,
+                    append_history: Default::default(),
                 };
                 failure.catch_panic(|| {
                     reader::run_reader(&rewriter, &reader_commands, &config, &purge_lock, &erasure)

@@ -17,6 +17,7 @@ use super::entry::{Envelope, get_entry_epoch, unwrap_entry};
 use super::erasure::{Erasure, ErasurePass};
 use super::file_reader::is_damage;
 use super::rewriter::Rewriter;
+use super::scrub::Scrubber;
 use super::stored_record::read_epochs;
 use crate::backend::ReadRequest;
 use crate::{LogConfig, LogError, Result};
@@ -39,6 +40,7 @@ pub(super) fn run_reader<F: FileSystem>(
     let mut purge_time = Instant::now() + config.purge_interval;
     let (mut erasure_time, mut pass) = (purge_time, None::<ErasurePass>);
     let mut scan_time = purge_time;
+    let mut scrubber = Scrubber::new(config.scrub_interval);
     let retry_delay = config.purge_interval * ERASURE_RETRY_INTERVALS;
     loop {
         let timeout = purge_time.saturating_duration_since(Instant::now());
@@ -82,6 +84,9 @@ pub(super) fn run_reader<F: FileSystem>(
                     rewriter.find_damaged_entries();
                     scan_time = Instant::now() + retry_delay;
                 }
+            }
+            if let Err(error) = scrubber.run_step(rewriter) {
+                tracing::warn!(%error, "cannot scrub the log entries");
             }
             purge_time = Instant::now() + config.purge_interval;
         }

@@ -5,7 +5,7 @@
 //! `must_purge_all_stale` must never be called.
 
 use std::any::Any;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -16,6 +16,7 @@ use raft_engine::env::FileSystem;
 use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 
 use super::Engine;
+use super::append_history::AppendHistory;
 use super::entry::Envelope;
 use super::failure::FailureHandler;
 use super::file_reader::is_damage;
@@ -37,6 +38,7 @@ pub(super) struct Rewriter<'a, F: FileSystem> {
     pub damaged_indexes: &'a DamagedIndexes,
     /// The engine's directory. It stays open, so that a shortage of descriptors prevents no sync.
     pub directory: File,
+    pub append_history: RefCell<AppendHistory>,
 }
 
 impl<F: FileSystem> Rewriter<'_, F> {
@@ -67,6 +69,7 @@ impl<F: FileSystem> Rewriter<'_, F> {
     /// entries out of old files after ten calls, so calling it unconditionally would write every
     /// entry that lives that long twice. On a nearly full disk, one file of garbage suffices.
     pub fn purge_files(&self, file_bytes: u64) -> io::Result<()> {
+        self.append_history.borrow_mut().record_sample(self.engine);
         let live_bytes = self.estimate_live_bytes();
         // Each of the engine's two queues has one unsealed file.
         let has_garbage = |byte_count| {
@@ -75,7 +78,10 @@ impl<F: FileSystem> Rewriter<'_, F> {
         // raft-engine copies out of all old files before it deletes one.
         let (oldest_file, active_file) = self.engine.file_span(LogQueue::Append);
         for _ in oldest_file..active_file {
-            if !has_garbage(file_bytes) || self.check_space(2 * live_bytes + file_bytes).is_ok() {
+            if !has_garbage(file_bytes)
+                || self.check_space(2 * live_bytes + file_bytes).is_ok()
+                || !self.may_have_append_garbage(file_bytes)
+            {
                 break;
             }
             self.check_known_damage()?;
@@ -87,6 +93,17 @@ impl<F: FileSystem> Rewriter<'_, F> {
         self.check_known_damage()?;
         self.check_space(live_bytes)?;
         self.run_rewrite(|| (self.engine.purge_expired_files().map(drop)).map_err(io::Error::other))
+    }
+
+    /// Replacing files of the append queue frees no garbage of the rewrite queue. It would only add
+    /// to it, by copying entries that are about to be trimmed.
+    fn may_have_append_garbage(&self, file_bytes: u64) -> bool {
+        let mut history = self.append_history.borrow_mut();
+        history.record_sample(self.engine);
+        let (oldest_file, active_file) = self.engine.file_span(LogQueue::Append);
+        let sealed_bytes = (active_file - oldest_file) * file_bytes;
+        (history.estimate_live_bytes(self.engine))
+            .is_none_or(|live_bytes| sealed_bytes > live_bytes + file_bytes)
     }
 
     /// Fails unless all live entries can be read, and a copy of them fits on the disk. The space of
@@ -132,7 +149,7 @@ impl<F: FileSystem> Rewriter<'_, F> {
     }
 
     /// Returns the size of an entry, which is 0 after its removal, or `None` if it is damaged.
-    fn measure_entry(&self, group_id: u64, index: u64) -> io::Result<Option<u64>> {
+    pub fn measure_entry(&self, group_id: u64, index: u64) -> io::Result<Option<u64>> {
         match self.engine.get_entry::<Envelope>(group_id, index) {
             Ok(entry) => Ok(Some(entry.map_or(0, |entry| entry.value.len() as u64))),
             Err(raft_engine::Error::Io(error)) if !is_damage(&error) => Err(error),
@@ -140,16 +157,18 @@ impl<F: FileSystem> Rewriter<'_, F> {
         }
     }
 
-    fn check_known_damage(&self) -> io::Result<()> {
+    pub fn check_known_damage(&self) -> io::Result<()> {
         let damaged_indexes = self.damaged_indexes.lock().clone();
+        let mut result = Ok(());
         for (group_id, index) in damaged_indexes {
             if self.measure_entry(group_id, index)?.is_none() {
                 let message = format!("entry index={index} of group_id={group_id} is corrupt");
-                return Err(io::Error::other(message));
+                result = Err(io::Error::other(message));
+            } else {
+                self.damaged_indexes.lock().remove(&group_id);
             }
-            self.damaged_indexes.lock().remove(&group_id);
         }
-        Ok(())
+        result
     }
 
     fn check_space(&self, byte_count: u64) -> io::Result<()> {
@@ -241,23 +260,4 @@ fn convert_panic(operation: impl FnOnce()) -> io::Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::hint::black_box;
-
-    use super::*;
-
-    #[test]
-    fn only_an_error_that_a_rewrite_unwraps_is_an_erasure_error() {
-        let create_error = || io::Error::from(io::ErrorKind::StorageFull);
-        let unwrap_error = || black_box(Err(raft_engine::Error::Io(create_error()))).unwrap();
-        let fail_directory_sync = || black_box(Err(create_error())).unwrap();
-        let error = catch_unwind(unwrap_error).unwrap_err();
-        let assertion = catch_unwind(|| assert_eq!(1, black_box(2))).unwrap_err();
-        assert!(!is_erasure_error(&*error));
-        convert_panic(|| assert!(is_erasure_error(&*error) && !is_erasure_error(&*assertion)))
-            .unwrap();
-        let message = convert_panic(unwrap_error).unwrap_err().to_string();
-        assert!(message.contains("StorageFull"));
-        assert!(catch_unwind(|| convert_panic(fail_directory_sync)).is_err());
-    }
-}
+mod tests;

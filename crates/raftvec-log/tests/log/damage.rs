@@ -254,6 +254,29 @@ async fn truncation_of_an_open_file_is_reported_as_corruption() {
 }
 
 #[tokio::test]
+async fn corrupt_entry_is_found_without_a_read_or_an_erasure() {
+    let mut machine = create_confirmed_machine().await;
+    machine.config.purge_interval = Duration::from_millis(1);
+    machine.config.scrub_interval = Duration::ZERO;
+    let path = &machine.list_log_files()[1];
+    let contents = fs::read(path).unwrap();
+    let offset = contents
+        .windows(12)
+        .position(|bytes| bytes == b"<entry 0010>");
+    flip_bit(path, offset.unwrap());
+    let store = LogStore::open(&machine.config).unwrap();
+    let log = store.open_group(create_identity(1)).unwrap();
+    wait_until("the entry is found", || {
+        store.get_damaged_index(1) == Some(10)
+    })
+    .await;
+    log.purge(11).unwrap();
+    log.sync().await.unwrap();
+    wait_until("the report ends", || store.get_damaged_index(1).is_none()).await;
+    assert_entries(&log, 11..20).await;
+}
+
+#[tokio::test]
 async fn second_store_on_a_directory_is_refused() {
     let machine = create_confirmed_machine().await;
     let log = machine.open_group();

@@ -11,6 +11,8 @@ pub(super) const BYTES_PER_SECOND: f64 = 200e6;
 const SECONDS_PER_ENTRY: f64 = 10e-6;
 /// A log of this size may always stay, however small the snapshot is.
 const MIN_LOG_LIMIT_BYTES: u64 = 32 << 20;
+/// On a full disk, an idle replica keeps a fallback of at most this size.
+const FULL_DISK_FALLBACK_LIMIT_BYTES: u64 = 1 << 20;
 /// A responding follower may always be this far behind, however small the snapshot is.
 const MIN_PIN_LIMIT_BYTES: u64 = 256 << 20;
 /// A follower that has not responded for this long is absent.
@@ -96,7 +98,12 @@ impl SaveConditions {
     /// `get_fallback_bytes` returns the size of the log and the files that only the fallback needs.
     /// An idle group saves no further snapshot that would replace them.
     pub fn should_release_fallback(&self, get_fallback_bytes: impl FnOnce() -> u64) -> bool {
-        self.has_long_been_idle() && get_fallback_bytes() > self.get_log_limit()
+        let limit_bytes = if self.is_disk_full {
+            FULL_DISK_FALLBACK_LIMIT_BYTES
+        } else {
+            self.get_log_limit()
+        };
+        self.has_long_been_idle() && get_fallback_bytes() > limit_bytes
     }
 
     fn get_log_limit(&self) -> u64 {

@@ -67,6 +67,21 @@ async fn reserve_admits_deletes_and_the_whole_log_is_then_trimmed() {
     cluster.assert_converged().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn idle_replica_on_a_full_disk_releases_its_fallback_without_a_further_write() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.write_until_trimmed().await;
+    let index = cluster.write_command(vec![0; 2 << 20].into()).await;
+    cluster.assert_converged().await;
+    cluster.get_replica(follower).save_snapshot().await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let is_trimmed = || cluster.get_status(follower).first_log_index > index;
+    assert!(!is_trimmed());
+    set_free_space(&cluster, follower, 16 << 20).await;
+    cluster.wait_until("the log is trimmed", is_trimmed).await;
+}
+
 /// Leaves each disk only its reserve. Returns a killed follower, and the entry that it lacks.
 async fn delete_without_follower(cluster: &mut Cluster) -> (NodeId, u64) {
     cluster.write_until_trimmed().await;
