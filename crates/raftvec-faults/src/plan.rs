@@ -156,6 +156,8 @@ pub enum Step {
     Heal(Fault),
     /// Saves a copy of the data directory of the node with this index.
     CopyDisk(usize),
+    /// Fills and deletes a tenant, so that the nodes of its shard erase their log files.
+    DeleteTenant,
     /// Lets the workload run.
     Wait(Duration),
     /// Cancels any drain, and waits until every replica serves and may vote. All faults must have

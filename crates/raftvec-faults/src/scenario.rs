@@ -83,6 +83,7 @@ impl Run {
                 Step::Inject(fault) => self.inject_fault(fault).await?,
                 Step::Heal(fault) => self.heal_fault(fault)?,
                 Step::CopyDisk(node_index) => self.cluster.copy_disk(node_index)?,
+                Step::DeleteTenant => self.workload.delete_tenant().await?,
                 Step::Wait(duration) => tokio::time::sleep(duration).await,
                 Step::AwaitDemotions => self.cluster.wait_for_demotions().await?,
                 Step::AwaitService { may_use_command } => {

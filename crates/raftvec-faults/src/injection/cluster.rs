@@ -120,10 +120,7 @@ impl FaultCluster {
         if fault.kind == FaultKind::Terminate {
             self.nodes[fault.node_index].terminate_process().await?;
         }
-        self.nodes[fault.node_index].has_had_log_fault |= matches!(
-            fault.kind,
-            FaultKind::CorruptAtRest | FaultKind::CorruptWhileRunning | FaultKind::FullDisk
-        );
+        self.nodes[fault.node_index].record_fault(fault.kind);
         self.active_faults.push(fault);
         self.apply_conditions()?;
         self.apply_lasting_effects(fault)?;

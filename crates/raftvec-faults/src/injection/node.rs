@@ -11,13 +11,14 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use super::conditions::NodeConditions;
 use super::preload::Preload;
 use super::proxy::Proxy;
+use crate::FaultKind;
 
 pub struct FaultNode {
     pub local: LocalNode,
     pub proxy: Proxy,
     pub preload: Preload,
-    /// A fault has made its log files unreadable or unwritable at some time.
-    pub has_had_log_fault: bool,
+    /// The errors that its faults have made log files return, as they appear in its output.
+    injected_errors: Vec<&'static str>,
     disk_copy: Option<DiskCopy>,
     unplanned_exit: Option<ExitStatus>,
 }
@@ -38,10 +39,14 @@ impl FaultNode {
             local,
             proxy,
             preload,
-            has_had_log_fault: false,
+            injected_errors: Vec::new(),
             disk_copy: None,
             unplanned_exit: None,
         })
+    }
+
+    pub fn record_fault(&mut self, kind: FaultKind) {
+        self.injected_errors.extend(list_injected_errors(kind));
     }
 
     pub fn is_running(&self) -> bool {
@@ -127,14 +132,8 @@ impl FaultNode {
         let name = &self.local.name;
         let log_bytes = std::fs::read(&self.local.log_path)?;
         let log = String::from_utf8_lossy(&log_bytes);
-        // The log store catches this panic, and reports it as an error.
-        let rewrite_panic = log.find("raft-engine failed to rewrite its files");
-        let rewrite_panic = rewrite_panic.filter(|_| !self.has_had_log_fault);
-        if let Some(offset) = log.find("panicked at").or(rewrite_panic) {
-            bail!(
-                "node {name} {}",
-                Vec::from_iter(log[offset..].lines().take(2)).join(" ")
-            );
+        if let Some(message) = find_panic(&log, &self.injected_errors) {
+            bail!("node {name} {message}");
         }
         if let Some(status) = self.unplanned_exit {
             bail!(
@@ -143,5 +142,45 @@ impl FaultNode {
             );
         }
         Ok(())
+    }
+}
+
+fn list_injected_errors(kind: FaultKind) -> &'static [&'static str] {
+    match kind {
+        FaultKind::FullDisk => &["StorageFull"],
+        FaultKind::CorruptAtRest | FaultKind::CorruptWhileRunning => {
+            &["Corruption(", "UnexpectedEof"]
+        }
+        _ => &[],
+    }
+}
+
+/// raft-engine returns the error of a rewrite by unwinding, and the log store reports that as a
+/// warning. It counts as a panic unless the error is one of `injected_errors`.
+fn find_panic(log: &str, injected_errors: &[&str]) -> Option<String> {
+    let is_panic = |line: &str| {
+        line.contains("panicked at")
+            || (line.contains("raft-engine failed to rewrite its files")
+                && !injected_errors.iter().any(|error| line.contains(error)))
+    };
+    let lines = Vec::from_iter(log.lines().skip_while(|line| !is_panic(line)).take(2));
+    (!lines.is_empty()).then(|| lines.join(" "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fault_explains_only_the_error_that_it_injects() {
+        let log = "WARN raft-engine failed to rewrite its files: Io(Kind(StorageFull))";
+        let has_panic = |log, kind| find_panic(log, list_injected_errors(kind)).is_some();
+        assert!(!has_panic(log, FaultKind::FullDisk));
+        assert!(has_panic(log, FaultKind::CorruptAtRest));
+        assert!(has_panic(log, FaultKind::Kill));
+        assert!(has_panic(
+            "panicked at pipe.rs:\nStorageFull",
+            FaultKind::FullDisk
+        ));
     }
 }

@@ -17,7 +17,8 @@ impl Workload {
         let reader = Reader::new(&self.context)?;
         let declared_tenants =
             (0..self.context.declared_tenant_count.load(Relaxed)).map(Tenant::new_declared);
-        let tenants = Vec::from_iter(iter_tenants().copied().chain(declared_tenants));
+        let tenants = iter_tenants().copied().chain(declared_tenants);
+        let tenants = Vec::from_iter(tenants.chain(self.deleted_tenant));
         reader.fetch_layouts(&tenants).await;
         // The cluster may still rebalance, which makes a read fail and changes the placement.
         loop {

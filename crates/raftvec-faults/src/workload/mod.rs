@@ -33,7 +33,9 @@ pub use self::context::Endpoints;
 use self::declarations::Declarer;
 use self::migration::Migrator;
 use self::reader::{Reader, TokenPolicy};
-use self::tenants::{APPEND_ONLY_TENANT, CHURNED_TENANTS, SHARD_COUNT, Tenant, iter_tenants};
+use self::tenants::{
+    APPEND_ONLY_TENANT, CHURNED_TENANTS, DELETED_TENANT, SHARD_COUNT, Tenant, iter_tenants,
+};
 use self::writer::{Delivery, Writer};
 use crate::health::{LIVENESS_TIMEOUT, wait_until_healthy};
 use crate::recorder::Recorder;
@@ -89,6 +91,7 @@ pub struct Workload {
     client: Client,
     tasks: JoinSet<()>,
     rng: StdRng,
+    deleted_tenant: Option<Tenant>,
 }
 
 impl Workload {
@@ -120,6 +123,7 @@ impl Workload {
             }),
             tasks: JoinSet::new(),
             rng: StdRng::seed_from_u64(options.seed),
+            deleted_tenant: None,
         };
         workload
             .create_collection()
@@ -170,6 +174,22 @@ impl Workload {
                 .await;
         }
         Ok(())
+    }
+
+    /// Fills and deletes a tenant, and waits for the acknowledgments.
+    pub async fn delete_tenant(&mut self) -> anyhow::Result<()> {
+        self.deleted_tenant = Some(DELETED_TENANT);
+        let mut writer = Writer::new(&self.context)?;
+        let deletion = async {
+            self.load_tenant(&DELETED_TENANT).await?;
+            writer
+                .commit_change(&DELETED_TENANT, Change::DeleteTenant, Delivery::Resolved)
+                .await;
+            Ok(())
+        };
+        timeout(LIVENESS_TIMEOUT, deletion)
+            .await
+            .context("the deletion of a tenant did not finish")?
     }
 
     fn spawn_clients(&mut self) -> anyhow::Result<()> {

@@ -35,6 +35,8 @@ pub static CHURNED_TENANTS: [Tenant; 5] = [
 pub static EDITED_TENANT: Tenant = Tenant::new(5, 12, 1);
 /// Each write uses new ids, which grow past `id_count`, so the final read shows whether it applied.
 pub static APPEND_ONLY_TENANT: Tenant = Tenant::new(6, 100, SHARD_COUNT);
+/// Exists only during a [`crate::Step::DeleteTenant`].
+pub static DELETED_TENANT: Tenant = Tenant::new(7, 12, 1);
 
 const FIRST_DECLARED_INDEX: TenantIndex = 100;
 
