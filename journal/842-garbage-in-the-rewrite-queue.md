@@ -31,3 +31,6 @@ Cost: one index in memory for each group and log file. Idle replicas on a full d
 `garbage_in_the_rewrite_queue_causes_no_early_copies_on_a_nearly_full_disk` ended with 73 rewrite files without the
 fix, and allows 25. `idle_replica_on_a_full_disk_releases_its_fallback_without_a_further_write` failed without the fix.
 Its first version filled the leader's disk, and passed without the fix, so it now fills a follower's.
+
+The finder's script passes. With 200 MiB free, 3 of its first 850 overwrites were refused while the idle groups' files
+were copied. With 260 MiB, none was, and the rewrite queue stayed at 270 MiB. Each is one run of a debug build.
