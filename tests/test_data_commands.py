@@ -125,6 +125,24 @@ def test_text_as_editors_save_it_is_read(create_collection):
     assert target.export_text() == "".join(GOOD_LINE.replace("acme", name) for name in encodings)
 
 
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+def test_utf16_is_decoded_without_replacement(create_collection, encoding):
+    target = create_collection(generation="", has_tenants=False)
+
+    def encode_file(item_id):
+        text = f'\ufeff\n{{"id": "{item_id}", "vector": [1, 2, 3]}}'
+        return text.encode(encoding, "surrogatepass")
+
+    for content in [encode_file("a\ud83d"), encode_file("a\ude00"), encode_file("a") + b" "]:
+        Path("in.jsonl").write_bytes(content)
+        assert "line 2 is not valid UTF-16" in target.get_error("import", "in.jsonl")
+    # U+0A0A consists of the bytes of two line feeds in UTF-8.
+    valid_id = "\u0a0a\U0001f600"
+    Path("in.jsonl").write_bytes(encode_file(valid_id))
+    target.run_command("import", "in.jsonl")
+    assert [row["id"] for row in target.export_rows()] == [valid_id]
+
+
 def test_arrays_of_every_float_type_and_order_are_read(create_collection):
     target = create_collection(generation="", has_tenants=False)
     generator = np.random.default_rng(0)
@@ -154,6 +172,7 @@ def test_bad_line_is_named_and_nothing_is_stored(create_collection):
         ('"tenant":"acme",', "", "field tenant is missing"),
         ("payload", "metadata", "field metadata: unknown field"),
         ('{"text":"é"}', "[]", "id 1: payload is not a JSON object"),
+        ('"text"', '"text":1,"text"', 'payload: duplicate key "text"'),
         ("}}", "}", "the line ends before its JSON object does"),
         ('{"id"', '[{"id"', "expected one JSON object on each line"),
     ]:

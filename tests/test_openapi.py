@@ -57,4 +57,8 @@ def test_every_route_is_documented(document, http, pytestconfig):
     for path, operations in document["paths"].items():
         for method in METHODS - operations.keys():
             response = http.request(method, path.format(collection="absent", name="absent"))
-            assert response.status_code == 405, (method, path)
+            # Such a GET is the documented `get_point`, whose id equals the last segment.
+            if method.lower() == "get" and re.search(r"/points/\w+$", path):
+                assert 'collection "absent"' in response.json()["status"]["error"], path
+            else:
+                assert response.status_code == 405, (method, path)

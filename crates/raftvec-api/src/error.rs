@@ -58,6 +58,15 @@ impl Error {
         self
     }
 
+    /// Reports the absence of the collection `name`. No log position covers its deletion, so the
+    /// token makes the session's next read linearizable.
+    pub fn collection_not_found(name: &str) -> Self {
+        Self {
+            token: Some(SessionToken::for_linearizable_reads().into()),
+            ..Self::not_found(format!("collection {name:?} does not exist"))
+        }
+    }
+
     /// Records that the error reveals state up to the positions of `token`.
     #[must_use]
     pub fn add_token(mut self, token: &SessionToken) -> Self {
@@ -67,7 +76,7 @@ impl Error {
         self
     }
 
-    /// Returns whether the token has lost its positions to the size limit of a gRPC status.
+    /// Returns whether the token has no positions, as after the size limit of a gRPC status.
     pub fn has_truncated_token(&self) -> bool {
         (self.token.as_ref()).is_some_and(|token| token.positions.is_empty())
     }

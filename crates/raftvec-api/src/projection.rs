@@ -7,7 +7,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use crate::limits::{MAX_KEY_BYTES, MAX_SELECTED_KEY_COUNT};
 use crate::validation::check_range;
-use crate::{Error, Projection, Result};
+use crate::{Error, KeySelection, PayloadPath, Projection, Result};
 
 impl Projection {
     /// Returns a projection with the whole payload or none, and with all vectors or none.
@@ -41,6 +41,23 @@ impl Projection {
         })
     }
 
+    /// Extends the selected part of the payload by the values at `path`.
+    pub fn include_payload_path(&mut self, path: &PayloadPath) {
+        if !std::mem::replace(&mut self.payload, true) {
+            self.payload_keys = Some(KeySelection::default());
+        }
+        let key = path.to_key();
+        match &mut self.payload_keys {
+            Some(selection) if selection.exclude => {
+                selection
+                    .keys
+                    .retain(|selector| !covers_key(selector, &key));
+            }
+            Some(selection) => selection.keys.push(key),
+            None => {}
+        }
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         let key_count = self
             .payload_keys
@@ -72,6 +89,20 @@ fn split_first_field(path: &str) -> Option<(&str, &str)> {
             .filter(|(field, _)| !field.is_empty())?,
     };
     Some((field, suffix.trim_start_matches("[]")))
+}
+
+/// Returns whether `selector` names the plain, dotted `key` or an object that contains it.
+fn covers_key(mut selector: &str, key: &str) -> bool {
+    for expected_field in key.split('.') {
+        match split_first_field(selector) {
+            Some((field, "")) => return field == expected_field,
+            Some((field, suffix)) if field == expected_field => {
+                selector = suffix.strip_prefix('.').unwrap_or_default();
+            }
+            _ => return false,
+        }
+    }
+    false
 }
 
 fn check_selector(key: &str) -> Result<()> {
@@ -122,7 +153,6 @@ fn prune_value(value: &RawValue, paths: &[&str], keeps_listed_keys: bool) -> Opt
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::KeySelection;
 
     #[test]
     fn payload_keys_select_nested_fields_and_keep_their_text() {

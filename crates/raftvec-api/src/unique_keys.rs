@@ -1,4 +1,5 @@
-//! Refuses JSON that repeats a key. Parsers keep the last value, whereas a filter tests each.
+//! Refuses JSON that repeats a key. Parsers keep the last value, whereas a filter tests each. It
+//! also refuses [`RESERVED_KEY`].
 //!
 //! Stored payloads may have such keys, so only new requests are checked.
 
@@ -13,7 +14,11 @@ use crate::payload_edit::Change;
 use crate::write_request::Operation;
 use crate::{ConditionalUpsert, Error, Result, Upsert};
 
-/// Fails if an object in `json` repeats a key. Other defects are left to the caller's parser.
+/// `serde_json` cannot parse a `RawValue` that has an object with this first key.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
+/// Fails if an object in `json` has a repeated or reserved key. Other defects are left to the
+/// caller's parser.
 pub fn check_unique_keys(json: &[u8]) -> serde_json::Result<()> {
     match serde_json::from_slice::<UniqueKeys>(json) {
         Err(error) if error.is_data() => Err(error),
@@ -38,6 +43,9 @@ impl Operation {
                 .iter()
                 .try_for_each(|item| check_payload_keys(&item.payload)),
             Self::EditPayload(edit) => match &edit.change {
+                Some(Change::Set(set)) if set.key.contains(RESERVED_KEY) => Err(
+                    Error::invalid_argument(format!("key {RESERVED_KEY:?} is reserved")),
+                ),
                 Some(Change::Set(set)) => check_payload_keys(&set.payload),
                 Some(Change::Overwrite(payload)) => check_payload_keys(payload),
                 _ => Ok(()),
@@ -87,6 +95,9 @@ impl<'de> Visitor<'de> for UniqueKeys {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
         let mut keys = HashSet::new();
         while let Some((key, Self)) = map.next_entry::<String, Self>()? {
+            if key == RESERVED_KEY {
+                return Err(de::Error::custom(format!("key {key:?} is reserved")));
+            }
             if let Some(key) = keys.replace(key) {
                 let key = key.escape_debug().to_string();
                 return Err(de::Error::custom(format!("duplicate key \"{key:.100}\"")));

@@ -90,6 +90,7 @@ pub async fn restore_items(
     }
     let tenant = options.tenant.clone().unwrap_or_default();
     let [source, target] = [&options.from, collection].map(|name| {
+        let client = client.without_payload_key_check();
         let session = client.open_session(name).with_timeout(REQUEST_TIMEOUT);
         session.with_tenant(&tenant)
     });
@@ -148,7 +149,7 @@ fn map_generation_names(
 /// Returns the version of each listed id, which is 0 for a deleted item.
 fn read_selection(path: &Path, tenant: &str) -> Result<HashMap<Option<ItemId>, u64>> {
     let read_file = || {
-        let mut reader = JsonLinesReader::new(File::open(path)?, &ProgressBar::hidden());
+        let mut reader = JsonLinesReader::new(File::open(path)?, &ProgressBar::hidden())?;
         let mut versions = HashMap::new();
         loop {
             let rows = reader.read_rows(PAGE_ITEM_COUNT as usize, usize::MAX)?;

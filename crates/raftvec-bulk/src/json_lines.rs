@@ -1,13 +1,13 @@
 //! Reads a JSON Lines file in chunks, and parses each chunk in parallel.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufReader, ErrorKind};
 
-use anyhow::{Context, Result, ensure};
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressBarIter};
 use rayon::prelude::*;
 
+use crate::line_decoder::LineDecoder;
 use crate::row::Row;
 
 /// Holds the largest payload and eight vectors of the largest dimension.
@@ -15,24 +15,20 @@ const MAX_LINE_BYTES: usize = 8 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct JsonLinesReader {
-    input: BufReader<DecodeReaderBytes<ProgressBarIter<File>, Vec<u8>>>,
+    input: LineDecoder<BufReader<ProgressBarIter<File>>>,
     line_number: u64,
     /// The text of the current chunk.
     bytes: Vec<u8>,
 }
 
 impl JsonLinesReader {
-    /// Reads UTF-8, or the encoding that a byte order mark names.
-    pub fn new(file: File, progress: &ProgressBar) -> Self {
-        let decoder = DecodeReaderBytesBuilder::new()
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(progress.wrap_read(file));
-        Self {
-            input: BufReader::with_capacity(BUFFER_BYTES, decoder),
+    pub fn new(file: File, progress: &ProgressBar) -> Result<Self> {
+        let input = BufReader::with_capacity(BUFFER_BYTES, progress.wrap_read(file));
+        Ok(Self {
+            input: LineDecoder::new(input)?,
             line_number: 0,
             bytes: Vec::new(),
-        }
+        })
     }
 
     /// Returns the next rows, until either limit is reached. At the end it returns none.
@@ -60,8 +56,12 @@ impl JsonLinesReader {
 
     fn append_line(&mut self) -> Result<usize> {
         self.line_number += 1;
-        let mut input = self.input.by_ref().take(MAX_LINE_BYTES as u64 + 1);
-        let length = input.read_until(b'\n', &mut self.bytes)?;
+        let length = match self.input.read_line(&mut self.bytes, MAX_LINE_BYTES + 1) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                bail!("line {} is not valid UTF-16", self.line_number)
+            }
+            result => result?,
+        };
         ensure!(
             length <= MAX_LINE_BYTES,
             "line {} has more than {MAX_LINE_BYTES} bytes; expected one JSON object on each line",

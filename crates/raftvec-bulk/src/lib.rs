@@ -8,6 +8,7 @@ mod export;
 mod import;
 mod item_restore;
 mod json_lines;
+mod line_decoder;
 mod npy;
 mod output_file;
 mod row;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use raftvec_api::{Describe, GenerationStatus, Item, Vector};
+use raftvec_api::{Describe, GenerationStatus, Item, Vector, check_payload_keys};
 use raftvec_client::Session;
 use rayon::prelude::*;
 
@@ -46,7 +46,7 @@ impl<'a> RowChecker<'a> {
             .await?;
         self.generations_by_tenant.extend(descriptions);
         rows.par_iter()
-            .find_map_first(|row| self.check_row(row).context(row.position).err())
+            .find_map_first(|row| self.check_file_row(row).context(row.position).err())
             .map_or(Ok(()), Err)
     }
 
@@ -70,6 +70,16 @@ impl<'a> RowChecker<'a> {
         );
         let session = self.session.with_tenant(tenant);
         Ok(session.describe(Describe::default()).await?.generations)
+    }
+
+    /// A file's payloads are new, so they must not have the keys that stored ones may have.
+    fn check_file_row(&self, row: &Row) -> Result<()> {
+        if !self.is_backfill
+            && let Err(error) = check_payload_keys(&row.item.payload)
+        {
+            bail!(error.message);
+        }
+        self.check_row(row)
     }
 
     fn check_row(&self, Row { tenant, item, .. }: &Row) -> Result<()> {

@@ -68,7 +68,9 @@ impl Source {
             .map(|path| open_file(path, &progress))
             .transpose()?;
         Ok(Self {
-            lines: lines_file.map(|file| JsonLinesReader::new(file, &progress)),
+            lines: lines_file
+                .map(|file| JsonLinesReader::new(file, &progress))
+                .transpose()?,
             array: array_file.map(NpyReader::new).transpose()?,
             next_row_index: 0,
             options,

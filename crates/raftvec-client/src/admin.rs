@@ -63,6 +63,12 @@ impl Client {
         self.topology.fetch(true).await
     }
 
+    /// Asks the catalog for a collection. It returns `None` only once a deletion has finished, and
+    /// fails with `UNAVAILABLE` if that takes more than a few seconds.
+    pub async fn fetch_collection(&self, name: &str) -> Result<Option<Collection>> {
+        self.topology.fetch_collection(name).await
+    }
+
     /// Fetches a node's copy of the topology, which may be arbitrarily old.
     pub async fn fetch_topology_copy(&self) -> Result<Arc<Topology>> {
         self.topology.fetch(false).await

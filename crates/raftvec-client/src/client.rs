@@ -45,6 +45,7 @@ impl Default for RequestOptions {
 pub struct Client {
     pub(crate) topology: Arc<TopologyCache>,
     pub(crate) request_id: Option<bytes::Bytes>,
+    pub(crate) checks_payload_keys: bool,
 }
 
 impl Client {
@@ -72,6 +73,17 @@ impl Client {
         Self {
             topology: Arc::new(TopologyCache::new(seeds, connector)),
             request_id: None,
+            checks_payload_keys: true,
+        }
+    }
+
+    /// Returns a copy that sends payloads with repeated or reserved JSON keys, for a caller that has
+    /// checked its payloads or copies stored ones.
+    #[must_use]
+    pub fn without_payload_key_check(&self) -> Self {
+        Self {
+            checks_payload_keys: false,
+            ..self.clone()
         }
     }
 
@@ -104,6 +116,9 @@ impl Client {
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };
+        if self.checks_payload_keys {
+            operation.check_payload_keys()?;
+        }
         self.check_version(
             |version| operation.check_cluster_version(version),
             options.timeout,
@@ -152,6 +167,12 @@ impl Client {
             Err(error) if error.has_truncated_token() => error,
             result => return result,
         };
+        // An absent collection has no positions.
+        let is_cached =
+            |target: &Target| self.topology.find_collection(&target.collection).is_some();
+        if !target.as_ref().is_some_and(is_cached) {
+            return Err(error);
+        }
         let request = ReadRequest {
             target: target.clone(),
             operation: Some(read_request::Operation::Describe(Describe::default())),

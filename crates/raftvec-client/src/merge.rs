@@ -151,7 +151,13 @@ pub(crate) fn merge_read_results(
 }
 
 fn merge_hits(mut parts: Vec<QueryResult>, query: &Query) -> QueryResult {
+    // Before cluster version 3, other routers may keep the order of the shards.
+    let has_id_order = query.exact
+        && parts
+            .iter()
+            .all(|part| part.has_id_order || part.hits.is_empty());
     let mut merged = parts.pop().unwrap_or_default();
+    merged.has_id_order = has_id_order;
     merged
         .hits
         .extend(parts.into_iter().flat_map(|part| part.hits));
@@ -162,7 +168,7 @@ fn merge_hits(mut parts: Vec<QueryResult>, query: &Query) -> QueryResult {
         let [left_id, right_id] = [left, right].map(|hit| {
             hit.item
                 .as_ref()
-                .filter(|_| query.exact)
+                .filter(|_| has_id_order)
                 .map(|item| &item.id)
         });
         metric

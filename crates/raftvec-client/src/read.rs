@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 
 use futures::future::{join_all, try_join_all};
+use prost::Message;
+use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::read_request::Operation;
 use raftvec_api::{
     Count, Describe, Description, Filter, Get, ItemId, Projection, Query, ReadRequest,
@@ -53,18 +55,32 @@ impl Reader<'_> {
             .iter()
             .map(|(shard_index, part)| self.read_shard(*shard_index, part));
         let mut responses = join_all(reads).await;
-        if let Operation::Query(query) = operation {
-            self.repeat_truncated_queries(query, &mut responses).await;
+        match operation {
+            Operation::Query(query) => self.repeat_truncated_queries(query, &mut responses).await,
+            Operation::Scroll(scroll) if scroll.fills_page => {
+                self.repeat_truncated_scrolls(scroll, &mut responses).await;
+            }
+            _ => {}
         }
-        let response = merge_read_results(operation, responses)?;
-        if !is_unfilled_page(operation, &response) {
-            return Ok(response);
+        merge_read_results(operation, responses)
+    }
+
+    /// Replaces the responses that end the merged page early. A replacement can be as large as a
+    /// message, and can make the others unnecessary, so they are requested one at a time.
+    async fn repeat_truncated_scrolls(
+        &self,
+        scroll: &Scroll,
+        responses: &mut [Result<ReadResponse>],
+    ) {
+        let mut replaced_indexes = HashSet::new();
+        while let Some(index) = find_truncating_page(responses, scroll.limit)
+            && replaced_indexes.insert(index)
+        {
+            let operation = Operation::Scroll(scroll.clone());
+            responses[index] = self
+                .read_shard(self.route.shard_indexes[index], &operation)
+                .await;
         }
-        // A shard has more than its share of the page.
-        drop(response);
-        let shard_indexes = self.route.shard_indexes.iter();
-        let reads = shard_indexes.map(|&shard_index| self.read_shard(shard_index, operation));
-        merge_read_results(operation, join_all(reads).await)
     }
 
     /// Replaces each response that may lack some of the nearest `k` hits, so each shard's hits are
@@ -115,6 +131,7 @@ impl Reader<'_> {
                 let limit = scroll.limit.min(2 * mean_share + SCROLL_LIMIT_MARGIN);
                 self.route.broadcast(&Operation::Scroll(Scroll {
                     limit,
+                    fills_page: false,
                     ..scroll.clone()
                 }))
             }
@@ -296,11 +313,22 @@ pub(crate) async fn count_matches(
     extract_count(reader.read_shard(shard_index, &operation).await?)
 }
 
-fn is_unfilled_page(operation: &Operation, response: &ReadResponse) -> bool {
-    let (Operation::Scroll(scroll), Some(read_response::Result::Page(page))) =
-        (operation, &response.result)
-    else {
-        return false;
-    };
-    scroll.fills_page && page.next_id.is_some() && page.items.len() < scroll.limit as usize
+/// Returns the index of the response whose `next_id` ends the merged page before `limit`, unless
+/// the merge fails anyway.
+fn find_truncating_page(responses: &[Result<ReadResponse>], limit: u32) -> Option<usize> {
+    let pages = responses
+        .iter()
+        .map(|response| match &response.as_ref().ok()?.result {
+            Some(read_response::Result::Page(page)) => Some(page),
+            _ => None,
+        });
+    let pages: Vec<_> = pages.collect::<Option<_>>()?;
+    let (index, truncating_page) = (pages.iter().enumerate())
+        .filter(|(_, page)| page.next_id.is_some())
+        .min_by_key(|(_, page)| &page.next_id)?;
+    let items = pages.iter().flat_map(|page| &page.items);
+    let items = items.filter(|item| item.id < truncating_page.next_id);
+    let is_unfilled = items.clone().count() < limit as usize
+        && items.map(Message::encoded_len).sum::<usize>() <= MAX_MESSAGE_BYTES;
+    is_unfilled.then_some(index)
 }

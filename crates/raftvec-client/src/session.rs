@@ -32,6 +32,8 @@ pub struct Session {
     write_options: RequestOptions,
     max_staleness_ms: Option<u64>,
     has_linearizable_reads: bool,
+    /// See [`Self::with_session_reads_of`].
+    session_read_uuid: Option<Arc<str>>,
     /// One for each collection UUID, until a response shows which collection is the current one.
     tokens: Arc<Mutex<Vec<SessionToken>>>,
     /// See [`Self::with_retained_tokens`].
@@ -50,6 +52,7 @@ impl Session {
             write_options: RequestOptions::default(),
             max_staleness_ms: None,
             has_linearizable_reads: false,
+            session_read_uuid: None,
             tokens: Arc::default(),
             retained_tokens: Arc::default(),
         }
@@ -85,6 +88,14 @@ impl Session {
     pub fn with_linearizable_reads(&self) -> Self {
         let mut session = self.clone();
         session.has_linearizable_reads = true;
+        session
+    }
+
+    /// Returns a copy whose reads are linearizable while the token is not of `collection_uuid`.
+    #[must_use]
+    pub fn with_session_reads_of(&self, collection_uuid: &str) -> Self {
+        let mut session = self.clone();
+        session.session_read_uuid = Some(collection_uuid.into());
         session
     }
 
@@ -134,9 +145,12 @@ impl Session {
 
     /// Returns the tokens that the next read sends.
     pub fn list_read_tokens(&self) -> Vec<SessionToken> {
-        match self.has_linearizable_reads {
+        let tokens = self.tokens.lock();
+        let has_foreign_token = (self.session_read_uuid.as_deref())
+            .is_some_and(|uuid| tokens.iter().any(|token| token.collection_uuid != uuid));
+        match self.has_linearizable_reads || has_foreign_token {
             true => Vec::new(),
-            false => self.tokens.lock().clone(),
+            false => tokens.clone(),
         }
     }
 

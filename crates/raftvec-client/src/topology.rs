@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use raftvec_api::{Collection, Error, GetTopologyRequest, Node, Result, Topology};
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeConnector;
 use crate::outcome::convert_to_refusal;
@@ -18,6 +18,9 @@ use crate::routing::CollectionState;
 use crate::timestamp::Timestamp;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A lookup waits this long for the shards of a deleted collection to stop.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(3);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Without a failure, a client learns of a new replica after this long.
 const MAX_TOPOLOGY_AGE: Duration = Duration::from_secs(5);
 /// Nodes besides the seeds to try for a request that any node can answer.
@@ -75,15 +78,48 @@ impl TopologyCache {
     /// Finds a collection. A node's copy of the topology suffices to find it, so that requests do
     /// not depend on the catalog, but only the catalog can confirm that it does not exist.
     pub async fn resolve_collection(self: &Arc<Self>, name: &str) -> Result<Arc<CollectionState>> {
-        let find_cached = || self.table.load().collections.get(name).cloned();
-        for linearizable in [false, true] {
-            if let Some(collection) = find_cached() {
-                self.refresh_in_background(MAX_TOPOLOGY_AGE);
+        if let Some(collection) = self.find_collection(name) {
+            self.refresh_in_background(MAX_TOPOLOGY_AGE);
+            return Ok(collection);
+        }
+        Box::pin(self.fetch(false)).await?;
+        loop {
+            if let Some(collection) = self.find_collection(name) {
                 return Ok(collection);
             }
-            Box::pin(self.fetch(linearizable)).await?;
+            if Box::pin(self.fetch_collection(name)).await?.is_none() {
+                return Err(Error::collection_not_found(name));
+            }
         }
-        find_cached().ok_or_else(|| Error::not_found(format!("collection {name:?} does not exist")))
+    }
+
+    /// Looks a collection up in the cache.
+    pub fn find_collection(&self, name: &str) -> Option<Arc<CollectionState>> {
+        self.table.load().collections.get(name).cloned()
+    }
+
+    /// Asks the catalog for a collection. `None` means that no shard can answer for `name` either.
+    pub async fn fetch_collection(&self, name: &str) -> Result<Option<Collection>> {
+        let deadline = Instant::now() + DELETION_TIMEOUT;
+        loop {
+            let topology = self.fetch(true).await?;
+            if !topology
+                .deleting_collections
+                .iter()
+                .any(|other| other == name)
+            {
+                let has_name = |collection: &&Collection| {
+                    (collection.spec.as_ref()).is_some_and(|spec| spec.name == name)
+                };
+                return Ok(topology.collections.iter().find(has_name).cloned());
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::unavailable(format!(
+                    "collection {name:?} is being deleted; repeat the deletion to list the nodes that delay it"
+                )));
+            }
+            sleep(DELETION_POLL_INTERVAL).await;
+        }
     }
 
     /// Fetches the topology from the first node that answers.

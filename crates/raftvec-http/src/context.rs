@@ -181,6 +181,16 @@ impl Context {
         self.session.invalidate_token();
     }
 
+    /// Invalidates the token if its collection is not in `topology`, which the response reveals.
+    pub fn observe_topology(&self, topology: &raftvec_api::Topology) {
+        if let Some(token) = self.session.get_token()
+            && (topology.collections.iter())
+                .all(|collection| collection.uuid != token.collection_uuid)
+        {
+            self.invalidate_token();
+        }
+    }
+
     /// Counts the request as `query_count` requests against the API key's rate limit.
     pub fn count_queries(&self, query_count: usize) -> Result<()> {
         self.caller.count_queries(query_count, 1)
@@ -310,14 +320,14 @@ fn apply_query_parameters(session: &Session, parts: &Parts, body_bytes: usize) -
 }
 
 fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> Result<Session> {
-    let mut session = merge_request_tokens(headers, state.client.open_session(collection))?;
+    let session = merge_request_tokens(headers, state.client.open_session(collection))?;
     // A response also has old positions of other shards, which must not weaken the next read.
-    if session
-        .get_token()
-        .is_none_or(|token| token.positions.is_empty())
-    {
-        session = session.with_linearizable_reads();
-    }
+    let session = match session.get_token() {
+        Some(token) if !token.positions.is_empty() => {
+            session.with_session_reads_of(&token.collection_uuid)
+        }
+        _ => session.with_linearizable_reads(),
+    };
     match get_header(headers, ROUTING_HEADER)? {
         None => Ok(session),
         Some("local") => (state.get_node_id)()
@@ -350,6 +360,7 @@ mod tests {
         response_token.positions.insert(0, 5);
         for (header_value, expected_tokens) in [
             (None, vec![]),
+            (Some(SessionToken::new("other", 1, 3)), vec![]),
             (Some(SessionToken::default()), vec![]),
             (
                 Some(SessionToken::new("uuid", 1, 3)),

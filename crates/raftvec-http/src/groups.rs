@@ -7,9 +7,7 @@ use std::collections::HashMap;
 use std::num::NonZeroU32;
 
 use raftvec_api::limits::MAX_K;
-use raftvec_api::{
-    Error, Filter, KeySelection, MatchValue, Metric, PayloadPath, PayloadValue, Projection, Result,
-};
+use raftvec_api::{Error, Filter, MatchValue, Metric, PayloadPath, PayloadValue, Result};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -68,7 +66,8 @@ impl Grouping {
         source: &mut HitSource,
     ) -> Result<Vec<Group>> {
         let deadline = source.start_timeout();
-        self.add_key_to_projection(&mut source.projection);
+        // The response selects the requested parts again.
+        source.projection.include_payload_path(&self.path);
         let result_count = (self.group_count * self.group_size) as u32;
         let first_count = (result_count * OVERSAMPLING_FACTOR).min(MAX_K as u32);
         let mut count = first_count;
@@ -101,21 +100,6 @@ impl Grouping {
                 .wait_for_queries(source.tenants.len(), deadline)
                 .await?;
         }
-    }
-
-    /// The response selects the requested parts again.
-    fn add_key_to_projection(&self, projection: &mut Projection) {
-        let mut keys = match projection.payload_keys.take() {
-            _ if !projection.payload => Vec::new(),
-            Some(selection) if !selection.exclude => selection.keys,
-            _ => return,
-        };
-        keys.extend(self.path.to_key().split('.').next().map(str::to_owned));
-        projection.payload = true;
-        projection.payload_keys = Some(KeySelection {
-            keys,
-            exclude: false,
-        });
     }
 
     /// Returns false if the hit has a value that cannot be a group's id. As in Qdrant, it then

@@ -50,7 +50,6 @@ impl DataService {
             .authorize_write(&mut request)
             .inspect_err(count_refusal)?;
         if !has_route(&request.target) {
-            (request.operation.iter()).try_for_each(|operation| operation.check_payload_keys())?;
             let options = build_options(request.timeout_ms);
             // The router's future is many times the size of the other branch's.
             return Box::pin(self.router.write(request, options)).await;

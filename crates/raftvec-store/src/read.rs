@@ -6,10 +6,10 @@ use bytes::BytesMut;
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    Error, Filter, Hit, Item, ItemId, ItemPage, Projection, Query, QueryResult, Result, Scroll,
-    Vector, check_complete, require_field,
+    CLUSTER_VERSION_3, Error, Filter, Hit, Item, ItemId, ItemPage, Projection, Query, QueryResult,
+    Result, Scroll, Vector, check_complete, require_field,
 };
-use raftvec_index::{Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
+use raftvec_index::{ExactSearch, Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
 use raftvec_resources::{Deadline, Reservation, get_memory_budget};
 
 use crate::exact_ranking::ExactRanking;
@@ -149,6 +149,7 @@ impl View {
             generation: vector.generation.clone(),
             metric: generation.metadata.spec.metric,
             hits: hits.collect(),
+            has_id_order: query.exact && self.has_id_order(),
         })
     }
 
@@ -295,6 +296,20 @@ impl View {
             .filter_map(|item| generation.find_vector(&self.items, item))
             .peekable();
         let metric = generation.metadata.get_index_config().metric;
+        let mut visit_vectors = |visit: &mut dyn FnMut(u64, &[f32])| -> Result<()> {
+            while vectors.peek().is_some() {
+                let batch = Vec::from_iter(vectors.by_ref().take(READ_BATCH_COUNT));
+                generation
+                    .read_located_vectors(&batch, &mut *visit)
+                    .map_err(convert_read_error)?;
+            }
+            Ok(())
+        };
+        if !self.has_id_order() {
+            let mut search = ExactSearch::new(metric, values, k);
+            visit_vectors(&mut |row, vector| search.offer_vector(row, vector))?;
+            return Ok(search.into_neighbors());
+        }
         let find_id = |row| {
             Some(
                 self.items
@@ -303,16 +318,16 @@ impl View {
             )
         };
         let mut ranking = ExactRanking::new(generation.metadata.spec.metric(), k);
-        while vectors.peek().is_some() {
-            let batch = Vec::from_iter(vectors.by_ref().take(READ_BATCH_COUNT));
-            generation
-                .read_located_vectors(&batch, |row, vector| {
-                    let score = metric.compute_score(values, vector);
-                    ranking.offer_row(Neighbor { row, score }, || find_id(row));
-                })
-                .map_err(convert_read_error)?;
-        }
+        visit_vectors(&mut |row, vector| {
+            let score = metric.compute_score(values, vector);
+            ranking.offer_row(Neighbor { row, score }, || find_id(row));
+        })?;
         Ok(ranking.into_neighbors())
+    }
+
+    /// Before version 3, other replicas may run a release that orders equal scores by row.
+    fn has_id_order(&self) -> bool {
+        self.format_version >= CLUSTER_VERSION_3
     }
 
     fn project_items(

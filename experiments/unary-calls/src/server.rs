@@ -53,6 +53,7 @@ fn evaluate_read(request: &ReadRequest) -> read_response::Result {
         score: 1.0,
     });
     read_response::Result::Query(QueryResult {
+        has_id_order: false,
         hits: hits.collect(),
         ..QueryResult::default()
     })

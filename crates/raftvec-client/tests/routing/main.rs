@@ -2,7 +2,9 @@
 
 mod all_tenants;
 mod cluster_identity;
+mod deleted_collections;
 mod expensive_reads;
+mod filled_pages;
 mod keyed_writes;
 mod latency;
 mod mock;

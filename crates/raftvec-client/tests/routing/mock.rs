@@ -84,6 +84,7 @@ impl MockCluster {
                 })
                 .collect(),
             collections: vec![collection],
+            deleting_collections: Vec::new(),
         };
         Self {
             topology: topology.into(),

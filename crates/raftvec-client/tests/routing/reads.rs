@@ -214,6 +214,7 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
                     generation: "v1".into(),
                     metric: metric.into(),
                     hits,
+                    has_id_order: false,
                 }))
             })
             .open_session();
@@ -222,6 +223,29 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
             Vec::from_iter(hits.iter().map(|hit| hit.score)),
             expected_scores
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_scores_are_merged_by_id_only_if_the_shards_order_them_by_id() {
+    for (has_id_order, expected_ids) in [(false, [2, 0, 1]), (true, [0, 1, 2])] {
+        let (_, session) = MockCluster::new(3)
+            .script_reads(move |call| {
+                let item = Some(build_item(call.route.shard_index.into(), 1));
+                Ok(ReadResult::Query(QueryResult {
+                    hits: vec![Hit { item, score: 1.0 }],
+                    has_id_order,
+                    ..Default::default()
+                }))
+            })
+            .open_session();
+        let query = Query {
+            exact: true,
+            ..build_query(3)
+        };
+        let hits = session.query(query).await.unwrap().hits;
+        let ids = Vec::from_iter(hits.into_iter().filter_map(|hit| hit.item?.id));
+        assert_eq!(ids, build_ids(expected_ids));
     }
 }
 
@@ -238,6 +262,7 @@ fn answer_query(request: &ReadRequest, distances: impl Iterator<Item = u32>) -> 
         generation: "v1".into(),
         metric: Metric::Euclidean.into(),
         hits: hits.take(query.k as usize).collect(),
+        has_id_order: false,
     })
 }
 
@@ -363,7 +388,10 @@ async fn generation_that_one_shard_lacks_is_described_as_incomplete() {
         .open_session();
     assert_eq!(
         session.describe(Describe::default()).await,
-        Ok(build_description(20, false, 11))
+        Ok(Description {
+            partial_generations: vec!["v1".into()],
+            ..build_description(20, false, 11)
+        })
     );
 }
 

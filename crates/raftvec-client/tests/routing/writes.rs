@@ -386,3 +386,20 @@ async fn operation_of_a_later_cluster_version_is_not_sent() {
     assert_eq!(error.code(), ErrorCode::FailedPrecondition);
     assert!(cluster.writes.lock().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn payload_with_a_repeated_or_reserved_key_is_not_sent() {
+    let (cluster, session) = MockCluster::new(1).open_session();
+    for payload in [
+        r#"{"a": 1, "a": 2}"#,
+        r#"{"a": {"$serde_json::private::RawValue": "1"}}"#,
+    ] {
+        let item = Item {
+            payload: payload.into(),
+            ..build_item(1, 2)
+        };
+        let error = session.upsert(vec![item]).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::InvalidArgument);
+    }
+    assert!(cluster.writes.lock().is_empty());
+}

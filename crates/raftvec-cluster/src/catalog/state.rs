@@ -165,6 +165,7 @@ impl CatalogState {
                 .list_active_collections()
                 .map(CollectionRecord::to_api)
                 .collect(),
+            deleting_collections: self.tombstones.keys().cloned().collect(),
         }
     }
 }

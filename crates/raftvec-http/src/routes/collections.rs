@@ -1,7 +1,8 @@
 //! Creating, inspecting and deleting collections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use raftvec_api::{CollectionSpec, Describe, Description, Error, GenerationSpec, Result, Topology};
 use raftvec_auth::Action;
@@ -14,6 +15,9 @@ use crate::error::HttpResult;
 use crate::json::bounded::Bounded;
 use crate::json::generation::{VectorParameters, format_parameters};
 use crate::json::{Ignored, UnsupportedEntries};
+
+/// A proxy asks several nodes in turn for the catalog, which can take longer than clients wait.
+const CATALOG_FALLBACK_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, PartialEq)]
 #[serde(rename_all = "lowercase")]
@@ -75,11 +79,15 @@ pub async fn create_collection(context: Context) -> HttpResult {
         generations: parse_generations(body.vectors.0)?,
         ..CollectionSpec::default()
     };
+    // The result may reveal that the token's collection has been deleted.
+    context.invalidate_token();
     // CreateCollection accepts a repeated specification, but Qdrant's clients expect a conflict.
     // For a request with an id, the catalog distinguishes a conflict from a retry.
     let is_deduplicated = context.has_idempotency_key()
         && client.get_topology().await?.get_cluster_version() >= raftvec_api::CLUSTER_VERSION_3;
-    if !is_deduplicated && find_spec(&context).await?.is_some() {
+    if !is_deduplicated
+        && select_spec(&*client.fetch_current_topology().await?, &spec.name).is_some()
+    {
         return Err(
             Error::already_exists(format!("collection {:?} already exists", spec.name)).into(),
         );
@@ -101,26 +109,22 @@ pub async fn list_collections(context: Context) -> HttpResult {
         .get_client(Action::ReadTopology)?
         .fetch_current_topology()
         .await?;
-    let collections: Value = iter_specs(&topology)
-        .map(|spec| json!({"name": spec.name}))
-        .collect();
+    context.observe_topology(&topology);
+    let names = iter_specs(&topology).map(|spec| &spec.name);
+    let names = BTreeSet::from_iter(names.chain(&topology.deleting_collections));
+    let collections = Value::from_iter(names.into_iter().map(|name| json!({"name": name})));
     Ok(context.build_response(json!({"collections": collections})))
 }
 
 pub async fn check_existence(context: Context) -> HttpResult {
-    let exists = match find_spec(&context).await {
-        Ok(spec) => spec.is_some(),
-        // Without the catalog, a majority of each shard can still prove that it exists.
-        Err(error) => {
-            let session = context.get_session(None).map_err(|_| error.clone())?;
-            let session = session.with_linearizable_reads();
-            session
-                .describe(Describe::default())
-                .await
-                .map_err(|_| error)?;
-            true
-        }
+    let lookup = async { Ok(find_spec(&context).await?.is_some()) };
+    // Without the catalog, a majority of each shard can still prove that it exists.
+    let fallback = async {
+        let session = context.get_session(None).ok()?.with_linearizable_reads();
+        session.describe(Describe::default()).await.ok()?;
+        Some(true)
     };
+    let exists = look_up_with_fallback(lookup, fallback).await?;
     Ok(context.build_response(json!({"exists": exists})))
 }
 
@@ -210,28 +214,65 @@ fn select_spec(topology: &Topology, name: &str) -> Option<CollectionSpec> {
     iter_specs(topology).find(|spec| spec.name == name).cloned()
 }
 
+/// Returns the result of `lookup`, or the value of `fallback` if the catalog fails or is slow.
+async fn look_up_with_fallback<T>(
+    lookup: impl Future<Output = Result<T>>,
+    fallback: impl Future<Output = Option<T>>,
+) -> Result<T> {
+    let mut lookup = Box::pin(lookup);
+    let error = match tokio::time::timeout(CATALOG_FALLBACK_DELAY, &mut lookup).await {
+        Ok(Ok(value)) => return Ok(value),
+        Ok(Err(error)) => Some(error),
+        Err(_) => None,
+    };
+    match (fallback.await, error) {
+        (Some(value), _) => Ok(value),
+        (None, Some(error)) => Err(error),
+        (None, None) => lookup.await,
+    }
+}
+
 /// Asks the catalog, since a node's copy may be arbitrarily old.
 async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
     let client = context.get_client(Action::ReadTopology)?;
-    let topology = client.fetch_current_topology().await?;
-    Ok(select_spec(&topology, &context.path.collection))
+    let Some(collection) = client.fetch_collection(&context.path.collection).await? else {
+        context.invalidate_token();
+        return Ok(None);
+    };
+    context.observe_topology(&*client.get_topology().await?);
+    Ok(collection.spec)
 }
 
 /// Without the catalog, a node's copy may supply the spec but never proves absence. The caller's
 /// request to the shards then confirms that the collection exists.
 pub async fn get_spec(context: &Context) -> Result<CollectionSpec> {
-    let spec = match find_spec(context).await {
-        Ok(spec) => spec,
-        Err(error) => {
-            let client = context.get_client(Action::ReadTopology)?;
-            let topology = client.fetch_topology_copy().await?;
-            return select_spec(&topology, &context.path.collection).ok_or(error);
-        }
+    let name = &context.path.collection;
+    let client = context.get_client(Action::ReadTopology)?;
+    let fallback = async {
+        let topology = client.fetch_topology_copy().await.ok()?;
+        select_spec(&topology, name).map(Some)
     };
-    spec.ok_or_else(|| {
-        Error::not_found(format!(
-            "collection {:?} does not exist",
-            context.path.collection
-        ))
-    })
+    let spec = look_up_with_fallback(find_spec(context), fallback).await?;
+    spec.ok_or_else(|| Error::collection_not_found(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_lookup_is_answered_by_the_fallback_or_continues() {
+        for (delay_s, fallback, expected) in [
+            (1, Some("copy"), "catalog"),
+            (4, Some("copy"), "copy"),
+            (4, None, "catalog"),
+        ] {
+            let lookup = async {
+                tokio::time::sleep(Duration::from_secs(delay_s)).await;
+                Ok("catalog")
+            };
+            let result = look_up_with_fallback(lookup, async { fallback }).await;
+            assert_eq!(result, Ok(expected));
+        }
+    }
 }

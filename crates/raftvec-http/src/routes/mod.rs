@@ -21,7 +21,7 @@ use raftvec_client::Client;
 use serde_json::{Value, json};
 
 use crate::HttpError;
-use crate::context::RouterState;
+use crate::context::{Context, RouterState};
 use crate::session_header::attach_token;
 
 /// The release of Qdrant's REST API that the routes follow. Qdrant's clients compare it with theirs.
@@ -52,13 +52,28 @@ pub fn build_router(
             )
         })
         .with_state(Arc::new(RouterState {
-            client,
+            // `copy_payload` checks the keys, on a blocking thread if the body is large.
+            client: client.without_payload_key_check(),
             get_node_id: Box::new(get_node_id),
         }))
 }
 
+/// Serves `GET /points/{name}` for the ids that another route's static path would shadow.
+fn build_shadowed_point_routes() -> Router<Arc<RouterState>> {
+    let ids = [
+        "count", "delete", "payload", "query", "scroll", "search", "vectors",
+    ];
+    ids.into_iter().fold(Router::new(), |router, id| {
+        let get_point = move |mut context: Context| {
+            id.clone_into(&mut context.path.name);
+            reads::get_point(context)
+        };
+        router.route(&format!("/points/{id}"), get(get_point))
+    })
+}
+
 fn build_qdrant_routes() -> Router<Arc<RouterState>> {
-    Router::new()
+    build_shadowed_point_routes()
         .route(
             "/",
             get(collections::get_collection)

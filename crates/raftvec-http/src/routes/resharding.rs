@@ -49,6 +49,8 @@ pub async fn add_shards(context: Context) -> HttpResult {
         collection: context.path.collection.clone(),
         shard_count,
     };
+    // The result may reveal that the token's collection has been deleted.
+    context.invalidate_token();
     let collection = client.add_shards(request).await?;
     Ok(context.build_response(json!({"shard_count": collection.shards.len()})))
 }

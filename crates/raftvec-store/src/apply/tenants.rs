@@ -1,6 +1,9 @@
 //! Creates and declares tenants, and sets whether they must be created.
 
-use raftvec_api::{CLUSTER_VERSION_3, DeclareTenant, Error, Result, TenantLayout, TenantPolicy};
+use raftvec_api::{
+    CLUSTER_VERSION_3, DeclareTenant, Error, MoveTenant, Result, TenantLayout, TenantMoveState,
+    TenantPolicy,
+};
 
 use crate::tenant::{Declaration, Tenant};
 use crate::view::View;
@@ -60,25 +63,68 @@ impl View {
             return Err(Error::invalid_argument("a declaration requires a tenant"));
         }
         if self.tenants.get(name).is_some() || self.placements.contains_key(name) {
-            check_repetition(name, &self.get_tenant(name), request)?;
+            if !self.resize_deleted_tenant(name, request)? {
+                check_repetition(name, &self.get_tenant(name), request)?;
+            }
             return Ok(self.get_layout(name));
         }
-        let (shard_indexes, shard_count) =
-            (&request.shard_indexes, self.config.spec.shard_count.max(1));
-        if shard_indexes.is_empty() || shard_indexes.iter().any(|&index| index >= shard_count) {
-            return Err(Error::invalid_argument(format!(
-                "shard_indexes is {shard_indexes:?}; expected one or more indexes below {shard_count}"
-            )));
-        }
+        self.check_declared_shards(&request.shard_indexes)?;
         let declaration = Declaration {
             version: self.applied_index,
-            shard_indexes: shard_indexes.clone(),
+            shard_indexes: request.shard_indexes.clone(),
             expected_item_count: request.expected_item_count,
         };
         let mut tenant = self.get_tenant(name).into_owned();
         let layout = tenant.declaration.insert(declaration).to_layout();
         self.tenants.insert(name, tenant);
         Ok(layout)
+    }
+
+    /// Starts to move a deleted tenant to the declared shards. Returns whether that, or an earlier
+    /// such move, satisfies `request`.
+    ///
+    /// Only a move gives tokens the dependencies that keep a session from reading the deleted items
+    /// on a lagging replica of the previous layout.
+    fn resize_deleted_tenant(&mut self, name: &str, request: &DeclareTenant) -> Result<bool> {
+        if self.format_version < CLUSTER_VERSION_3 {
+            return Ok(false);
+        }
+        let reason = format!(
+            "declared with expected_item_count={}",
+            request.expected_item_count
+        );
+        let last_move = (self.placements.get(name)).and_then(|known| known.tenant_move.as_ref());
+        if last_move
+            .is_some_and(|known| known.reason == reason && known.state() != TenantMoveState::Failed)
+        {
+            return Ok(true);
+        }
+        if !self.get_tenant(name).extension.is_deleted {
+            return Ok(false);
+        }
+        self.check_declared_shards(&request.shard_indexes)?;
+        let mut shard_indexes = self.get_layout(name).shard_indexes;
+        if shard_indexes.len() != request.shard_indexes.len() {
+            shard_indexes.clone_from(&request.shard_indexes);
+        } else if check_repetition(name, &self.get_tenant(name), request).is_ok() {
+            return Ok(true);
+        }
+        let request = MoveTenant {
+            shard_indexes,
+            reason,
+            ..MoveTenant::default()
+        };
+        self.request_move(name, &request).map(|_| true)
+    }
+
+    fn check_declared_shards(&self, shard_indexes: &[u32]) -> Result<()> {
+        let shard_count = self.config.spec.shard_count.max(1);
+        if shard_indexes.is_empty() || shard_indexes.iter().any(|&index| index >= shard_count) {
+            return Err(Error::invalid_argument(format!(
+                "shard_indexes is {shard_indexes:?}; expected one or more indexes below {shard_count}"
+            )));
+        }
+        Ok(())
     }
 }
 

@@ -177,3 +177,16 @@ fn uncalibrated_graph_counts_for_the_shard_but_not_for_another_tenant() {
     assert!(count_unlinked("") >= ITEM_COUNT);
     assert_eq!(count_unlinked("other"), 0);
 }
+
+#[test]
+fn equal_scores_are_ordered_by_row_before_format_version_3() {
+    let mut replica = Replica::new(&["a"]);
+    for (format_version, expected_ids) in [(2, [3, 1, 2]), (3, [1, 2, 3])] {
+        replica.format_version = format_version;
+        let items = [3, 1, 2].map(|id| create_item(id, 1, &["a"]));
+        replica.select_tenant("t").write(upsert_items(items));
+        let mut query = create_query(create_vector("a", 1));
+        query.exact = true;
+        assert_eq!(replica.query_ids(query), expected_ids);
+    }
+}

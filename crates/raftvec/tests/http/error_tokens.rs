@@ -59,3 +59,29 @@ async fn error_has_a_token_that_covers_the_write_that_caused_it() {
         );
     }
 }
+
+#[tokio::test]
+async fn response_that_reveals_a_collection_deletion_has_a_token_without_positions() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let count = api.send("POST /collections/c/points/count", "").await;
+    let old_token = count.get_header("x-raftvec-session");
+    api.call("DELETE /collections/c", "").await;
+    for (route, body, expected_status) in [
+        ("GET /collections/c/points/1", json!({}), 404),
+        ("GET /collections/c", json!({}), 404),
+        ("GET /collections/c/exists", json!({}), 200),
+        ("GET /collections", json!({}), 200),
+        (
+            "POST /raftvec/collections/c/add-shards",
+            json!({"shard_count": 4}),
+            404,
+        ),
+        ("PUT /collections/c", build_configuration("Dot"), 200),
+        ("PUT /collections/c", build_configuration("Dot"), 409),
+    ] {
+        let request = api.build_request(0, route, body);
+        let reply = send_request(request.header("x-raftvec-session", old_token)).await;
+        assert_eq!(reply.status, expected_status, "{route}: {}", reply.body);
+        assert!(parse_token(&reply).positions.is_empty(), "{route}");
+    }
+}

@@ -247,7 +247,8 @@ async fn node_that_was_down_during_a_deletion_keeps_the_write_ids() {
     // The deletion is not acknowledged while a shard's only voter may still serve it.
     let check_deletion = || async {
         let reply = send_keyed(&api, 0, "GET /collections/c/exists", &json!({})).await;
-        ensure!(reply.body["result"]["exists"] == false, "{}", reply.body);
+        let text = reply.body.to_string();
+        ensure!(text.contains("is being deleted"), "{text}");
         Ok(())
     };
     let body = json!({});

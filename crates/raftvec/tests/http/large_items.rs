@@ -88,3 +88,34 @@ async fn large_scroll_page_shows_all_of_a_batch_or_none() {
     };
     tokio::select! { () = write_revisions => {}, () = read_pages => {} }
 }
+
+#[tokio::test]
+async fn grouped_query_is_not_limited_by_the_size_of_unselected_fields() {
+    let api = Api::start_with_collection(
+        json!({"vectors": {"size": 2, "distance": "Euclid"}, "replication_factor": 1}),
+    )
+    .await;
+    let text = "x".repeat(1_000_000);
+    for id in 0..70 {
+        let payload = json!({"metadata": {"document": id, "text": text}});
+        let body = json!({"points": [{"id": id, "vector": [id, 0], "payload": payload}]});
+        api.call("PUT /collections/c/points", body).await;
+    }
+    let document = json!({"metadata": {"document": 0}});
+    for (selector, expected_payload) in [
+        (json!(false), &Value::Null),
+        (json!(["metadata.document"]), &document),
+        (json!({"exclude": ["metadata.text"]}), &document),
+        (
+            json!({"exclude": ["metadata.text", "metadata.document"]}),
+            &json!({"metadata": {}}),
+        ),
+    ] {
+        let body = json!({"query": [0, 0], "group_by": "metadata.document", "limit": 70, "group_size": 1, "with_payload": selector, "params": {"exact": true}});
+        let result = api
+            .call("POST /collections/c/points/query/groups", body)
+            .await;
+        assert_eq!(list_ids(&result["groups"]), Value::from_iter(0..70));
+        assert_eq!(&result["groups"][0]["hits"][0]["payload"], expected_payload);
+    }
+}

@@ -143,3 +143,20 @@ async fn query_options_and_filters_select_the_expected_points() {
         json!({"id": 7, "version": point["version"].as_u64().unwrap(), "score": 2.0, "payload": {"number": 7}, "vector": [7.0, 0.0]})
     );
 }
+
+#[tokio::test]
+async fn id_that_equals_a_route_name_is_retrieved() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let ids = [
+        "count", "delete", "payload", "query", "scroll", "search", "vectors",
+    ];
+    let points = ids.map(|id| json!({"id": id, "vector": [1, 0]}));
+    api.call("PUT /collections/c/points", json!({"points": points}))
+        .await;
+    for id in ids {
+        let point = api
+            .call(&format!("GET /collections/c/points/{id}"), "")
+            .await;
+        assert_eq!(point["id"], id);
+    }
+}

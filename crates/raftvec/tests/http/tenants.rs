@@ -1,5 +1,8 @@
 //! Unknown and explicit tenants, and retries across a declaration.
 
+use std::time::Duration;
+
+use raftvec_harness::wait_until;
 use serde_json::{Value, json};
 
 use crate::api::*;
@@ -137,4 +140,31 @@ async fn explicit_tenants_exist_only_between_creation_and_deletion() {
     api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
         .await;
     assert_eq!(count_points(&api, "large").await.get_result()["count"], 10);
+}
+
+#[tokio::test]
+async fn deleted_explicit_tenant_is_created_with_more_shards() {
+    let api = start_with_tenants().await;
+    api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
+        .await;
+    let scope = json!({"shard_key": "a"});
+    api.call(&format!("PUT {C}/shards"), &scope).await;
+    upsert_points(&api, "a").await.get_result();
+    api.call(&format!("POST {C}/shards/delete"), &scope).await;
+    let creation = json!({"shard_key": "a", "shards_number": 2});
+    api.call(&format!("PUT {C}/shards"), &creation).await;
+    assert_eq!(count_points(&api, "a").await.get_result()["count"], 0);
+    upsert_points(&api, "a").await.get_result();
+    let check_move = || async {
+        let layouts = api.call(&format!("GET {R}/layouts"), "").await;
+        let layout = &layouts["tenants"][0];
+        anyhow::ensure!(layout["move"]["state"] == "finished", "{layout}");
+        assert_eq!(layout["shard_indexes"].as_array().unwrap().len(), 2);
+        Ok(())
+    };
+    wait_until(Duration::from_mins(2), check_move)
+        .await
+        .unwrap();
+    api.call(&format!("PUT {C}/shards"), &creation).await;
+    assert_eq!(count_points(&api, "a").await.get_result()["count"], 10);
 }
