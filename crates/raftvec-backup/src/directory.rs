@@ -42,6 +42,22 @@ pub(crate) struct BackupRecord {
 }
 
 impl BackupRecord {
+    /// Returns a name that no backup of another state has. An operator's label can be reused.
+    pub fn qualify_name(&self, name: &str) -> String {
+        if is_backup_id(name) {
+            return name.to_owned();
+        }
+        let indexes = self
+            .manifests
+            .iter()
+            .map(|manifest| u128::from(manifest.last_applied_index));
+        format!(
+            "{name} ({}@{})",
+            self.collection_uuid,
+            indexes.sum::<u128>()
+        )
+    }
+
     pub fn decode_spec(&self) -> Result<CollectionSpec> {
         Ok(CollectionSpec::decode(&*self.spec)?)
     }

@@ -84,7 +84,7 @@ pub async fn restore_backup(
         replication_factor: options
             .replication_factor
             .unwrap_or(source.replication_factor),
-        backup_id,
+        backup_id: record.qualify_name(&backup_id),
         added_shard_count: (record.manifests.len() as u32).saturating_sub(source.shard_count),
         ..source
     };
@@ -102,11 +102,11 @@ pub async fn restore_backup(
     restore.restore_shards().await.with_context(|| {
         format!(
             "the restore of backup {} is unfinished; repeat it to resume, or delete collection {:?}",
-            spec.backup_id, spec.name
+            backup_id, spec.name
         )
     })?;
     Ok(RestoreReport {
-        backup_id: spec.backup_id,
+        backup_id,
         collection: spec.name,
         skipped_file_count: restore.skipped_file_count.into_inner(),
         repairs: restore.repairs,

@@ -92,3 +92,24 @@ async fn restore_never_skips_a_renamed_backup_that_is_the_newest() -> Result<()>
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_does_not_resume_another_backup_with_the_same_label() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let session = fixture.open_session("passages")?.with_tenant("acme");
+    let command = fixture.complete_command("restore --backup-id weekly --collection copy");
+    for is_first in [true, false] {
+        session.upsert(create_items(0..500)).await?;
+        fixture.run_command("backup passages").await?;
+        let record_path = &fixture.list_files("backup")[0];
+        fs::rename(record_path, record_path.with_file_name("weekly.backup"))?;
+        if is_first {
+            let segment_path = fixture.find_data_file(b"RVECVECT");
+            flip_bit(&segment_path)?;
+            assert_command_fails(&command, "the backup is damaged").await;
+            flip_bit(&segment_path)?;
+        }
+    }
+    assert_command_fails(&command, "has an unfinished restore").await;
+    Ok(())
+}
