@@ -16,7 +16,7 @@ use crate::catalog::{CatalogState, Command, KeyedCommand, NodeRecord};
 use crate::encoding::Protobuf;
 use crate::leader::list_moves;
 use crate::outages::list_outages;
-use crate::protocol::{COMMIT_TIMEOUT, LeaderRequest, PEER_TIMEOUT, Request};
+use crate::protocol::{COMMIT_TIMEOUT, LeaderRequest, PEER_TIMEOUT};
 use crate::purge_status::summarize_purges;
 use crate::retry::{retry_until, wait_until};
 use crate::{ClusterNode, ShardMachine};
@@ -85,18 +85,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         if self.get_node_id() == Some(node_id) {
             return self.get_node_status();
         }
-        let response = self
-            .get_context()
-            .call_node(node_id, &Request::GetStatus, PEER_TIMEOUT)
-            .await;
-        let status = response.ok().map(|Protobuf::<NodeStatus>(status)| status);
-        // Another node may have taken over the address.
-        let status = status.filter(|status| {
-            status
-                .node
-                .as_ref()
-                .is_some_and(|responder| responder.name == node.name)
-        });
+        let status = self.get_context().request_status(node_id, node).await;
         NodeStatus {
             node: Some(node.to_api(node_id)),
             draining: node.is_draining,

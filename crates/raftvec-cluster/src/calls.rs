@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use raftvec_api::{Error, MAX_CLUSTER_VERSION, Result};
+use raftvec_api::{Error, MAX_CLUSTER_VERSION, NodeStatus, Result};
 use raftvec_replication::NodeId;
 use raftvec_transport::{Service, encode_message};
 use serde::de::DeserializeOwned;
 
-use crate::catalog::{CatalogState, CatalogUpdate};
+use crate::catalog::{CatalogState, CatalogUpdate, NodeRecord};
 use crate::context::NodeContext;
-use crate::encoding::decode_result;
+use crate::encoding::{Protobuf, decode_result};
 use crate::protocol::{Envelope, LeaderRequest, PEER_TIMEOUT, Request};
 use crate::retry::is_retryable;
 
@@ -47,6 +47,13 @@ impl NodeContext {
     ) -> Result<T> {
         self.call_listed_node(&*self.get_state()?, node_id, request, timeout)
             .await
+    }
+
+    /// Returns `None` if `node` does not answer. Another node may have taken over its address.
+    pub async fn request_status(&self, node_id: NodeId, node: &NodeRecord) -> Option<NodeStatus> {
+        let response = self.call_node(node_id, &Request::GetStatus, PEER_TIMEOUT);
+        let Protobuf::<NodeStatus>(status) = response.await.ok()?;
+        (status.node.as_ref()?.name == node.name).then_some(status)
     }
 
     async fn call_listed_node<T: DeserializeOwned>(

@@ -14,7 +14,7 @@ use uuid::Uuid;
 use crate::ClusterConfig;
 use crate::catalog::CatalogState;
 use crate::deleted_writes::DeletedWriteCache;
-use crate::membership::{Contacts, NodeFile};
+use crate::membership::{Contacts, NameCheck, NodeFile};
 
 /// What this process has done to check that its copy of the catalog is not from an old disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +53,7 @@ pub(crate) struct NodeContext {
     /// The node that last answered as the catalog leader.
     pub catalog_leader: Mutex<Option<NodeId>>,
     pub contacts: Contacts,
+    pub name_check: NameCheck,
     /// A new cluster, passed from `cluster init` to the join loop.
     pub proposed_cluster: Mutex<Option<CatalogState>>,
     /// Whether the log store held any group when the process started.
@@ -87,6 +88,7 @@ impl NodeContext {
             cluster_version: ClusterVersion::new(CLUSTER_VERSION_1),
             catalog_leader: Mutex::default(),
             contacts: Contacts::default(),
+            name_check: NameCheck::default(),
             proposed_cluster: Mutex::default(),
             has_stored_replicas,
             join_wait_reason: Mutex::new("it is starting".to_owned()),

@@ -17,7 +17,7 @@ use crate::handler::PeerHandler;
 use crate::leader::run_executor;
 use crate::load_meter::run_load_meters;
 use crate::member::Member;
-use crate::membership::{NodeFile, StoredNode};
+use crate::membership::{NodeFile, ReplicaAddressResolver, StoredNode};
 use crate::reconciler::Reconciler;
 use crate::status::describe_shard;
 use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica};
@@ -317,7 +317,7 @@ impl<S: ShardMachine> SharedState<S> {
             file_system: resources.file_system,
             snapshot_directory: config.data_directory.join("snapshots"),
             transport: resources.transport,
-            address_resolver: self.context.clone(),
+            address_resolver: Arc::new(ReplicaAddressResolver(self.context.clone())),
             demotion_arbiter: Some(self.context.clone()),
             executor: resources.executor,
             config: config.replication.clone(),

@@ -191,9 +191,8 @@ impl<S: ShardMachine> Reconciler<S> {
         first_shard_index: u32,
         freshness: Freshness,
     ) -> HostedCollection<S> {
-        let may_initialize = record.is_creating
-            && !record.is_restoring()
-            && freshness == Freshness::ConfirmedByLeader;
+        let is_creating = record.is_creating && freshness == Freshness::ConfirmedByLeader;
+        let may_initialize = is_creating && !record.is_restoring();
         let collection = Arc::new(record.to_api());
         let mut shards = BTreeMap::new();
         for (shard_index, group) in (first_shard_index..).zip(&record.shards) {
@@ -216,6 +215,7 @@ impl<S: ShardMachine> Reconciler<S> {
             shard
                 .replica
                 .update_placement(group.get_voter_set(), may_initialize);
+            shard.replica.set_being_created(is_creating);
             let is_incoming = !group.voters.contains(&self.node_id);
             shards.insert(
                 shard_index,

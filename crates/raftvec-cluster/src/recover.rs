@@ -35,11 +35,20 @@ impl<S: ShardMachine> ClusterNode<S> {
             ));
         }
         let state = self.collect_newest_state().await?;
-        check_cluster_version(
+        if let Err(error) = check_cluster_version(
             "cluster recover",
             CLUSTER_VERSION_2,
             self.get_cluster_version(),
-        )?;
+        ) {
+            // The command writes nothing that an older node must read, so only running nodes matter.
+            let nodes = self.get_cluster_status().await?.nodes;
+            if nodes
+                .iter()
+                .any(|node| node.reachable && node.max_cluster_version < CLUSTER_VERSION_2)
+            {
+                return Err(error);
+            }
+        }
         let node_ids = Vec::from_iter(state.nodes.keys().copied());
         let replica_count = self
             .send_override(&state, node_ids, Request::VouchForDisks)

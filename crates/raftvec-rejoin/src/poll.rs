@@ -4,6 +4,7 @@
 //! committed with the forgotten acknowledgement, and the leader can then lose its unsynced copy
 //! before it replies. The second round finds the entry on the follower.
 
+mod data_loss;
 mod operator_commands;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub(crate) struct PollResult<L> {
     pub floor: Option<L>,
     pub should_initialize: bool,
     pub should_abstain: bool,
+    pub has_lost_log: bool,
 }
 
 /// Two consecutive rounds and the local state.
@@ -33,6 +35,8 @@ pub(crate) struct Poll<'a, L> {
     pub override_state: &'a OverrideState,
     /// The floor of the last successful poll, also one from before a restart.
     pub stored_floor: Option<&'a L>,
+    /// Whether this voter's log was empty at the start of an unfinished rejoin.
+    pub has_lost_log: bool,
     /// The group's demotion epoch, as read from the catalog during the second round.
     pub demotion_epoch: Option<u64>,
 }
@@ -49,6 +53,8 @@ impl<L: Clone + Ord> Poll<'_, L> {
             floor: self.compute_floor(&members),
             should_initialize: false,
             should_abstain: self.should_abstain(),
+            has_lost_log: self.local.is_unconfirmed_and_empty()
+                && self.list_damaged_voters().contains(&self.config.node_id),
         };
         if self.is_proven_non_voter() {
             return Ok(result);
@@ -145,10 +151,12 @@ impl<L: Clone + Ord> Poll<'_, L> {
 
     /// Returns the members whose replies are needed, given those that have replied.
     ///
-    /// A majority of an even set includes an intact copy of every committed entry. A promotion from
-    /// there is safe by its old half, so learners are not needed. That does not extend to a joint
-    /// configuration with an odd half, which may continue alone, nor to an odd set with a demoted
-    /// voter: a revocation changes its quorums without a commit.
+    /// A majority of an even set includes an intact copy of every committed entry, unless several
+    /// voters have lost data and form a majority with those that have not replied.
+    ///
+    /// A promotion from an even set is safe by its old half, so learners are not needed. That does
+    /// not extend to a joint configuration with an odd half, which may continue alone, nor to an odd
+    /// set with a demoted voter: a revocation changes its quorums without a commit.
     fn get_required_members(&self) -> BTreeSet<NodeId> {
         if !self.config.may_skip_members || self.iter_live_memberships().next().is_none() {
             return self.get_members();
@@ -157,8 +165,12 @@ impl<L: Clone + Ord> Poll<'_, L> {
         for membership in self.iter_live_memberships() {
             let voter_sets = membership.voter_sets.iter();
             if voter_sets.clone().all(is_even) || is_enabled(Mutation::PollMajorityOfOddSet) {
-                let lacks_majority = |voters: &&_| !is_majority(voters, |&id| self.has_replied(id));
-                required.extend(voter_sets.filter(lacks_majority).flatten());
+                let damaged = self.list_damaged_voters();
+                let lacks_replies = |voters: &&_| {
+                    !is_majority(voters, |&id| self.has_replied(id))
+                        || is_majority(voters, |id| !self.has_replied(*id) || damaged.contains(id))
+                };
+                required.extend(voter_sets.filter(lacks_replies).flatten());
             } else {
                 let skippable_voter = self.get_skippable_voter(membership);
                 let members = membership.iter_polled_members();
@@ -233,24 +245,6 @@ impl<L: Clone + Ord> Poll<'_, L> {
         } else {
             Err(WaitReason::Replies(missing))
         }
-    }
-
-    /// Fails if the replicas that lost data could have committed an entry among themselves.
-    fn check_data_loss(&self) -> Result<(), WaitReason<L>> {
-        let damaged: BTreeSet<NodeId> = self
-            .iter_reports()
-            .filter(|(_, report)| report.disk_state == DiskState::DataLost)
-            .map(|(node_id, _)| node_id)
-            .collect();
-        let is_damaged = |node_id: &NodeId| damaged.contains(node_id);
-        if self
-            .get_voter_sets()
-            .iter()
-            .any(|voters| is_majority(voters, is_damaged))
-        {
-            return Err(WaitReason::MajorityLostData(damaged));
-        }
-        Ok(())
     }
 
     /// Returns the greatest log id among the members that can campaign. An entry that only a

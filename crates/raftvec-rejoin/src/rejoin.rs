@@ -18,6 +18,8 @@ pub struct RejoinConfig {
     pub known_voters: BTreeSet<NodeId>,
     /// Whether the group is being created by an explicit command.
     pub may_initialize: bool,
+    /// Whether the group's creation or restore is unfinished, so that a voter may never have had a log.
+    pub is_being_created: bool,
     /// Whether a quorum of replies may be sufficient. It requires cluster version 2.
     pub may_skip_members: bool,
     /// Whether an operator has stated that no disk of the group was restored or rolled back.
@@ -110,7 +112,8 @@ enum Phase<L> {
     Confirmed,
 }
 
-/// The rejoin state of one replica. Only its floor is persisted: a restart polls again.
+/// The rejoin state of one replica. A restart polls again, and keeps only the floor and
+/// [`Self::has_lost_log`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Rejoin<L> {
     config: RejoinConfig,
@@ -118,6 +121,7 @@ pub struct Rejoin<L> {
     previous_round: Round<L>,
     override_state: OverrideState,
     stored_floor: Option<L>,
+    has_lost_log: bool,
     demotion_epoch: Option<u64>,
 }
 
@@ -138,6 +142,7 @@ impl<L: Clone + Ord> Rejoin<L> {
             previous_round: Round::new(),
             override_state: OverrideState::Absent,
             stored_floor: None,
+            has_lost_log: false,
             demotion_epoch: None,
         }
     }
@@ -149,6 +154,20 @@ impl<L: Clone + Ord> Rejoin<L> {
             stored_floor,
             ..self
         }
+    }
+
+    /// Sets [`Self::has_lost_log`] to the value of an earlier rejoin that has not finished.
+    pub fn with_lost_log(self, has_lost_log: bool) -> Self {
+        Self {
+            has_lost_log,
+            ..self
+        }
+    }
+
+    /// Returns whether this voter began with an empty log and no marker. The caller stores it with
+    /// the floor, because a log that has partly caught up looks intact.
+    pub fn has_lost_log(&self) -> bool {
+        self.has_lost_log
     }
 
     /// Returns the floor, which the caller stores from [`Step::Start`] until the disk is confirmed.
@@ -190,6 +209,7 @@ impl<L: Clone + Ord> Rejoin<L> {
             rounds,
             override_state: &self.override_state,
             stored_floor: self.stored_floor.as_ref(),
+            has_lost_log: self.has_lost_log,
             demotion_epoch: self.demotion_epoch,
         }
     }
@@ -274,6 +294,7 @@ impl<L: Clone + Ord> Rejoin<L> {
     fn apply_poll_result(&mut self, result: PollResult<L>) -> Step {
         match &mut self.phase {
             Phase::Polling { .. } => {
+                self.has_lost_log |= result.has_lost_log;
                 self.phase = Phase::CatchingUp {
                     floor: result.floor,
                     should_abstain: result.should_abstain,

@@ -41,6 +41,18 @@ pub struct ReplicaReport<L> {
 }
 
 impl<L> ReplicaReport<L> {
+    /// Returns the reply to a peer's poll, given the stored [`crate::Rejoin::has_lost_log`].
+    pub fn into_reply(mut self, has_lost_log: bool) -> Self {
+        if has_lost_log {
+            self.disk_state = DiskState::DataLost;
+        }
+        self
+    }
+
+    pub(crate) fn is_unconfirmed_and_empty(&self) -> bool {
+        self.disk_state == DiskState::Unconfirmed && self.last_log_id.is_none()
+    }
+
     pub(crate) fn iter_memberships(&self) -> impl Iterator<Item = &Membership<L>> {
         self.committed_membership
             .iter()

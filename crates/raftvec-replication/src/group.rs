@@ -85,6 +85,8 @@ pub(crate) struct Group {
     pub is_replaced: watch::Sender<bool>,
     /// Set when an operator states that no disk is old, and cleared by the next poll.
     pub are_disks_vouched_for: AtomicBool,
+    /// Whether the group's creation or restore is unfinished.
+    pub is_being_created: AtomicBool,
     /// The membership entry whose demotion an operator has revoked.
     pub overridden_membership: Mutex<Option<LogId>>,
     pub stall_detector: Mutex<StallDetector>,
@@ -129,6 +131,7 @@ impl Group {
             contacting_leader: Mutex::default(),
             is_replaced: watch::Sender::new(false),
             are_disks_vouched_for: AtomicBool::new(false),
+            is_being_created: AtomicBool::new(false),
             overridden_membership: Mutex::new(None),
             stall_detector: Mutex::default(),
             needs_rebuild: watch::Sender::new(false),

@@ -109,7 +109,7 @@ impl Group {
         let (phase, instance) = (self.get_phase(), self.instance.load_full());
         let is_loading = instance.is_some_and(|instance| instance.applier.is_loading());
         Ok(PollResponse {
-            report: self.create_report(&log),
+            report: self.create_poll_reply(&log),
             phase: if is_loading || self.has_damaged_snapshot() {
                 ReplicaPhase::LoadingSnapshot
             } else {

@@ -220,6 +220,14 @@ impl Replica {
         };
     }
 
+    /// While `is_being_created` holds, a voter's empty log does not count as a data loss. It should hold
+    /// until every voter of a new or restored group has served.
+    pub fn set_being_created(&self, is_being_created: bool) {
+        self.group
+            .is_being_created
+            .store(is_being_created, Ordering::Relaxed);
+    }
+
     /// Returns a number that increases with each override of the group, and is 0 before the first.
     pub fn get_override_epoch(&self) -> u64 {
         self.group.get_override_epoch()

@@ -131,7 +131,7 @@ impl Group {
         if let Some(log) = self.log.load_full() {
             let summary = log.get_summary();
             let membership = summary.get_effective_membership();
-            let report = self.create_report(&log);
+            let report = self.create_poll_reply(&log);
             status.has_lost_data = report.disk_state == DiskState::DataLost
                 || report.last_log_id.is_none()
                 || diagnostics.is_below_stored_floor;

@@ -22,6 +22,9 @@ pub(crate) struct Placement {
     pub is_catalog_down: bool,
     /// Clients send no requests while the group is being created.
     pub is_being_created: bool,
+    /// The first voters that have never served. The real catalog activates a collection only once
+    /// there are none, but simulated clients start earlier.
+    pub unstarted_voters: BTreeSet<NodeId>,
     min_voter_count: usize,
 }
 
@@ -30,6 +33,7 @@ impl Placement {
         let voters: BTreeSet<_> = (1..=voter_count as NodeId).collect();
         Self {
             target_voters: voters.clone(),
+            unstarted_voters: voters.clone(),
             voters,
             read_replicas: BTreeSet::new(),
             target_read_replicas: BTreeSet::new(),

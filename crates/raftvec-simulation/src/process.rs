@@ -153,6 +153,12 @@ impl Reconciler {
             if placement.has_replica(self.node_id) {
                 is_removed = false;
                 let replica = self.open_replica(&placement);
+                replica
+                    .set_being_created(!placement.unstarted_voters.is_disjoint(&placement.voters));
+                if replica.is_serving() {
+                    let mut placement = self.environment.placement.lock();
+                    placement.unstarted_voters.remove(&self.node_id);
+                }
                 replica.update_placement(placement.voters, placement.is_being_created);
                 self.advance_placement(&replica).await;
             } else if !is_removed {

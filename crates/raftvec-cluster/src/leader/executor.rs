@@ -5,7 +5,8 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use raftvec_api::Result;
+use futures::future::try_join_all;
+use raftvec_api::{Error, Result};
 use raftvec_replication::{AddressResolver, GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -152,6 +153,9 @@ async fn commit_commands(
     moves: Vec<PlannedMove>,
 ) -> Result<()> {
     for command in &commands {
+        if let Command::RaiseClusterVersion { version, .. } = command {
+            check_nodes_support_version(&leader, *version).await?;
+        }
         let state = leader.commit_command(command).await?;
         // The command has no effect if the group has changed since the plan.
         if let Command::UpdateGroup { updated, .. } = command
@@ -166,6 +170,21 @@ async fn commit_commands(
         }
     }
     Ok(())
+}
+
+/// The plan uses heartbeats that are seconds old. A node may have stopped since, for a rollback.
+async fn check_nodes_support_version(leader: &CatalogLeader, version: u32) -> Result<()> {
+    let state = leader.context.get_state()?;
+    let checks = state.nodes.iter().map(|(&node_id, node)| async move {
+        match leader.context.request_status(node_id, node).await {
+            Some(status) if status.max_cluster_version >= version => Ok(()),
+            _ => Err(Error::unavailable(format!(
+                "node {:?} has not confirmed that it supports cluster version {version}",
+                node.name
+            ))),
+        }
+    });
+    try_join_all(checks).await.map(drop)
 }
 
 async fn execute_task(leader: CatalogLeader, task: Task) -> Result<()> {

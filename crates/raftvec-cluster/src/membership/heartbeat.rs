@@ -130,6 +130,7 @@ impl<S: ShardMachine> Member<S> {
                 .await;
             if context.get_freshness() < Freshness::ConfirmedByLeader {
                 round.check_cluster_id(state.cluster_id)?;
+                context.check_own_name().await?;
             }
             context.raise_freshness(Freshness::ComparedWithPeers);
             if context.get_freshness() < Freshness::MembershipVerified {

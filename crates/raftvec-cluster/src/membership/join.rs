@@ -36,6 +36,7 @@ impl NodeContext {
             }
             None => {
                 let (state, freshness) = self.wait_for_cluster(node_file).await?;
+                self.name_check.mark_complete();
                 (self.find_own_identity(state)?, freshness)
             }
         };
@@ -67,7 +68,17 @@ impl NodeContext {
         );
         round
             .check_cluster_id(stored.state.cluster_id)
-            .and(name_check)
+            .and(name_check)?;
+        if let Some(state) = round.select_state(&node.name)
+            && state.cluster_id == stored.state.cluster_id
+            && state.version > stored.state.version
+            && let Some(current) = state.nodes.get(&stored.node_id)
+            && current.peer_address != node.peer_address
+        {
+            self.check_name_is_unused(current, self.process_id).await?;
+        }
+        self.name_check.mark_complete();
+        Ok(())
     }
 
     async fn wait_for_cluster(

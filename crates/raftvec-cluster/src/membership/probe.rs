@@ -60,9 +60,14 @@ pub(super) struct ProbeRound {
 impl NodeContext {
     fn get_identity(&self) -> PeerIdentity {
         let member = self.get_state().ok().zip(self.node_id.get());
+        // Announcing this process's address would divert the peers from a running replacement.
+        let replacement = self.find_unchecked_replacement();
         PeerIdentity {
             name: self.config.name.clone(),
-            peer_address: self.config.peer_address.clone(),
+            peer_address: replacement.map_or_else(
+                || self.config.peer_address.clone(),
+                |node| node.peer_address,
+            ),
             process_id: self.process_id,
             member: member.map(|(state, &node_id)| MemberIdentity {
                 cluster_id: state.cluster_id,
@@ -85,7 +90,7 @@ impl NodeContext {
                 None
             }
             (Some(member), Some(state)) if member.cluster_id == state.cluster_id => {
-                self.record_address(&state, member.node_id, &sender.peer_address, true);
+                self.record_member(&state, member, &sender.peer_address);
                 if member.catalog_version > state.version {
                     self.request_catalog_update(sender.peer_address);
                 }
@@ -108,6 +113,17 @@ impl NodeContext {
         self.contacts
             .add_sender(peer_address, ContactKind::NewerCatalog);
         self.contact_wakeup.notify_one();
+    }
+
+    /// A member with an older copy may not know that it was replaced. It announces its address again
+    /// once it has `state`.
+    fn record_member(&self, state: &CatalogState, member: MemberIdentity, peer_address: &str) {
+        if member.catalog_version >= state.version {
+            self.record_address(state, member.node_id, peer_address, true);
+        }
+        if member.catalog_version <= state.version && self.node_id.get() != Some(&member.node_id) {
+            self.name_check.record_contact();
+        }
     }
 
     fn record_address(
@@ -149,12 +165,7 @@ impl NodeContext {
             for (node_id, peer_address) in &response.changed_addresses {
                 self.record_address(state, *node_id, peer_address, false);
             }
-            self.record_address(
-                state,
-                member.node_id,
-                &response.responder.peer_address,
-                true,
-            );
+            self.record_member(state, member, &response.responder.peer_address);
         }
         Some(response)
     }

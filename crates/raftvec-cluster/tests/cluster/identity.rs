@@ -251,3 +251,56 @@ async fn single_node_without_join_addresses_registers_its_new_address() {
         .wait_until("the address is registered", is_registered)
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replaced_machine_exits_without_revoking_its_replacement() {
+    for (has_markers, is_isolated) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut cluster, collection) = TestCluster::start_with_collection(3, 2).await;
+        match has_markers {
+            true => cluster.nodes[1].kill().await,
+            false => cluster.nodes[1].lose_power().await,
+        }
+        let config = &mut cluster.add_node().config;
+        (config.name, config.rack) = ("n001".to_owned(), "r1".to_owned());
+        cluster.nodes[3].start();
+        sleep(Duration::from_secs(5)).await;
+        cluster.wait_until_healthy().await;
+        cluster.isolate_node(2);
+        sleep(Duration::from_secs(3)).await;
+
+        let set_blocked = |cluster: &TestCluster, indexes: &[usize]| {
+            cluster.network.unblock_links();
+            indexes
+                .iter()
+                .for_each(|&index| cluster.isolate_node(index));
+        };
+        set_blocked(&cluster, if is_isolated { &[1, 2] } else { &[2] });
+        cluster.nodes[1].start();
+        sleep(Duration::from_secs(3)).await;
+        set_blocked(&cluster, &[2]);
+        let message = cluster.nodes[1].wait_for_fatal_error().await;
+        assert!(message.contains("host3:1"), "{message}");
+        cluster.kill_nodes([1, 2]).await;
+        cluster.write_to_all_shards(&collection).await;
+        sleep(Duration::from_secs(2)).await;
+        let status = cluster.get_process(3).get_node_status();
+        for replica in status.catalog_replica.iter().chain(&status.replicas) {
+            assert_eq!(replica.phase, "serving", "{replica:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_machine_returns_without_a_catalog_leader_if_its_replacement_is_lost() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(3, 2).await;
+    cluster.nodes[1].lose_power().await;
+    cluster.add_node().config.name = "n001".to_owned();
+    cluster.nodes[3].start();
+    sleep(Duration::from_secs(5)).await;
+    cluster.write_to_all_shards(&collection).await;
+    for node in &mut cluster.nodes {
+        node.lose_power().await;
+    }
+    cluster.nodes[..3].iter_mut().for_each(|node| node.start());
+    cluster.wait_until_healthy().await;
+}

@@ -218,3 +218,32 @@ async fn catalog_override_is_refused_until_every_running_replica_is_upgraded() {
     cluster.wait_until_healthy().await;
     assert_eq!(cluster.check_reads(&collection, 0).await, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn majority_of_empty_disks_without_markers_waits_for_the_override() {
+    // The empty name is the catalog, which must wait even if no command has changed it.
+    for names in [&[""][..], &["", "items"]] {
+        let mut cluster = TestCluster::start_initialized(3).await;
+        for name in &names[1..] {
+            cluster.create_collection(name, 1, 3).await;
+        }
+        sleep(SETTLING_TIME).await;
+        for node in &mut cluster.nodes {
+            node.lose_power().await;
+        }
+        wipe_nodes(&mut cluster, &[0, 1]).await;
+        cluster.start_nodes();
+        sleep(3 * SETTLING_TIME).await;
+        let status = cluster.get_process(2).get_cluster_status().await.unwrap();
+        let outages = status.outages.iter();
+        let outages = outages.filter(|outage| outage.description.contains("force-rejoin"));
+        assert_eq!(
+            Vec::from_iter(outages.map(|outage| &outage.collection)),
+            names
+        );
+        for name in names {
+            force_rejoin(&cluster, name).await.unwrap();
+        }
+        cluster.wait_until_healthy().await;
+    }
+}

@@ -20,7 +20,10 @@ impl<L: Clone + Ord> Poll<'_, L> {
     /// Returns each node that replied in either round, and whether it has lost data.
     pub fn list_responders(&self) -> BTreeMap<NodeId, bool> {
         self.iter_reports()
-            .map(|(node_id, report)| (node_id, report.disk_state == DiskState::DataLost))
+            .map(|(node_id, report)| {
+                let has_lost_data = report.disk_state == DiskState::DataLost;
+                (node_id, has_lost_data || report.is_unconfirmed_and_empty())
+            })
             .collect()
     }
 

@@ -152,6 +152,55 @@ fn majority_that_lost_data_needs_the_override() {
 }
 
 #[test]
+fn majority_of_empty_disks_without_markers_needs_the_override() {
+    let mut replica = TestReplica::new(VOTERS, Unconfirmed, None);
+    let peers = [(2, Unconfirmed, None), (3, Confirmed, Some(5))];
+    assert_eq!(replica.poll_twice(&peers), Step::Wait);
+    assert_eq!(
+        replica.rejoin.get_wait_reason(),
+        Some(WaitReason::MajorityLostData([1, 2].into()))
+    );
+    replica.rejoin.force();
+    assert_eq!(replica.poll_twice(&peers), START);
+}
+
+#[test]
+fn empty_majority_joins_a_group_that_is_being_restored() {
+    let mut replica = TestReplica::new(VOTERS, Unconfirmed, None);
+    replica.rejoin.set_config(RejoinConfig {
+        is_being_created: true,
+        ..create_config(VOTERS, false)
+    });
+    let peers = [(2, Unconfirmed, None), (3, Confirmed, Some(5))];
+    assert_eq!(replica.poll_twice(&peers), START);
+}
+
+#[test]
+fn poll_of_six_voters_needs_three_disks_that_lost_no_data() {
+    for (disk_state, log_id) in [(Unconfirmed, None), (DataLost, Some(5))] {
+        let mut replica = TestReplica::new(&[1, 2, 3, 4, 5, 6], disk_state, log_id);
+        let peers = [
+            (2, disk_state, log_id),
+            (3, Confirmed, Some(5)),
+            (4, Confirmed, Some(5)),
+            (5, Confirmed, Some(9)),
+        ];
+        assert_eq!(replica.poll_twice(&peers[..3]), Step::Wait);
+        assert_eq!(replica.poll_twice(&peers), START);
+    }
+}
+
+#[test]
+fn override_keeps_its_floor_if_a_responder_returns_empty() {
+    let mut replica = TestReplica::new(VOTERS, DataLost, None);
+    replica.rejoin.force();
+    let stale_peer = (2, Confirmed, Some(5));
+    replica.poll_twice(&[stale_peer, (3, Confirmed, Some(9))]);
+    replica.poll_twice(&[stale_peer, (3, Unconfirmed, None)]);
+    assert_eq!(replica.rejoin.get_floor(), Some(9));
+}
+
+#[test]
 fn single_voter_resumes_after_a_reboot_but_not_after_data_loss() {
     assert_eq!(
         TestReplica::new(&[1], Unconfirmed, Some(5)).poll_twice(&[]),

@@ -27,6 +27,7 @@ pub fn create_static_scenario() -> Scenario {
         has_statement: false,
         has_machine_return: false,
         has_placement_read: false,
+        has_concurrent_disk_loss: false,
         weakening: None,
     }
 }

@@ -12,6 +12,7 @@ use crate::group::Group;
 use crate::raft::{LogId, LogPosition, encode_value, read_value};
 
 const FLOOR_KEY: &str = "floor";
+const LOST_LOG_KEY: &str = "empty";
 const INCARNATIONS_KEY: &str = "incarnations";
 const TERM_STARTS_KEY: &str = "terms";
 /// Every log batch repeats the stored values.
@@ -37,6 +38,19 @@ impl RejoinRecord {
 
     pub fn write_floor(&self, floor: Option<LogPosition>) -> Result<(), Failure> {
         Ok(self.store.put_value(FLOOR_KEY, encode_value(&floor))?)
+    }
+
+    /// Returns [`raftvec_rejoin::Rejoin::has_lost_log`] of a rejoin that has not finished.
+    pub fn has_lost_log(&self) -> bool {
+        read_value(&self.store, LOST_LOG_KEY).unwrap_or(true)
+    }
+
+    pub fn write_lost_log(&self, has_lost_log: bool) -> Result<(), Failure> {
+        if has_lost_log != self.has_lost_log() {
+            self.store
+                .put_value(LOST_LOG_KEY, encode_value(&has_lost_log))?;
+        }
+        Ok(())
     }
 
     /// Returns the first applied log id of each recent term, in ascending order, trimmed or not.

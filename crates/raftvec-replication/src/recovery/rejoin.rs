@@ -34,9 +34,12 @@ pub(crate) async fn wait_for_rejoin_start(
     let LocalState { group, log, .. } = local_state;
     let record = group.get_rejoin_record();
     group.is_replaced.send_replace(false);
-    let rejoin = Rejoin::new(create_config(group), &group.create_report(log));
+    let rejoin = Rejoin::new(create_config(group), &group.create_report(log))
+        .with_lost_log(record.has_lost_log());
     let rejoin = Mutex::new(rejoin.with_stored_floor(record.read_floor()?));
     if rejoin.lock().is_confirmed() {
+        // A release before 0.3.0 may have finished the rejoin.
+        record.write_lost_log(false)?;
         return Ok(rejoin);
     }
     group.enter_recovery_phase(ReplicaPhase::PollingPeers);
@@ -65,6 +68,7 @@ pub(crate) async fn wait_for_rejoin_start(
                 let floor = rejoin.lock().get_floor();
                 if floor > group.create_report(log).last_log_id {
                     record.write_floor(floor)?;
+                    record.write_lost_log(rejoin.lock().has_lost_log())?;
                     log.sync().await?;
                 }
                 log.adopt_term(term, config.node_id).await?;
@@ -94,6 +98,7 @@ fn create_config(group: &Group) -> RejoinConfig {
         contacting_leader: *group.contacting_leader.lock(),
         known_voters,
         may_initialize: may_initialize || group.seed.lock().is_some(),
+        is_being_created: group.is_being_created.load(Ordering::Relaxed),
         may_skip_members: group.supports_roles(),
         are_disks_vouched_for: group.are_disks_vouched_for.load(Ordering::Relaxed),
     }
@@ -156,6 +161,12 @@ async fn read_demotion_epoch(group: &Group, log: &RaftLog, rejoin: &SharedRejoin
 
 impl Group {
     /// Returns this replica's reply to a poll.
+    pub fn create_poll_reply(&self, log: &RaftLog) -> ReplicaReport<LogPosition> {
+        let report = self.create_report(log);
+        report.into_reply(self.get_rejoin_record().has_lost_log())
+    }
+
+    /// Describes the local log and its marker.
     pub fn create_report(&self, log: &RaftLog) -> ReplicaReport<LogPosition> {
         let mut admitting_voters = self.placement.lock().known_voters.clone();
         if admitting_voters.contains(&self.host.node_id) {
@@ -175,6 +186,7 @@ impl Instance {
                 result = self.lower_floor() => result?,
             }
             self.group.get_rejoin_record().write_floor(None)?;
+            self.group.get_rejoin_record().write_lost_log(false)?;
             self.log.confirm_disk().await?;
             self.rejoin.lock().mark_confirmed();
         }

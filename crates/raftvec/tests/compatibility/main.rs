@@ -12,6 +12,7 @@ mod purge_after_upgrade;
 mod releases;
 mod replay;
 mod snapshots;
+mod stopped_node_during_upgrade;
 mod upgrade;
 mod version_2;
 mod versioned_writes;

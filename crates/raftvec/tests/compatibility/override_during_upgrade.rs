@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::releases::{RELEASE_0_2, find_release_binary};
 use crate::{BINARY, TIMEOUT};
 
-async fn wait_for_catalog_replica(
+pub async fn wait_for_catalog_replica(
     node: &LocalNode,
     condition: fn(&ReplicaStatus) -> bool,
 ) -> Result<()> {
@@ -21,9 +21,13 @@ async fn wait_for_catalog_replica(
 }
 
 async fn override_catalog(node: &LocalNode) -> Result<Value> {
-    let url = format!("http://{}/raftvec/cluster/force-rejoin", node.http_address);
-    let client = reqwest::Client::builder().no_proxy().build()?;
     let body = json!({"collection": "", "accept_data_loss": true});
+    send_cluster_command(node, "force-rejoin", body).await
+}
+
+pub async fn send_cluster_command(node: &LocalNode, command: &str, body: Value) -> Result<Value> {
+    let url = format!("http://{}/raftvec/cluster/{command}", node.http_address);
+    let client = reqwest::Client::builder().no_proxy().build()?;
     Ok(client.post(url).json(&body).send().await?.json().await?)
 }
 

@@ -219,14 +219,18 @@ impl GroupState {
         }
         if self.rollback_count < scenario.max_rollbacks
             && is_selected(scenario.rollback_node)
-            && is_selected(self.damaged_node)
+            && (scenario.has_concurrent_disk_loss || is_selected(self.damaged_node))
         {
             // A rollback together with a reboot leaves no marker that could reveal it.
             let disk_states: &[_] = match scenario.weakening {
                 Some(Weakening::TrustOldDisk) => &[DiskState::Confirmed],
                 _ => &[DiskState::Unconfirmed, DiskState::DataLost],
             };
-            for length in 0..=self.nodes[node_index].log.len() {
+            let max_length = match scenario.has_concurrent_disk_loss {
+                true => 0,
+                false => self.nodes[node_index].log.len(),
+            };
+            for length in 0..=max_length {
                 disk_states
                     .iter()
                     .for_each(|&disk_state| add_event(Event::RollBack { length, disk_state }));

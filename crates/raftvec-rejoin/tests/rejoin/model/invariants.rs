@@ -1,5 +1,7 @@
 //! The properties that every state must have.
 
+use raftvec_rejoin::DiskState;
+
 use super::Scenario;
 use super::node::{MAX_NODES, Role};
 use super::state::GroupState;
@@ -50,6 +52,15 @@ impl GroupState {
             }
         }
         false
+    }
+
+    /// Returns whether most voters have lost their logs. Only the override may then resume the group.
+    pub fn has_damaged_majority(&self, scenario: &Scenario) -> bool {
+        scenario.has_concurrent_disk_loss
+            && scenario.is_quorum(0, |index| {
+                let node = &self.nodes[index];
+                node.log.is_empty() || node.has_lost_log || node.disk_state == DiskState::DataLost
+            })
     }
 
     fn can_win_election(&self, scenario: &Scenario, node_index: usize) -> bool {

@@ -3,8 +3,8 @@
 //! A request and its response are one step. Candidates and leaders keep the votes and match
 //! indexes that they have collected for as long as they like, which covers delayed responses.
 //! One append request can also be delayed past its sender's crash. A leader replicates and commits
-//! entries before it syncs them. At most one disk is damaged at a time. The catalog is one counter,
-//! the demotion epoch, whose increment each node may act on at once or never.
+//! entries before it syncs them. By default, at most one disk is damaged at a time. The catalog is
+//! one counter, the demotion epoch, whose increment each node may act on at once or never.
 
 mod actions;
 mod invariants;
@@ -51,7 +51,7 @@ impl Model for Scenario {
                 state.leaders_have_committed_entries()
             }),
             Property::<Self>::always(LEADER_IS_ELECTABLE, |scenario, state| {
-                state.is_leader_electable(scenario)
+                state.has_damaged_majority(scenario) || state.is_leader_electable(scenario)
             }),
         ]
     }

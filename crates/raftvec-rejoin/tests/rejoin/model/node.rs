@@ -66,6 +66,7 @@ pub struct Node {
     pub disk_state: DiskState,
     pub role: Role,
     pub stored_floor: Option<LogId>,
+    pub has_lost_log: bool,
     /// Whether Raft has not started since a rollback, in scenarios with the operator's statement.
     pub is_restored: bool,
     pub incarnations: Incarnations,
@@ -98,6 +99,7 @@ impl Node {
             },
             role: Role::Stopped,
             stored_floor: None,
+            has_lost_log: false,
             is_restored: false,
             incarnations: Incarnations::default(),
             replaced_machine: None,
@@ -164,7 +166,8 @@ impl Node {
             scenario.create_rejoin_config(node_index, self.readmission_stage.unwrap_or(0)),
             &local,
         )
-        .with_stored_floor(self.stored_floor);
+        .with_stored_floor(self.stored_floor)
+        .with_lost_log(self.has_lost_log);
         if scenario.has_incarnations() && !rejoin.is_confirmed() {
             self.incarnations.start_incarnation(0);
         }
@@ -291,6 +294,8 @@ impl Node {
                 if scenario.has_statement && !scenario.is_weakened(Weakening::OmitStoredFloor) {
                     self.stored_floor = rejoin.get_floor();
                 }
+                self.has_lost_log =
+                    rejoin.has_lost_log() && !scenario.is_weakened(Weakening::OmitLostLogFlag);
                 return self.start_raft(scenario, term as u8, should_initialize);
             }
         }
@@ -326,7 +331,7 @@ impl Node {
             .take_if(|recovery| recovery.rejoin.is_floor_reached(durable_log_id.as_ref()))
             .is_some()
         {
-            self.stored_floor = None;
+            (self.stored_floor, self.has_lost_log) = (None, false);
             self.disk_state = DiskState::Confirmed;
         }
     }

@@ -36,6 +36,9 @@ pub enum Weakening {
     OmitIncarnations,
     /// A single voter does not verify its placement.
     TrustOldPlacement,
+    /// An empty disk without a marker does not count as a data loss.
+    TrustEmptyDisk,
+    OmitLostLogFlag,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +86,8 @@ pub struct Scenario {
     pub has_machine_return: bool,
     /// Whether the catalog lists the voters of the last stage, which a node may read at any time.
     pub has_placement_read: bool,
+    /// Whether each rollback empties a disk, and any number of disks may be damaged at once.
+    pub has_concurrent_disk_loss: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -193,6 +198,7 @@ impl Scenario {
             node_id: node_index as NodeId,
             known_voters: self.stages[usize::from(placement_stage)].voter_sets[0].clone(),
             may_initialize: self.is_bootstrap,
+            is_being_created: self.is_weakened(Weakening::TrustEmptyDisk),
             may_skip_members: self.may_skip_members,
             is_single_voter_unverified: self.has_placement_read
                 && self.is_quorum(placement_stage, |index| index == node_index)

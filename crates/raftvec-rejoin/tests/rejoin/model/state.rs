@@ -137,6 +137,7 @@ impl GroupState {
             Event::RollBack { length, disk_state } => {
                 node.replaced_machine = scenario.has_machine_return.then(|| Arc::new(node.clone()));
                 (node.stored_floor, node.is_restored) = (None, scenario.has_statement);
+                node.has_lost_log = false;
                 node.truncate_log(length);
                 node.term = node.log.last().map_or(0, |entry| entry.term);
                 // Accepting an entry stores its leader's vote first.
@@ -275,6 +276,7 @@ impl GroupState {
         self.deliver_header(scenario, node_index, peer);
         self.deliver_header(scenario, peer, node_index);
         let report = self.nodes[peer].create_report(scenario);
+        let report = report.into_reply(self.nodes[peer].has_lost_log);
         self.nodes[node_index].receive_reply(scenario, peer, report, silent_nodes);
     }
 

@@ -1,0 +1,87 @@
+//! An upgrade during which a node is stopped or lost.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use raftvec_api::MAX_CLUSTER_VERSION;
+use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::override_during_upgrade::{send_cluster_command, wait_for_catalog_replica};
+use crate::releases::{RELEASE_0_1, RELEASE_0_2, find_release_binary};
+use crate::{BINARY, TIMEOUT};
+
+/// Longer than the catalog leader keeps a heartbeat.
+const OBSERVATION_TIME: Duration = Duration::from_secs(4);
+
+async fn find_catalog_leader(nodes: &[LocalNode]) -> Result<usize> {
+    let mut leader_index = None;
+    for (index, node) in nodes.iter().enumerate() {
+        let replica = node.get_status().await?.catalog_replica;
+        leader_index =
+            leader_index.or(replica.and_then(|replica| replica.is_leader.then_some(index)));
+    }
+    leader_index.context("the catalog has no leader")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn version_stays_while_an_upgraded_node_is_stopped() -> Result<()> {
+    let previous_binary = find_release_binary(RELEASE_0_2.name)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 4)).await?;
+    let client = cluster.connect()?;
+    let check_version = async |expected| {
+        let version = client.refresh_topology().await?.get_cluster_version();
+        ensure!(version == expected, "cluster_version={version}");
+        Ok(())
+    };
+    let nodes = &mut cluster.nodes;
+    for node in &mut nodes[..3] {
+        node.binary = BINARY.into();
+        node.restart()?;
+        wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
+    }
+    let leader_index = wait_until(TIMEOUT, || find_catalog_leader(nodes)).await?;
+    let stopped_index = (leader_index + 1) % 3;
+    sleep(OBSERVATION_TIME / 2).await;
+    nodes[stopped_index].kill()?;
+    nodes[3].binary = BINARY.into();
+    nodes[3].restart()?;
+    sleep(OBSERVATION_TIME).await;
+    wait_until(TIMEOUT, || check_version(RELEASE_0_2.cluster_version)).await?;
+    nodes[stopped_index].start()?;
+    wait_until(TIMEOUT, || check_version(MAX_CLUSTER_VERSION)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn recover_resumes_the_upgraded_nodes_at_cluster_version_1() -> Result<()> {
+    let previous_binary = find_release_binary(RELEASE_0_1.name)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
+    let nodes = &mut cluster.nodes;
+    for node in nodes.iter() {
+        wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
+    }
+    nodes.iter_mut().try_for_each(LocalNode::kill)?;
+    for node in &mut nodes[..2] {
+        node.simulate_reboot()?;
+        node.binary = BINARY.into();
+        node.start()?;
+    }
+    // A replica that has not polled yet ignores the command.
+    let check_recovery = async || {
+        let body = json!({"no_disk_restored": true});
+        let response = send_cluster_command(&nodes[0], "recover", body).await?;
+        let replica = nodes[0].get_status().await?.catalog_replica;
+        ensure!(
+            replica.is_some_and(|replica| replica.phase == "serving"),
+            "{response}"
+        );
+        Ok(())
+    };
+    for node in &nodes[..2] {
+        wait_for_catalog_replica(node, |replica| replica.is_blocked_by_rejoin_rule).await?;
+    }
+    wait_until(TIMEOUT, check_recovery).await
+}
