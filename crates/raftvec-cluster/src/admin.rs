@@ -165,7 +165,15 @@ impl<S: ShardMachine> ClusterNode<S> {
         &self,
         request: DeleteCollectionRequest,
     ) -> Result<DeleteCollectionResponse> {
-        let state = self.fetch_state().await?;
+        let mut state = self.fetch_state().await?;
+        // The creator repeats an unfinished creation, so the deletion precedes it and finds nothing.
+        if let Some(record) = state.collections.get(&request.name)
+            && !record.is_created()
+            && state.find_request(self.request_id).is_none()
+        {
+            let abort = LeaderRequest::Execute(Command::AbortCreation(record.uuid));
+            state = self.send_to_leader(abort, CHANGE_RETRY_TIMEOUT).await?;
+        }
         let tombstone_uuid = state
             .tombstones
             .get(&request.name)
@@ -173,6 +181,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         let uuid = state
             .collections
             .get(&request.name)
+            .filter(|record| record.is_created())
             .map(|record| record.uuid)
             .or(tombstone_uuid);
         let uuid = self.bind_request(&state, uuid).await?;

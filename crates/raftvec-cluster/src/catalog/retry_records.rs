@@ -1,6 +1,6 @@
 //! What the catalog keeps to recognize a retried or delayed request. Since cluster version 3.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::{CLUSTER_VERSION_3, Error, Result, check_cluster_version};
 use raftvec_replication::{GroupId, NodeId};
@@ -28,6 +28,7 @@ pub(crate) struct RequestRecord {
     version: u64,
     /// The collection that the request created, deleted or extended.
     pub collection_uuid: Option<Uuid>,
+    is_creation: bool,
 }
 
 /// A shard whose former voters keep the ids of its last writes.
@@ -36,7 +37,22 @@ pub(crate) struct DeletedShard {
     /// The first catalog version with the record.
     version: u64,
     pub group_id: GroupId,
-    pub node_ids: Vec<NodeId>,
+    /// The voters before and after the move that was pending, if any.
+    voter_sets: [Vec<NodeId>; 2],
+}
+
+impl DeletedShard {
+    pub fn list_voters(&self) -> BTreeSet<NodeId> {
+        self.voter_sets.iter().flatten().copied().collect()
+    }
+
+    /// Returns whether each majority that could commit a write includes one of `node_ids`.
+    pub fn intersects_every_majority(&self, node_ids: &[NodeId]) -> bool {
+        self.voter_sets.iter().all(|voters| {
+            let other_voters = voters.iter().filter(|voter| !node_ids.contains(voter));
+            other_voters.count() <= voters.len() / 2
+        })
+    }
 }
 
 /// Applies `command` and records `request_id`, unless that is recorded already.
@@ -101,6 +117,10 @@ impl CatalogState {
         let record = RequestRecord {
             version: self.version + 1,
             collection_uuid: keyed.collection_uuid,
+            is_creation: matches!(
+                keyed.command.as_deref(),
+                Some(Command::CreateCollection { .. })
+            ),
         };
         requests.insert(keyed.request_id, record);
         match keyed.command.map(|command| *command) {
@@ -116,14 +136,15 @@ impl CatalogState {
         }
     }
 
-    /// Also removes the record of the request, so that its retry starts the creation again.
+    /// Also removes the creation's own record, so that its retry starts it again.
     pub(super) fn abort_creation(&mut self, uuid: Uuid) {
         let previous_count = self.collections.len();
         self.collections
             .retain(|_, record| record.uuid != uuid || !record.is_creating);
         if self.collections.len() < previous_count {
             let requests = &mut self.extension.retry_records.requests;
-            requests.retain(|_, record| record.collection_uuid != Some(uuid));
+            requests
+                .retain(|_, record| !record.is_creation || record.collection_uuid != Some(uuid));
         }
     }
 
@@ -138,7 +159,7 @@ impl CatalogState {
             let shards = record.shards.iter().map(|group| DeletedShard {
                 version: self.version + 1,
                 group_id: group.id,
-                node_ids: group.list_possible_voters().collect(),
+                voter_sets: [group.voters.clone(), group.get_voters_after_move()],
             });
             let deleted_shards = &mut self.extension.retry_records.deleted_shards;
             let entry = deleted_shards.entry(record.spec.0.name);
@@ -202,6 +223,21 @@ mod tests {
         let commands = [build_keyed_creation(), abort, build_keyed_creation()];
         let state = commands.into_iter().fold(create_state(), apply_change);
         assert_eq!(state.collections.len(), 1);
+    }
+
+    #[test]
+    fn aborted_creation_keeps_the_records_of_other_requests() {
+        let binding = Command::Keyed(KeyedCommand {
+            request_id: [8; 16],
+            collection_uuid: Some(UUID),
+            command: None,
+        });
+        for creation in [build_creation(), build_keyed_creation()] {
+            let commands = [creation, binding.clone(), Command::AbortCreation(UUID)];
+            let state = commands.into_iter().fold(create_state(), apply_change);
+            let request_ids = state.extension.retry_records.requests.into_keys();
+            assert_eq!(Vec::from_iter(request_ids), [[8; 16]]);
+        }
     }
 
     #[test]

@@ -10,7 +10,9 @@ use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
 
 use super::CatalogLeader;
-use crate::catalog::{CatalogState, Command, KeyedCommand, RequestId, ShardAddition, Tombstone};
+use crate::catalog::{
+    CatalogState, CollectionRecord, Command, KeyedCommand, RequestId, ShardAddition, Tombstone,
+};
 use crate::encoding::Protobuf;
 use crate::planner::place_shards;
 use crate::retry::wait_until;
@@ -22,6 +24,13 @@ const MAX_MEAN_REPLICAS_PER_NODE: usize = 2_048;
 // How long one request waits. The sender repeats it, possibly to a new leader.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
 const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl CollectionRecord {
+    /// Returns whether its creation may have been acknowledged.
+    pub fn is_created(&self) -> bool {
+        !self.is_creating || self.is_restoring()
+    }
+}
 
 impl CatalogLeader {
     /// Returns a state in which a collection with `spec` is active, or waits for its restore. If
@@ -42,7 +51,7 @@ impl CatalogLeader {
                 return Some(state);
             }
             let record = record?;
-            (!record.is_creating || record.is_restoring()).then_some(state)
+            record.is_created().then_some(state)
         };
         wait_until(ACTIVATION_TIMEOUT, || find_active_state().is_some()).await;
         let state = find_active_state().ok_or_else(|| {
@@ -161,7 +170,7 @@ impl CatalogLeader {
         if let Some(existing) = state.collections.get(&spec.name) {
             if request_id.is_some() {
                 let name = &spec.name;
-                return Err(if existing.is_creating && !existing.is_restoring() {
+                return Err(if !existing.is_created() {
                     Error::unavailable(format!("another request is creating collection {name:?}"))
                 } else {
                     Error::already_exists(format!("collection {name:?} already exists"))

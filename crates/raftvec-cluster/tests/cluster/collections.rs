@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftvec_api::{ErrorCode, RemoveNodeRequest};
+use raftvec_api::{DeleteCollectionRequest, ErrorCode, RemoveNodeRequest};
 use tokio::time::sleep;
 
 use crate::test_cluster::{TestCluster, create_spec};
@@ -83,6 +83,27 @@ async fn creation_survives_the_death_of_the_catalog_leader_at_any_time() {
         cluster.start_nodes();
         cluster.wait_until_healthy().await;
         cluster.kill_nodes(0..4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_during_a_stalled_creation_precedes_it_and_applies_once() {
+    for creation_id in [None, Some([1; 16])] {
+        let mut cluster = TestCluster::start_initialized(4).await;
+        cluster.kill_nodes([3]).await;
+        let [creator, deleter] =
+            [creation_id, Some([2; 16])].map(|id| cluster.get_process(0).with_request_id(id));
+        let delete_collection = async || {
+            sleep(Duration::from_millis(200)).await;
+            let name = "items".to_owned();
+            let response = deleter.delete_collection(DeleteCollectionRequest { name });
+            assert!(!response.await.unwrap().existed);
+        };
+        let creation = creator.create_collection(create_spec("items", 4, 3));
+        let (collection, ()) = tokio::join!(creation, delete_collection());
+        delete_collection().await;
+        let topology = creator.fetch_topology().await.unwrap();
+        assert_eq!(topology.collections, [collection.unwrap()]);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftvec_cluster::{ReadTotals, ShardMachine};
+use raftvec_cluster::{ReadTotals, ShardMachine, WriteIdChange};
 use raftvec_replication::{ApplyError, ApplyErrorKind, SnapshotWriter, StateMachine};
 use raftvec_snapshot::{Manifest, Repository, SnapshotContents, SnapshotFile};
 use raftvec_transport::{decode_message, encode_message};
@@ -98,6 +98,11 @@ impl StateMachine for ListMachine {
 impl ShardMachine for ListMachine {
     fn measure_resident_bytes(&self) -> u64 {
         0
+    }
+
+    /// Each command is its own client id.
+    fn decode_write_id_change(command: Bytes) -> Option<WriteIdChange> {
+        Some(WriteIdChange::from_write((&command, 0), ("", 0)))
     }
 
     fn get_read_totals(&self) -> ReadTotals {

@@ -3,6 +3,7 @@
 mod apply_errors;
 mod bootstrap;
 mod collections;
+mod deleted_writes;
 mod identity;
 mod list_machine;
 mod overrides;

@@ -24,7 +24,7 @@ pub struct TestCluster {
     join_addresses: Vec<String>,
     last_value: u64,
     /// By collection UUID and shard index.
-    acknowledged_values: BTreeMap<(String, u32), Vec<u64>>,
+    pub acknowledged_values: BTreeMap<(String, u32), Vec<u64>>,
 }
 
 pub fn create_spec(name: &str, shard_count: u32, replication_factor: u32) -> CollectionSpec {
