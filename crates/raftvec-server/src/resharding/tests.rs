@@ -2,6 +2,7 @@
 //! reaches each shard before each call of the move, in every combination.
 
 mod overrides;
+mod routed_writes;
 
 use async_trait::async_trait;
 use parking_lot::{Mutex, MutexGuard};
@@ -126,12 +127,7 @@ struct TestShards(Mutex<TestCollection>);
 
 impl TestShards {
     fn new() -> Self {
-        let spec = CollectionSpec {
-            shard_count: SHARD_COUNT,
-            multi_tenant: true,
-            generations: vec![create_spec("")],
-            ..CollectionSpec::default()
-        };
+        let spec = create_collection_spec();
         let create_shard = |index| Shard::new(ShardConfig::new("uuid", spec.clone(), index));
         Self(Mutex::new(TestCollection {
             shards: (0..SHARD_COUNT).map(create_shard).collect(),
@@ -151,13 +147,18 @@ impl TestShards {
     }
 
     async fn move_tenant(&self, targets: &[u32]) {
+        self.move_tenant_through(self, targets).await;
+    }
+
+    /// `shards` forwards the coordinator's calls to `self`.
+    async fn move_tenant_through(&self, shards: &dyn MoveShards, targets: &[u32]) {
         let [home, ..] = list_shard_indexes();
         let request = Operation::MoveTenant(MoveTenant::from_operator(targets.to_vec()));
         self.0.lock().write(home, TENANT, request).unwrap();
         let get_move = || self.0.lock().get_move();
         while get_move().is_running() {
             let mut coordinator = Coordinator::new(home, get_move(), "");
-            _ = run_actions(self, &mut coordinator).await;
+            _ = run_actions(shards, &mut coordinator).await;
         }
         let ended = get_move();
         assert_eq!(ended.state(), TenantMoveState::Finished);
@@ -197,6 +198,16 @@ impl MoveShards for TestShards {
             read_response::Result::Description(description) => Ok(description),
             other => panic!("unexpected result {other:?}"),
         }
+    }
+}
+
+fn create_collection_spec() -> CollectionSpec {
+    CollectionSpec {
+        name: "items".into(),
+        shard_count: SHARD_COUNT,
+        multi_tenant: true,
+        generations: vec![create_spec("")],
+        ..CollectionSpec::default()
     }
 }
 

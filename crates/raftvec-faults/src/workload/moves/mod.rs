@@ -3,6 +3,7 @@
 //! The history checker orders writes by the positions of fixed shards. Here each tenant has one
 //! client instead, which therefore knows the right answer to each of its requests.
 
+mod generations;
 mod model;
 mod owner;
 
@@ -78,7 +79,13 @@ impl MoveWorkload {
             .client
             .open_session(&self.name)
             .with_timeout(REQUEST_TIMEOUT);
-        let (results, ()) = tokio::join!(join_all(clients), self.request_moves(&session, rng));
+        let changes = self.change_generations(&session);
+        let (results, (), change_result) = tokio::join!(
+            join_all(clients),
+            self.request_moves(&session, rng),
+            changes
+        );
+        change_result?;
         let mut owners = results.into_iter().collect::<Result<Vec<_>>>()?;
         let check_moves_ended = || async {
             let description = session.describe(Describe { list_tenants: true }).await?;
