@@ -208,7 +208,11 @@ async fn overwrite_skips_an_item_that_is_edited_after_its_comparison() -> Result
     let progress = indicatif::ProgressBar::hidden();
     let report = raftvec_bulk::restore_items(&client, "passages", &options, &progress).await?;
     (expected[1], expected[2]) = (r#"{"edit":2}"#.into(), String::new());
-    assert_eq!(read_payloads(&tenant).await?, expected);
+    // The session's token does not cover the other client's write.
+    assert_eq!(
+        read_payloads(&tenant.with_linearizable_reads()).await?,
+        expected
+    );
     assert_eq!((report.changed_count, report.overwritten_count), (3, 1));
     Ok(())
 }
