@@ -41,17 +41,6 @@ def test_approximate_pages_repeat_no_id(http, path):
         )
 
 
-def test_small_page_at_a_large_offset_is_not_too_large(http, path):
-    create_collection(http, path, 1)
-    for first_id in range(0, 1_000, 50):
-        ids = range(first_id, first_id + 50)
-        points = [{"id": id_, "vector": [id_], "payload": {"text": "x" * 100_000}} for id_ in ids]
-        http.put(f"{path}/points", json={"points": points}).raise_for_status()
-    query = {"query": [0], "limit": 10, "offset": 900, "with_payload": True}
-    response = http.post(f"{path}/points/query", json=query)
-    assert response.is_success, response.text
-
-
 def test_catalog_recovers_when_a_demoted_voter_restores_the_majority(binary, tmp_path):
     with run_cluster(binary, tmp_path) as cluster, cluster.nodes[0].connect() as http:
         create_collection(http, "/collections/first", 1)

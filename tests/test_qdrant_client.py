@@ -86,7 +86,9 @@ def test_queries(pair):
     for diversity in [0, 0.3, 0.9]:
         mmr = models.Mmr(diversity=diversity, candidates_limit=50)
         pair.assert_same_hits(query=models.NearestQuery(nearest=QUERY_VECTOR, mmr=mmr))
-    pair.assert_same_hits(query=models.NearestQuery(nearest=QUERY_VECTOR, mmr={}), offset=4)
+    for mmr, offset in [({}, 0), ({"candidates_limit": 10}, 4), ({"candidates_limit": 50}, 4)]:
+        query = models.NearestQuery(nearest=QUERY_VECTOR, mmr=mmr)
+        pair.assert_same_hits(query=query, offset=offset)
     requests = [models.QueryRequest(query=vector, with_payload=True) for vector in VECTORS[:5]]
     for actual, expected in zip(*pair.call("query_batch_points", requests=requests), strict=True):
         assert_same_points(actual.points, expected.points)

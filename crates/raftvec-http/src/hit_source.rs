@@ -1,6 +1,7 @@
 //! Reads the best hits of one or more tenants, and merges them.
 
 use std::cmp::Ordering;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -118,6 +119,40 @@ impl HitSource {
             merged.hits.truncate(count as usize);
         }
         Ok(merged)
+    }
+
+    /// Reads `hits` again with the current `projection`. Returns `None` if one of them no longer
+    /// matches, or has another version or score.
+    pub async fn reload_hits(&self, mut hits: Vec<TenantHit>) -> Result<Option<Vec<TenantHit>>> {
+        let get_key = |hit: &Hit| {
+            let item = hit.item.as_ref()?;
+            Some((item.id.clone(), item.version, hit.score.to_bits()))
+        };
+        let mut hits_by_tenant = BTreeMap::<_, Vec<_>>::new();
+        for hit in &mut hits {
+            hits_by_tenant
+                .entry(hit.tenant_index)
+                .or_default()
+                .push(hit);
+        }
+        for (tenant_index, old_hits) in hits_by_tenant {
+            let condition = Filter::has_id(old_hits.iter().filter_map(|hit| hit.get_id().cloned()));
+            let new_hits = self
+                .find_tenant_hits(tenant_index, old_hits.len() as u32, Some(&condition))
+                .await?
+                .hits;
+            let mut new_hits: HashMap<_, _> = new_hits
+                .into_iter()
+                .map(|hit| (get_key(&hit.hit), hit))
+                .collect();
+            for old_hit in old_hits {
+                let Some(new_hit) = new_hits.remove(&get_key(&old_hit.hit)) else {
+                    return Ok(None);
+                };
+                *old_hit = new_hit;
+            }
+        }
+        Ok(Some(hits))
     }
 
     fn get_session(&self, tenant_index: usize) -> Result<Session> {

@@ -1,9 +1,10 @@
 //! One query of Qdrant's API, as a sequence of reads and the steps that follow them.
 
 use std::num::NonZeroU32;
+use std::time::Instant;
 
 use raftvec_api::limits::MAX_K;
-use raftvec_api::{Error, ItemId, Result, Vector};
+use raftvec_api::{Error, ErrorCode, ItemId, Projection, Result, Vector};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -216,24 +217,55 @@ impl Search {
 
     /// Returns the number of items that the search reads from each tenant.
     pub fn get_candidate_count(&self) -> u32 {
-        let limit = self.hit_count - self.offset;
-        self.mmr.map_or(self.hit_count, |mmr| {
-            mmr.candidates_limit.map_or(limit, NonZeroU32::get)
-        })
+        let candidates_limit = self.mmr.and_then(|mmr| mmr.candidates_limit);
+        candidates_limit.map_or(self.hit_count, NonZeroU32::get)
     }
 
     pub async fn execute(mut self) -> Result<SearchResult> {
         let generation = self.prepare_source().await?;
-        let hits = match (self.mmr, &generation) {
-            (Some(mmr), Some(generation)) => {
-                self.find_diverse_hits(mmr, generation.clone()).await?
+        let deadline = Instant::now() + self.source.tenants[0].session.get_read_timeout();
+        let hits = match self.find_page(generation.as_deref()).await {
+            // The response may be too large. Any other invalid argument is refused again.
+            Err(error)
+                if error.code() == ErrorCode::InvalidArgument && self.reads_unused_data() =>
+            {
+                self.source.deadline.get_or_insert(deadline);
+                Box::pin(self.find_page_by_ids(generation.as_deref())).await?
             }
-            _ => self.source.find_hits(self.hit_count, None).await?.hits,
+            result => result?,
         };
         Ok(SearchResult {
-            points: self.format_hits(hits.into_iter().skip(self.offset as usize)),
+            points: self.format_hits(hits.into_iter()),
             generation,
         })
+    }
+
+    async fn find_page(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
+        if let (Some(mmr), Some(generation)) = (self.mmr, generation) {
+            return self.find_diverse_hits(mmr, generation.to_owned()).await;
+        }
+        let hits = self.source.find_hits(self.hit_count, None).await?.hits;
+        Ok(skip_hits(hits, self.offset))
+    }
+
+    /// Returns whether `find_page` reads payloads or vectors of candidates outside the page.
+    fn reads_unused_data(&self) -> bool {
+        let projection = self.selection.to_projection();
+        (projection.payload || projection.vectors)
+            && (self.offset > 0 || self.get_candidate_count() > self.hit_count)
+    }
+
+    /// Like `find_page`, but reads the selected data only for the hits of the page. It starts again
+    /// if a write changes one of them between the two reads, until the source's deadline.
+    async fn find_page_by_ids(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
+        loop {
+            self.source.projection = Projection::default();
+            let hits = self.find_page(generation).await?;
+            self.source.projection = self.selection.to_projection();
+            if let Some(hits) = self.source.reload_hits(hits).await? {
+                return Ok(hits);
+            }
+        }
     }
 
     pub async fn execute_grouped(
@@ -291,20 +323,28 @@ impl Search {
             .find_hits(self.get_candidate_count(), None)
             .await?;
         let diversity = mmr.diversity.unwrap_or(DEFAULT_DIVERSITY);
-        let hit_count = self.hit_count as usize;
+        // By default, each page has its own `limit` candidates. One set that grew with the offset
+        // would have another order for each page, so pages would repeat ids.
+        let (candidate_offset, result_offset) = match mmr.candidates_limit {
+            None => (self.offset, 0),
+            Some(_) => (0, self.offset),
+        };
+        let hits = skip_hits(hits, candidate_offset);
+        let hit_count = (self.hit_count - candidate_offset) as usize;
         let vector_bytes = self
             .source
             .vector
             .as_ref()
             .map_or(0, |vector| vector.values.len());
         run_by_size(hit_count * hits.len() * vector_bytes, move || {
-            Ok(select_diverse_hits(
+            let hits = select_diverse_hits(
                 hits,
                 &generation,
                 metric.unwrap_or_default(),
                 diversity,
                 hit_count,
-            ))
+            );
+            Ok(skip_hits(hits, result_offset))
         })
         .await
     }
@@ -316,4 +356,8 @@ impl Search {
         })
         .collect()
     }
+}
+
+fn skip_hits(hits: Vec<TenantHit>, count: u32) -> Vec<TenantHit> {
+    hits.into_iter().skip(count as usize).collect()
 }

@@ -264,19 +264,20 @@ impl<'a> BeamSearch<'a> {
     }
 
     pub fn list_possible_matches(&self) -> PossibleMatches {
-        let list_slots = |status| {
+        let list_slots = |statuses: &[Status]| {
             let mut slots = Vec::with_capacity(self.get_width());
             let entries = self.frontier.beam.iter().copied();
             slots.extend(
                 entries
-                    .filter(|entry| entry.has_status(status))
+                    .filter(|entry| statuses.iter().any(|&status| entry.has_status(status)))
                     .map(Entry::get_slot),
             );
             slots
         };
         PossibleMatches {
-            accepted: list_slots(Status::Accepted),
-            untested: list_slots(Status::Expanded),
+            accepted: list_slots(&[Status::Accepted]),
+            // Unexpanded entries are copies, whose vector the rerank may find to be the nearest.
+            untested: list_slots(&[Status::Expanded, Status::Unexpanded]),
         }
     }
 

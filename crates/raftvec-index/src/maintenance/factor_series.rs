@@ -2,6 +2,7 @@
 
 use rand::prelude::*;
 
+use super::copy_filter::take_distinct_slots;
 use super::edge_check::EdgeCheck;
 use super::measurement::SeriesStep;
 use super::probe::{ProbeQuery, ProbeResult, list_curves};
@@ -91,7 +92,7 @@ impl FactorSeries {
         });
         let sample_recent_slots = || {
             if let Some(check) = &self.edge_check {
-                return Vec::from_iter(check.slots.iter().copied().take(RECENT_ROW_COUNT));
+                return take_distinct_slots(table, check.slots.iter().copied(), RECENT_ROW_COUNT);
             }
             let rng = &mut SmallRng::seed_from_u64(self.version.change_count);
             sample_slots(table, rows, self.recent_share, RECENT_ROW_COUNT, rng)

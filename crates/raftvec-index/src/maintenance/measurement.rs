@@ -23,7 +23,7 @@ use crate::table_state::TableState;
 use crate::write_pacer::LinkSample;
 
 /// With fewer queries, the confidence bound would demand almost full recall.
-const MIN_QUERY_COUNT: usize = 48;
+pub(super) const MIN_QUERY_COUNT: usize = 48;
 /// A measurement is paced until one row per this many nodes has been appended, because its results
 /// then become outdated. `change_count` would not do: it jumps by as much after a restart.
 const NODES_PER_PACED_APPEND: u64 = 20;

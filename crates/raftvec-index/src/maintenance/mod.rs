@@ -4,6 +4,7 @@
 //! one thread at a time. Each is triggered by a count of changes or queries in proportion to its own
 //! cost, which bounds its share of the CPU.
 
+mod copy_filter;
 mod edge_check;
 mod factor_series;
 mod linking;

@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use crate::calibration::{CALIBRATED_KS, MERGED_K, Observation, RecallCurve};
+use crate::calibration::{CALIBRATED_KS, Difficulty, MERGED_K, Observation, RecallCurve};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::metric::Neighbor;
@@ -19,13 +19,15 @@ const SATURATED_RECALL: f32 = 0.99;
 const WIDTH_STEP_DIVISOR: usize = 3;
 /// Limits the follow-up probes that one probe leads to.
 const NEAR_SLOT_COUNT: usize = 16;
+/// Bounds the memory of a probe. A query that ties with more copies scans.
+const MAX_EXCLUDED_COPY_COUNT: usize = 1024;
 
 /// One per `CALIBRATED_KS`.
 type Margins = [f32; CALIBRATED_KS.len()];
 
 pub(super) struct ProbeQuery {
     pub vector: Box<[f32]>,
-    /// Slots that count as absent.
+    /// Slots that count as absent, together with their copies.
     pub excluded_slots: Vec<u32>,
 }
 
@@ -64,11 +66,42 @@ pub(super) struct Probe {
     /// The number of `CALIBRATED_KS` that are measured. Positive.
     k_count: usize,
     nearest: Mutex<Collector>,
+    excluded_vectors: Vec<ExcludedVector>,
+}
+
+/// The vector of an absent row. Its copies would be the probe's nearest rows, and far easier to find
+/// than those of a new query.
+struct ExcludedVector {
+    record: Box<[u32]>,
+    /// The first `MAX_EXCLUDED_COPY_COUNT` that the scan has found.
+    copy_slots: Mutex<Vec<u32>>,
+}
+
+impl ExcludedVector {
+    /// Returns whether `slot` is a copy.
+    fn collect_copy(&self, source: &Slots, slot: u32) -> bool {
+        if *source.get_record(slot).0 != *self.record {
+            return false;
+        }
+        let mut copy_slots = self.copy_slots.lock();
+        if copy_slots.len() < MAX_EXCLUDED_COPY_COUNT {
+            copy_slots.push(slot);
+        }
+        true
+    }
 }
 
 impl Probe {
     pub fn new(table: &Table, query: ProbeQuery, k_count: usize) -> Self {
+        let graph = table.pin_graph();
+        let excluded_vectors = (query.excluded_slots.iter())
+            .filter(|&&slot| graph.slots.get_state(slot).is_searchable())
+            .map(|&slot| ExcludedVector {
+                record: graph.slots.get_record(slot).0.into(),
+                copy_slots: Mutex::default(),
+            });
         Self {
+            excluded_vectors: excluded_vectors.collect(),
             encoded_query: table.quantizer.encode_query(&query.vector),
             query,
             k_count,
@@ -87,13 +120,29 @@ impl Probe {
             source,
             query: &self.encoded_query,
             accepts: &|slot| {
-                !self.query.excluded_slots.contains(&slot) && rows.is_live(source.get_row(slot))
+                !self.query.excluded_slots.contains(&slot)
+                    && !(self.excluded_vectors.iter())
+                        .any(|vector| vector.collect_copy(source, slot))
+                    && rows.is_live(source.get_row(slot))
             },
         };
         let mut nearest = self.nearest.lock();
         nearest.scan_list(scan, slots);
         nearest.truncate_candidates();
         nearest.get_threshold()
+    }
+
+    /// Returns the absent rows and their copies, unless those are too many.
+    fn list_excluded_slots(&self) -> Option<Vec<u32>> {
+        let mut slots = self.query.excluded_slots.clone();
+        for vector in &self.excluded_vectors {
+            let copy_slots = vector.copy_slots.lock();
+            if copy_slots.len() == MAX_EXCLUDED_COPY_COUNT {
+                return None;
+            }
+            slots.extend_from_slice(&copy_slots);
+        }
+        Some(slots)
     }
 
     /// Widens one search until it has found the nearest rows or has `max_width`.
@@ -103,6 +152,13 @@ impl Probe {
         rows: &impl RowSource,
         max_width: usize,
     ) -> ProbeResult {
+        let Some(excluded_slots) = self.list_excluded_slots() else {
+            // A curve without observations stands for a scan.
+            return ProbeResult {
+                curves: vec![RecallCurve::new(Difficulty::default()); self.k_count],
+                near_slots: Vec::new(),
+            };
+        };
         let (metric, mut candidates) = (table.context.config.metric, Vec::new());
         let collector = self.nearest.lock();
         collector.append_rows(&mut candidates);
@@ -123,7 +179,7 @@ impl Probe {
                 nearest.partition_point(|other| metric.is_nearer(other.score, found.score))
             }))
         };
-        let mut search = BeamSearch::new(&graph, &self.encoded_query, &self.query.excluded_slots);
+        let mut search = BeamSearch::new(&graph, &self.encoded_query, &excluded_slots);
         let mut recorder = CurveRecorder {
             list_found_ranks: &list_found_ranks,
             nearest_count: nearest.len(),
@@ -246,4 +302,29 @@ fn rank_rows(neighbors: &[Neighbor]) -> HashMap<u64, usize> {
         ranks.extend(ties.iter().map(|neighbor| (neighbor.row, rank)));
     }
     ranks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Metric;
+    use crate::tests::fixture::Fixture;
+
+    #[test]
+    fn copies_of_an_absent_row_are_neither_expected_nor_found() {
+        let vectors = Vec::from_iter((0..100).map(|value| vec![value as f32, 1.0]));
+        let fixture = Fixture::build(Metric::Euclidean, vec![vectors; 12].concat());
+        let (table, rows) = (&fixture.get_current_table(), &fixture.rows);
+        let probe = Probe::new(table, ProbeQuery::from_slot(table, rows, 50).unwrap(), 2);
+        probe.collect_nearest(&table.slots, rows, &Vec::from_iter(0..1200));
+        let expected_slots = Vec::from_iter(probe.nearest.lock().iter_slots());
+        let found_slots = probe.measure_curves(table, rows, 50).near_slots;
+        for slots in [expected_slots, found_slots] {
+            assert!(slots.len() >= 10, "{slots:?}");
+            for slot in slots {
+                let vector = rows.get_vector(table.slots.get_row(slot)).unwrap();
+                assert_ne!(vector, &*probe.query.vector);
+            }
+        }
+    }
 }

@@ -2,10 +2,14 @@
 
 use rand::prelude::*;
 
+use super::copy_filter::{CopyFilter, take_distinct_slots};
 use super::probe::ProbeQuery;
 use crate::metric::{Metric, compute_squared_distance, normalize_vector};
 use crate::row_source::RowSource;
 use crate::table::Table;
+
+/// After this many copies of earlier rows in succession, a probe uses the next row in any case.
+const MAX_REJECTED_COPY_COUNT: usize = 32;
 
 /// Queries that are weighted sums of random rows.
 pub(super) struct ProbeKind {
@@ -104,9 +108,27 @@ pub(super) fn sample_slots(
     // Row numbers ascend with the log.
     sample.sort_unstable();
     let count = count.min((sample.len() as f32 * share).ceil() as usize);
-    let mut slots = Vec::from_iter(sample.iter().rev().take(count).map(|&(_, slot)| slot));
+    let newest_slots = sample.iter().rev().take(count).map(|&(_, slot)| slot);
+    let mut slots = take_distinct_slots(table, newest_slots, count);
     slots.shuffle(rng);
     slots
+}
+
+/// Like [`Table::sample_row`], but prefers a row that `copy_filter` admits.
+fn sample_distinct_row(
+    table: &Table,
+    rows: &impl RowSource,
+    copy_filter: &mut CopyFilter,
+    rng: &mut SmallRng,
+) -> Option<(u32, Vec<f32>)> {
+    for _ in 0..MAX_REJECTED_COPY_COUNT {
+        let (slot, vector) = table.sample_row(rows, rng)?;
+        if copy_filter.admit_slot(table, slot) {
+            return Some((slot, vector));
+        }
+        raftvec_priority::yield_if_due();
+    }
+    table.sample_row(rows, rng)
 }
 
 impl ProbeKind {
@@ -115,12 +137,13 @@ impl ProbeKind {
         &self,
         table: &Table,
         rows: &impl RowSource,
+        copy_filter: &mut CopyFilter,
         rng: &mut SmallRng,
     ) -> Option<ProbeQuery> {
         let config = table.context.config;
         let (mut vector, mut excluded_slots) = (vec![0.0; config.dimension], Vec::new());
         for weight in self.weights {
-            let (slot, row_vector) = table.sample_row(rows, rng)?;
+            let (slot, row_vector) = sample_distinct_row(table, rows, copy_filter, rng)?;
             excluded_slots.extend(self.excludes_rows.then_some(slot));
             for (sum, component) in vector.iter_mut().zip(row_vector) {
                 *sum = (*sum + weight * component).clamp(f32::MIN, f32::MAX);
@@ -145,5 +168,33 @@ impl ProbeKind {
             vector: vector.into(),
             excluded_slots,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::measurement::MIN_QUERY_COUNT;
+    use crate::tests::fixture::Fixture;
+
+    #[test]
+    fn samples_have_one_copy_of_a_vector_unless_they_would_be_too_small() {
+        const COPY_VALUE: u32 = 1000;
+        let vectors = (0..2 * COPY_VALUE).map(|row| vec![row.min(COPY_VALUE) as f32, 1.0]);
+        let fixture = Fixture::build(Metric::Euclidean, vectors.collect());
+        let (table, rows) = (&fixture.get_current_table(), &fixture.rows);
+        let (rng, filter) = (&mut SmallRng::seed_from_u64(1), &mut CopyFilter::default());
+        let probes = (0..200).filter_map(|_| PROBE_KINDS[0].sample_query(table, rows, filter, rng));
+        let probe_slots = Vec::from_iter(probes.map(|probe| probe.excluded_slots[0]));
+        for (mut slots, expected_count) in [
+            (probe_slots, 1),
+            (sample_slots(table, rows, 1.0, 200, rng), 1),
+            (sample_slots(table, rows, 0.25, 200, rng), MIN_QUERY_COUNT),
+        ] {
+            slots.retain(|&slot| table.slots.get_row(slot) >= COPY_VALUE.into());
+            slots.sort_unstable();
+            slots.dedup();
+            assert_eq!(slots.len(), expected_count);
+        }
     }
 }

@@ -10,6 +10,7 @@
 use hashbrown::HashSet;
 use rand::prelude::*;
 
+use super::copy_filter::CopyFilter;
 use super::measurement::{SeriesStep, get_query_counts};
 use super::probe::{ProbeQuery, ProbeResult, list_curves};
 use super::probe_kind::{ABSENT_MEAN_KIND_INDEX, PROBE_KINDS, sample_slots};
@@ -161,9 +162,9 @@ impl ProbeSeries {
                 return SeriesStep::Continue;
             }
             Stage::RandomProbes { kind_index } => {
-                let kind = &PROBE_KINDS[kind_index];
+                let (kind, copy_filter) = (&PROBE_KINDS[kind_index], &mut CopyFilter::default());
                 (0..sample_size / kind.sample_divisor)
-                    .filter_map(|_| kind.sample_query(table, rows, &mut self.rng))
+                    .filter_map(|_| kind.sample_query(table, rows, copy_filter, &mut self.rng))
                     .collect()
             }
             Stage::ExtremeRows { signal_index } => {

@@ -9,7 +9,7 @@ mod concurrency;
 mod coverage;
 mod data;
 mod file;
-mod fixture;
+pub(crate) mod fixture;
 mod incremental;
 mod indexed_filters;
 mod linking;

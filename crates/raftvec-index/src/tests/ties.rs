@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use rand::prelude::*;
+
 use super::data::{Generator, map_components};
 use super::fixture::{Fixture, Rows};
 use crate::{Metric, RowSource, VectorReadError};
@@ -112,5 +114,18 @@ fn rounded_unit_vectors_have_one_order_in_ordinary_and_exact_searches() {
         let nearest = fixture.search_exact(vector, 1, None)[0];
         assert_eq!(nearest.row, row);
         assert!((nearest.score - 1.0).abs() < 1e-6, "{nearest:?}");
+    }
+}
+
+#[test]
+fn recall_holds_with_more_copies_of_each_vector_than_k() {
+    let mut generator = Generator::new(64, 1);
+    let centers = generator.sample_gaussian(1);
+    let mut vectors = vec![generator.sample_around(&centers, 250, 1.0); 80].concat();
+    vectors.shuffle(&mut generator.rng);
+    let fixture = Fixture::build(Metric::Cosine, vectors);
+    let queries = generator.sample_around(&centers, 500, 1.0);
+    for k in [10, 30] {
+        fixture.assert_recall(&queries, k, None);
     }
 }

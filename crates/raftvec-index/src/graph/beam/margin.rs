@@ -57,6 +57,14 @@ impl BeamSearch<'_> {
         if !is_finite || !self.expand_extent(extent, max_width) {
             return false;
         }
+        // A probe serves every k at once, so at this width it has expanded this many copies.
+        let distinct_count = self.count_distinct();
+        if distinct_count < self.get_width() {
+            self.frontier.include_copies(distinct_count);
+            if !self.expand_extent(extent, max_width) {
+                return false;
+            }
+        }
         // The edges among nodes that the codes cannot tell apart are arbitrary, so some of those
         // nodes are reached only from farther ones.
         if neighborhood.error > neighborhood.get_margin_unit(neighborhood.distance) {
