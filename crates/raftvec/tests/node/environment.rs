@@ -136,7 +136,13 @@ async fn declaration_that_has_applied_is_not_reported_as_refused() -> Result<()>
     let replicas = cluster.nodes[0].get_status().await?.replicas;
     let full_index = replicas[0].shard_index as usize;
     preloads[full_index].set_disk_conditions(true, 0);
+    let full_tenant = (0..)
+        .map(|index| format!("t{index}"))
+        .find(|name| get_home_shard(name, 2) == 0);
     wait_until(TIMEOUT, || async {
+        // Only a failed write reveals the injected condition.
+        let body = json!({"shard_key": full_tenant});
+        put_json("/collections/a/shards?timeout=1", body).await?;
         ensure!(cluster.nodes[full_index].get_status().await?.is_disk_full);
         Ok(())
     })

@@ -20,9 +20,27 @@ mod streams;
 mod unreachable_leader;
 mod vector_files;
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use anyhow::{Result, ensure};
+use raftvec_harness::{LocalCluster, list_allowed_cores};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_raftvec");
+
+/// Keeps the nodes' thread stacks the same on all machines. Concurrent tests take the cores in turn.
+fn assign_two_cores(cluster: &mut LocalCluster) -> Result<()> {
+    static NODE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let first_index = NODE_COUNT.fetch_add(cluster.nodes.len(), Ordering::Relaxed);
+    let cores = list_allowed_cores()?;
+    for (node, cores) in cluster
+        .nodes
+        .iter_mut()
+        .zip(cores.chunks(2).cycle().skip(first_index))
+    {
+        node.cores = cores.to_vec();
+    }
+    Ok(())
+}
 
 /// Runs `raftvec` with the words of `arguments`. Returns its standard output, or its standard
 /// error if it fails.

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use raftvec_api::payload_edit::{Change, Selection};
 use raftvec_api::{CollectionSpec, GenerationSpec, IdList, Item, Projection, Query, Vector};
 use raftvec_client::Session;
-use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, list_allowed_cores, wait_until};
+use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -33,10 +33,7 @@ async fn start_cluster(
     vector_mib: u64,
 ) -> Result<(LocalCluster, Session, u64)> {
     let mut cluster = LocalCluster::create(options)?;
-    let cores = list_allowed_cores()?;
-    for (node, cores) in cluster.nodes.iter_mut().zip(cores.chunks(2).cycle()) {
-        node.cores = cores.to_vec();
-    }
+    crate::assign_two_cores(&mut cluster)?;
     cluster.start_nodes()?;
     cluster.initialize().await?;
     let client = cluster.connect()?;

@@ -11,7 +11,7 @@ use raftvec_api::{
     CollectionSpec, Error, ErrorCode, Filter, GenerationSpec, Item, Query, SetPayload, Vector,
 };
 use raftvec_client::Session;
-use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, list_allowed_cores, wait_until};
+use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 
@@ -60,16 +60,12 @@ async fn upsert_payloads(
     Ok(())
 }
 
-/// Two cores each keep the nodes' thread stacks the same on all machines.
 async fn start_nodes(node_count: usize, arguments: &[String]) -> Result<(LocalCluster, Session)> {
     let mut options = ClusterOptions::new(BINARY, node_count);
     options.rack_count = node_count;
     options.arguments.extend_from_slice(arguments);
     let mut cluster = LocalCluster::create(options)?;
-    let cores = list_allowed_cores()?;
-    for (node, cores) in cluster.nodes.iter_mut().zip(cores.chunks(2).cycle()) {
-        node.cores = cores.to_vec();
-    }
+    crate::assign_two_cores(&mut cluster)?;
     cluster.start_nodes()?;
     cluster.initialize().await?;
     let client = cluster.connect()?;
