@@ -33,12 +33,34 @@ impl CachedLayout {
 }
 
 #[derive(Default)]
-pub(crate) struct LayoutCache(RwLock<HashMap<String, CachedLayout>>);
+struct CacheState {
+    /// The greatest [`Error::layout_epoch`] in any response.
+    epoch: u64,
+    by_tenant: HashMap<String, CachedLayout>,
+}
+
+#[derive(Default)]
+pub(crate) struct LayoutCache(RwLock<CacheState>);
 
 impl LayoutCache {
+    /// A request must read the epoch before its layouts.
+    pub fn get_epoch(&self) -> u64 {
+        self.0.read().epoch
+    }
+
+    /// Discards all layouts if `epoch` is new, because its override may have lost any of them.
+    pub fn raise_epoch(&self, epoch: u64) {
+        let mut state = self.0.write();
+        if epoch > state.epoch {
+            state.epoch = epoch;
+            state.by_tenant.clear();
+        }
+    }
+
     /// Returns the newest known layout, which has version 0 if no shard has reported one.
     pub fn get_current(&self, spec: &CollectionSpec, tenant: &str) -> TenantLayout {
-        let cached = self.0.read().get(tenant).map(|entry| entry.current.clone());
+        let layouts = &self.0.read().by_tenant;
+        let cached = layouts.get(tenant).map(|entry| entry.current.clone());
         cached.unwrap_or_else(|| get_initial_layout(spec, tenant))
     }
 
@@ -52,7 +74,7 @@ impl LayoutCache {
         tenant: &str,
         may_hold_result: impl Fn(&TenantLayout) -> bool,
     ) -> (TenantLayout, bool) {
-        let layouts = self.0.read();
+        let layouts = &self.0.read().by_tenant;
         let Some(entry) = layouts.get(tenant) else {
             return (get_initial_layout(spec, tenant), false);
         };
@@ -64,9 +86,20 @@ impl LayoutCache {
         (retired.unwrap_or(&entry.current).clone(), retired.is_some())
     }
 
-    /// Stores `layout` unless a version at least as new is known.
-    pub fn insert(&self, spec: &CollectionSpec, tenant: &str, mut layout: TenantLayout) {
-        let mut layouts = self.0.write();
+    /// Stores `layout` unless a version at least as new is known, or the request that returned it
+    /// began in an earlier epoch.
+    pub fn insert(
+        &self,
+        spec: &CollectionSpec,
+        tenant: &str,
+        routed_epoch: u64,
+        mut layout: TenantLayout,
+    ) {
+        let mut state = self.0.write();
+        if routed_epoch < state.epoch {
+            return;
+        }
+        let layouts = &mut state.by_tenant;
         if layouts
             .get(tenant)
             .is_none_or(|known| known.current.version < layout.version)
@@ -99,7 +132,7 @@ impl LayoutCache {
             .as_deref()
             .filter(|layout| layout.version > routed_version && !layout.shard_indexes.is_empty());
         let layout = layout.ok_or_else(|| Error::unavailable(error.message.clone()))?;
-        self.insert(spec, tenant, layout.clone());
+        self.insert(spec, tenant, error.layout_epoch, layout.clone());
         Ok(())
     }
 }
@@ -117,12 +150,22 @@ mod tests {
     }
 
     #[test]
+    fn response_from_before_an_override_is_not_cached() {
+        let (cache, spec) = (LayoutCache::default(), CollectionSpec::default());
+        cache.raise_epoch(1);
+        cache.insert(&spec, "acme", 1, build_layout(1));
+        cache.insert(&spec, "acme", 0, build_layout(2));
+        let version = cache.get_current(&spec, "acme").version;
+        assert_eq!(version, build_layout(1).version);
+    }
+
+    #[test]
     fn insertion_during_a_selection_skips_no_layout() {
         let (cache, spec) = (LayoutCache::default(), CollectionSpec::default());
-        cache.insert(&spec, "acme", build_layout(1));
+        cache.insert(&spec, "acme", 0, build_layout(1));
         let (layout, _) = std::thread::scope(|scope| {
             cache.select_next(&spec, "acme", |_| {
-                let insertion = scope.spawn(|| cache.insert(&spec, "acme", build_layout(2)));
+                let insertion = scope.spawn(|| cache.insert(&spec, "acme", 0, build_layout(2)));
                 // A waiting writer excludes new readers, so it precedes any second lookup.
                 while cache.0.try_read().is_some() && !insertion.is_finished() {
                     std::thread::yield_now();

@@ -65,9 +65,12 @@ impl Writer<'_> {
             .write_home_shard(&Operation::DeclareTenant(declaration))
             .await?;
         if let Some(layout) = &response.layout {
-            collection
-                .layouts
-                .insert(&collection.spec, tenant, layout.clone());
+            collection.layouts.insert(
+                &collection.spec,
+                tenant,
+                self.route.layout_epoch,
+                layout.clone(),
+            );
         }
         Ok(response)
     }

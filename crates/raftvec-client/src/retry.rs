@@ -332,6 +332,20 @@ impl<'a> ShardCall<'a> {
             (self.is_expensive, self.hedge_permit) = (true, None);
             return Ok(());
         }
+        if error.layout_epoch > self.route.layout_epoch {
+            let layouts = &self.route.collection.layouts;
+            layouts.raise_epoch(error.layout_epoch);
+            // This code makes the client route the request again, unless a part may have applied.
+            return Err(Error::new(StaleTopology, error.message));
+        }
+        if code == ErrorCode::StaleLayout {
+            // The cache ignores this correction if it has learned of an override since.
+            let layout_epoch = self.route.layout_epoch;
+            return Err(Error {
+                layout_epoch,
+                ..error
+            });
+        }
         let is_retryable = match self.destination.node_id {
             Some(_) => code == StaleTopology,
             None => matches!(

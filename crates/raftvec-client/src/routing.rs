@@ -120,6 +120,8 @@ pub(crate) struct Route<'a> {
     pub topology: &'a Arc<TopologyCache>,
     pub collection: Arc<CollectionState>,
     pub tenant: &'a str,
+    /// The epoch of the layout cache when the request was routed.
+    pub layout_epoch: u64,
     pub layout_version: u64,
     /// The shards that hold the tenant's items.
     pub shard_indexes: Vec<u32>,
@@ -135,11 +137,13 @@ impl<'a> Route<'a> {
         tenant: &'a str,
         deadline: Instant,
     ) -> Self {
+        let layout_epoch = collection.layouts.get_epoch();
         let layout = collection.layouts.get_current(&collection.spec, tenant);
         Self {
             topology,
             collection,
             tenant,
+            layout_epoch,
             layout_version: layout.version,
             shard_indexes: layout.shard_indexes,
             deadline,
@@ -204,6 +208,7 @@ impl<'a> Route<'a> {
                 unreachable_leader_node_id: None,
                 collection_uuid: self.collection.uuid.clone(),
                 shard_index,
+                layout_epoch: Some(self.layout_epoch),
                 layout_version: self.layout_version,
                 follows_dependencies: self.tenant.is_empty(),
             }),

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use crate::backend::ReadRequest;
 use crate::commit::{Callback, LogState};
 use crate::group_state::GroupState;
+use crate::marker::Marker;
 use crate::record::Confirmation;
 use crate::{DiskState, LogError, LogStore, Result};
 
@@ -163,11 +164,33 @@ impl GroupLog {
     pub fn revoke_confirmation(&self) -> Result<()> {
         self.update_group(|group| {
             group.record.confirmation = Confirmation::Revoked;
+            group.replaced_marker = None;
             self.store
                 .get_shared()
                 .backend
                 .write_marker((&group.record).into());
         })
+    }
+
+    /// Lets the confirmed disk that this one has replaced, if any, return as unconfirmed instead of
+    /// as a data loss. [`Self::revoke_replaced_disk`] must precede the next vote or acknowledgement.
+    pub fn suspend_replaced_disk(&self) -> Result<()> {
+        self.inspect_group(|group| {
+            if let Some(marker) = group.replaced_marker {
+                self.store.get_shared().backend.write_marker(Marker {
+                    is_suspended: true,
+                    ..marker
+                });
+            }
+        })
+    }
+
+    /// Undoes [`Self::suspend_replaced_disk`], after which that has no effect.
+    pub fn revoke_replaced_disk(&self) -> Result<()> {
+        if self.inspect_group(|group| group.replaced_marker.is_some())? {
+            self.revoke_confirmation()?;
+        }
+        Ok(())
     }
 
     /// Revokes the confirmation and removes all entries and values.

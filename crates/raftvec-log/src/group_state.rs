@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::backend::GroupWrite;
+use crate::marker::Marker;
 use crate::record::GroupRecord;
 use crate::{LogError, Result};
 
@@ -17,6 +18,8 @@ pub(crate) struct GroupState {
     /// Distinguishes this group from a removed one with the same id. It is absent until the
     /// record has been compared with the marker.
     pub incarnation: Option<u64>,
+    /// The marker of the confirmed disk that this one has replaced, until the next revocation.
+    pub replaced_marker: Option<Marker>,
     /// Increases whenever entries are removed, which invalidates backend reads in progress.
     pub removal_count: u64,
     /// The newest entries.
@@ -39,6 +42,7 @@ impl GroupState {
         Self {
             record,
             incarnation: None,
+            replaced_marker: None,
             removal_count: 0,
             tail: VecDeque::new(),
             byte_offsets: (0..=end - start)

@@ -10,6 +10,9 @@ pub(crate) struct Marker {
     pub identity: GroupIdentity,
     pub confirmation: Confirmation,
     pub batch_count: u64,
+    /// Another disk has been opened since, and has neither voted nor acknowledged an entry. Releases
+    /// before 0.3.0 write zero padding here.
+    pub is_suspended: bool,
 }
 
 impl From<&GroupRecord> for Marker {
@@ -18,6 +21,7 @@ impl From<&GroupRecord> for Marker {
             identity: record.identity,
             confirmation: record.confirmation,
             batch_count: record.batch_count,
+            is_suspended: false,
         }
     }
 }
@@ -30,7 +34,11 @@ pub(crate) fn verify_confirmation(record: &GroupRecord, marker: Option<Marker>) 
             if marker.confirmation == record.confirmation
                 && record.batch_count >= marker.batch_count =>
         {
-            record.confirmation
+            if marker.is_suspended {
+                Confirmation::Absent
+            } else {
+                record.confirmation
+            }
         }
         // The node has run on another host since, as a pod does. Nothing shows a loss.
         Some(marker)

@@ -68,6 +68,8 @@ impl LogStore {
                 marker_batch_count = marker.map(|marker| marker.batch_count),
                 "the log lacks acknowledged data; the replica must rejoin its group"
             );
+            group.replaced_marker =
+                marker.filter(|marker| matches!(marker.confirmation, Confirmation::Token(_)));
             // The disk that the marker describes must not pass as current if it returns later.
             backend.write_marker((&group.record).into());
             state.schedule_write(group_id, None);

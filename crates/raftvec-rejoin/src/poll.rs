@@ -260,16 +260,18 @@ impl<L: Clone + Ord> Poll<'_, L> {
             .max()
     }
 
-    /// A replica that knows it lost data abstains, unless an election may depend on its vote: with
-    /// two counted voters, or during a membership change, when the new voter may refuse every
-    /// candidate.
+    /// A replica that knows it lost data abstains, unless an election may depend on its vote: if the
+    /// other counted voters that replied are no majority, or during a membership change, when the
+    /// new voter may refuse every candidate.
     fn should_abstain(&self) -> bool {
         let voter_sets = self.get_voter_sets();
         let demoted = self
             .iter_live_memberships()
             .find_map(|membership| Some(membership.demotion?.node_id));
-        let is_other_counted_voter =
-            |&node_id: &NodeId| ![Some(self.config.node_id), demoted].contains(&Some(node_id));
+        let is_other_counted_voter = |&node_id: &NodeId| {
+            self.has_replied(node_id)
+                && ![Some(self.config.node_id), demoted].contains(&Some(node_id))
+        };
         self.local.disk_state == DiskState::DataLost
             && !self.is_forced()
             && voter_sets.iter().all(|voters| {

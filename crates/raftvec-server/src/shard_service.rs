@@ -275,10 +275,11 @@ fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsis
 }
 
 fn is_recovery_step(request: &WriteRequest) -> bool {
+    use raftvec_api::move_step::Kind;
     matches!(
         request.operation,
         Some(write_request::Operation::MoveStep(raftvec_api::MoveStep {
-            kind: Some(raftvec_api::move_step::Kind::Recover(_)),
+            kind: Some(Kind::Recover(_) | Kind::RaiseLayoutEpoch(_)),
             ..
         }))
     )

@@ -1,5 +1,6 @@
-//! Keeps item versions increasing when `force-rejoin` has shortened the log.
+//! Invalidates the item versions and layouts of the entries that `force-rejoin` has lost.
 
+use raftvec_api::{Error, Result, Target};
 use serde::{Deserialize, Serialize};
 
 use crate::view::View;
@@ -14,6 +15,8 @@ pub(crate) struct OverrideRecord {
     pub epoch: u64,
     /// A lower bound of the difference between a new item version and its log index.
     pub version_offset: u64,
+    /// The epoch of the last override of any shard of the collection.
+    pub layout_epoch: u64,
 }
 
 impl View {
@@ -36,6 +39,28 @@ impl View {
         self.last_override = OverrideRecord {
             epoch,
             version_offset: max_offset.saturating_add(VERSION_GAP),
+            ..self.last_override
         };
+    }
+
+    pub fn raise_layout_epoch(&mut self, epoch: u64) {
+        self.last_override.layout_epoch = self.last_override.layout_epoch.max(epoch);
+    }
+
+    /// Fails if a router that has missed an override uses a layout, or is about to learn one.
+    pub fn check_layout_epoch(&self, target: &Target) -> Result<()> {
+        let layout_epoch = self.last_override.layout_epoch;
+        if let Some(routed_epoch) = target.route.as_ref().and_then(|route| route.layout_epoch)
+            && routed_epoch < layout_epoch
+            && (target.get_layout_version() != 0 || self.get_layout(&target.tenant).version != 0)
+        {
+            return Err(Error {
+                layout_epoch,
+                ..Error::unavailable(format!(
+                    "layout_epoch is {routed_epoch}, but force-rejoin has raised it to {layout_epoch}"
+                ))
+            });
+        }
+        Ok(())
     }
 }

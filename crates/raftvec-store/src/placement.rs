@@ -118,6 +118,7 @@ impl View {
         if scope.covers_all_tenants(&target.tenant) {
             return self.check_broadcast(target, access);
         }
+        self.check_layout_epoch(target)?;
         let routed_version = target.get_layout_version();
         let verdict = match self.placements.get(target.tenant.as_str()) {
             Some(placement) => placement.check_route(routed_version, access),

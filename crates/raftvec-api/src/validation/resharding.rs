@@ -15,7 +15,7 @@ impl Operation {
             upsert.mode().check_cluster_version(cluster_version)?;
         }
         if let Self::MoveStep(MoveStep {
-            kind: Some(move_step::Kind::Recover(_)),
+            kind: Some(move_step::Kind::Recover(_) | move_step::Kind::RaiseLayoutEpoch(_)),
             ..
         }) = self
         {
@@ -129,11 +129,14 @@ impl MoveTenant {
 impl MoveStep {
     pub(super) fn validate(&self, target: &Target) -> Result<()> {
         require_field("target.route", target.route.as_ref())?;
-        if let move_step::Kind::Import(import) = require_field("move step", self.kind.as_ref())? {
-            check_batch("deleted_ids", &import.deleted_ids, ItemId::validate)?;
-            check_batch("items", &import.items, Item::validate)?;
+        match require_field("move step", self.kind.as_ref())? {
+            move_step::Kind::Import(import) => {
+                check_batch("deleted_ids", &import.deleted_ids, ItemId::validate)?;
+                check_batch("items", &import.items, Item::validate)
+            }
+            move_step::Kind::RaiseLayoutEpoch(_) => check_shard_target(&Some(target.clone())),
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 

@@ -106,7 +106,11 @@ impl<'a> MoveScheduler<'a> {
             .len()
             .min(get_catalog_size(nodes, version, may_return))
             .max(get_catalog_size(nodes, version, is_live));
-        let resize = self.find_resize(group, voter_count);
+        // An odd set blocks a reboot until it has demoted a silent voter, and an even set does not.
+        let resize = self.find_resize(group, voter_count).filter(|(resize, _)| {
+            let mut others = list_other_voters(group, resize.source).into_iter();
+            group.voters.len() % 2 == 1 || others.all(|voter| is_live(voter) || !may_return(voter))
+        });
         let proposal = resize.or_else(|| self.find_evacuation(group)).or_else(|| {
             let may_rebalance = self.planner.is_node_set_stable() && self.may_rebalance(group);
             self.find_rack_improvement(group).filter(|_| may_rebalance)

@@ -168,6 +168,7 @@ mod tests {
                     identity,
                     confirmation: Confirmation::Token(1),
                     batch_count: 1,
+                    is_suspended: false,
                 };
                 markers.write_marker(marker).unwrap();
             }

@@ -134,6 +134,29 @@ fn six_voters_recover_from_a_power_loss_in_which_two_are_lost() {
 }
 
 #[test]
+fn leader_is_electable_after_a_data_loss_while_one_of_four_voters_is_lost() {
+    assert_properties_hold(Scenario {
+        lost_nodes: vec![3],
+        rollback_node: Some(0),
+        unpolled_nodes: Vec::new(),
+        ..create_even_scenario(FOUR_VOTERS)
+    });
+}
+
+/// A suspended marker makes the returning disk unconfirmed, as a reboot does.
+#[test]
+#[ignore = "large state space"]
+fn rule_holds_if_a_replaced_disk_returns_unconfirmed() {
+    assert_properties_hold(Scenario {
+        has_machine_return: true,
+        max_reboots: 1,
+        rollback_node: Some(1),
+        reboot_node: Some(1),
+        ..create_static_scenario()
+    });
+}
+
+#[test]
 fn rule_holds_with_a_second_rollback_after_the_barrier_entry() {
     assert_properties_hold(create_second_rollback_scenario());
 }

@@ -60,6 +60,7 @@ impl RaftLog {
         instance_token: CancellationToken,
         report_damage: impl Fn(String),
     ) -> Result<Self> {
+        store.suspend_replaced_disk()?;
         let summary = LogSummary {
             vote: read_value(&store, VOTE_KEY)?,
             purged: read_value(&store, PURGED_KEY)?,
@@ -304,6 +305,8 @@ impl RaftLog {
     /// Stores `term` as already voted in, unless the stored term is as high. An uncommitted vote
     /// for this node refuses the candidates of that term but accepts its leader.
     pub async fn adopt_term(&self, term: u64, node_id: NodeId) -> Result<()> {
+        // Every rejoin passes here before Raft starts.
+        self.store.revoke_replaced_disk()?;
         if term <= self.summary.lock().get_term() {
             return Ok(());
         }

@@ -4,7 +4,7 @@
 //! then never succeed, so the timeouts are chosen here.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::Stream;
@@ -63,6 +63,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
             target,
             append_failure_count: AtomicU32::new(0),
             is_catching_up: AtomicBool::new(true),
+            acknowledged_end: AtomicU64::new(0),
         }
     }
 }
@@ -71,13 +72,25 @@ pub(super) struct PeerClient {
     network: Network,
     target: NodeId,
     append_failure_count: AtomicU32,
-    /// True at first and after a failed append, until the follower reaches the commit position.
+    /// True at first, and after a failed append, a reverted log or a snapshot offer, until the
+    /// follower reaches the commit position.
     is_catching_up: AtomicBool,
+    /// The index after the last entry that the follower has acknowledged.
+    acknowledged_end: AtomicU64,
 }
 
 impl PeerClient {
     pub fn is_catching_up(&self) -> bool {
         self.is_catching_up.load(Ordering::Relaxed)
+    }
+
+    /// Starts a catch-up if `request` precedes an acknowledged entry. The conflict that revealed the
+    /// reverted log may have answered a heartbeat, which has another client.
+    pub fn detect_reverted_log(&self, request: &AppendEntriesRequest<TypeConfig>) {
+        let acknowledged_end = self.acknowledged_end.load(Ordering::Relaxed);
+        if request.prev_log_id.next_index() < acknowledged_end {
+            self.is_catching_up.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Returns `None` if the follower's address is unknown.
@@ -165,6 +178,8 @@ impl PeerClient {
     pub fn advance_pin(&self, matching: Option<LogId>) {
         let followers = &self.network.followers;
         followers.advance_pin(self.target, matching.next_index());
+        self.acknowledged_end
+            .store(matching.next_index(), Ordering::Relaxed);
     }
 
     /// Returns `None` while the follower downloads. openraft's backoff between offers cannot be
@@ -174,6 +189,7 @@ impl PeerClient {
         offer: &SnapshotOffer,
     ) -> RpcResult<Option<SnapshotResponse<TypeConfig>>> {
         let followers = &self.network.followers;
+        self.is_catching_up.store(true, Ordering::Relaxed);
         followers.set_pin(self.target, offer.meta.last_log_id.next_index());
         let announcement = followers.start_announcements.notified();
         let retry_time = Instant::now() + OFFER_RETRY_INTERVAL;

@@ -91,6 +91,7 @@ impl Pipeline<'_> {
         if byte_count > 0 || self.in_flight.is_empty() {
             self.last_request_bytes = byte_count;
         }
+        self.client.detect_reverted_log(&request);
         let is_paced = byte_count >= MIN_PACED_BYTES && self.client.is_catching_up();
         if !is_paced {
             self.pacer = None;

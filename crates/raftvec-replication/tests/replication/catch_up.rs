@@ -140,13 +140,17 @@ async fn reordered_appends_are_sent_once_and_report_progress() {
     assert_eq!(received_bytes / COMMAND_BYTES, COMMAND_COUNT);
 }
 
-/// Returns a cluster that transfers 1 MiB/s, and the killed follower.
-async fn start_paced_cluster_and_kill_follower() -> (Cluster, NodeId) {
+/// Returns a cluster that transfers 1 MiB/s.
+async fn start_paced_cluster() -> Cluster {
     let config = ReplicationConfig {
         max_transfer_bytes_per_s: NonZeroU64::new(1 << 20),
         ..ReplicationConfig::default()
     };
-    let mut cluster = Cluster::start_with(3, config).await;
+    Cluster::start_with(3, config).await
+}
+
+async fn start_paced_cluster_and_kill_follower() -> (Cluster, NodeId) {
+    let mut cluster = start_paced_cluster().await;
     let [_, follower, _] = cluster.get_roles().await;
     cluster.kill_node(follower).await;
     (cluster, follower)
@@ -171,6 +175,24 @@ async fn missed_entries_are_paced_and_survive_a_power_loss_between_parts() {
     assert_eq!(cluster.get_status(follower).transferred_bytes, 0);
     assert!(started_at.elapsed() > Duration::from_secs(2));
     cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_for_an_empty_disk_are_paced_although_no_append_has_failed() {
+    let mut cluster = start_paced_cluster().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    for value in 0..96 {
+        cluster.write_command(vec![value; 32 << 10].into()).await;
+    }
+    cluster.assert_converged().await;
+    sleep(Duration::from_millis(300)).await;
+    cluster.wipe_node(follower).await;
+    let started_at = Instant::now();
+    cluster.start_node(follower);
+
+    assert!(cluster.wait_for_first_read(follower).await == cluster.acknowledged);
+    assert_eq!(cluster.get_status(follower).transferred_bytes, 0);
+    assert!(started_at.elapsed() > Duration::from_secs(2));
 }
 
 /// Stores the entries of the first large request, and never answers it.

@@ -171,6 +171,10 @@ impl Cluster {
 
     pub async fn wipe_node(&mut self, node_id: NodeId) {
         self.kill_node(node_id).await;
+        self.wipe_disk(node_id);
+    }
+
+    pub fn wipe_disk(&mut self, node_id: NodeId) {
         self.restore_disk(
             node_id,
             DiskImage(LogDiskImage::default(), SimulatedFileSystem::new(node_id)),

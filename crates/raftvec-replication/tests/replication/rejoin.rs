@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftvec_replication::{NodeId, ReplicaPhase};
+use raftvec_replication::{NodeId, ReplicaPhase, ReplicationConfig};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -97,4 +97,60 @@ async fn empty_disks_never_initialize_a_second_history() {
     }
     (1..=3).for_each(|node_id| cluster.start_node(node_id));
     cluster.assert_unavailable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_returns_with_an_empty_disk_while_two_of_six_voters_are_down() {
+    let mut cluster = Cluster::start_with(6, ReplicationConfig::default()).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.kill_node(leader % 6 + 1).await;
+    cluster.kill_node((leader + 1) % 6 + 1).await;
+    cluster.write_commands(3).await;
+    cluster.wipe_node(leader).await;
+    cluster.start_node(leader);
+    cluster.assert_converged().await;
+}
+
+async fn assert_data_loss_blocks_polls(cluster: &Cluster, node_ids: [NodeId; 2]) {
+    sleep(Duration::from_secs(20)).await;
+    for status in node_ids.map(|node_id| cluster.get_status(node_id)) {
+        assert_eq!(status.phase, ReplicaPhase::PollingPeers);
+        assert!(status.waiting_for.unwrap().contains("lost data"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_current_disks_recover_after_a_majority_has_polled_with_empty_ones() {
+    for are_disks_current in [true, false] {
+        let mut cluster = Cluster::start().await;
+        cluster.write_commands(3).await;
+        cluster.assert_converged().await;
+        let mut disks = [1, 2].map(|node_id| cluster.copy_disk(node_id));
+        cluster.write_commands(1).await;
+        cluster.assert_converged().await;
+        cluster.kill_node(1).await;
+        cluster.kill_node(2).await;
+        if are_disks_current {
+            disks = [1, 2].map(|node_id| cluster.copy_disk(node_id));
+        }
+        for node_id in [1, 2] {
+            cluster.wipe_disk(node_id);
+            cluster.start_node(node_id);
+        }
+        assert_data_loss_blocks_polls(&cluster, [1, 2]).await;
+        cluster.restart_node(1).await;
+        assert_data_loss_blocks_polls(&cluster, [1, 2]).await;
+
+        cluster.kill_node(1).await;
+        cluster.kill_node(2).await;
+        for (node_id, disk) in (1..).zip(disks) {
+            cluster.restore_disk(node_id, disk);
+            cluster.start_node(node_id);
+        }
+        if are_disks_current {
+            cluster.assert_converged().await;
+        } else {
+            assert_data_loss_blocks_polls(&cluster, [1, 2]).await;
+        }
+    }
 }

@@ -1,7 +1,8 @@
 //! Recovers a shard whose log `force-rejoin` may have shortened.
 //!
-//! The shard refuses requests until its leader has reconciled the tenants' layouts with the other
-//! shards, and has committed an entry that skips the item versions of the lost entries.
+//! The shard refuses requests until its leader has invalidated the routers' cached layouts, has
+//! reconciled the tenants' layouts with the other shards, and has committed an entry that skips the
+//! item versions of the lost entries.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use raftvec_api::{
-    CLUSTER_VERSION_3, Error, Result, ShardPlacements, read_request, read_response, require_field,
-    shard_command,
+    CLUSTER_VERSION_3, Error, MoveStep, Result, ShardPlacements, move_step, read_request,
+    read_response, require_field, shard_command, write_request,
 };
 use raftvec_client::{Client, ShardCaller};
 use raftvec_resharding::{TenantRecovery, plan_recoveries};
@@ -86,6 +87,8 @@ async fn recover_shard(
         let caller = ShardCaller::new(router, &spec.name, uuid, "").await?;
         let reads = (0..shard_count).map(|index| read_placements(&caller, index));
         let placements = try_join_all(reads).await?;
+        let writes = (0..shard_count).map(|index| raise_layout_epoch(&caller, index, epoch));
+        try_join_all(writes).await?;
         let plans = plan_recoveries(&placements, spec.shard_count.max(1), shard.shard_index);
         futures::stream::iter(plans)
             .map(Ok)
@@ -97,6 +100,15 @@ async fn recover_shard(
     }
     let command = shard_command::Kind::FinishOverrideEpoch(epoch);
     propose_command(shard, command).await.map(drop)
+}
+
+async fn raise_layout_epoch(caller: &ShardCaller, shard_index: u32, epoch: u64) -> Result<()> {
+    let operation = write_request::Operation::MoveStep(MoveStep {
+        layout_version: 0,
+        kind: Some(move_step::Kind::RaiseLayoutEpoch(epoch)),
+    });
+    let write = caller.write(shard_index, &operation, CALL_TIMEOUT);
+    write.await.map(drop)
 }
 
 async fn read_placements(caller: &ShardCaller, shard_index: u32) -> Result<ShardPlacements> {

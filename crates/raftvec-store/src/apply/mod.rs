@@ -23,7 +23,7 @@ use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     ApplyError, CLUSTER_VERSION_2, DeleteTenant, Error, ErrorCode, Result, ShardCommandResult,
-    WriteId, WritePlan, WriteRequest, WriteResponse, require_field, shard_command,
+    WriteId, WritePlan, WriteRequest, WriteResponse, move_step, require_field, shard_command,
     shard_command_result,
 };
 use raftvec_mutation::{Mutation, is_enabled};
@@ -205,6 +205,12 @@ impl State {
         operation: &Operation,
         scope: Scope,
     ) -> Result<WriteResponse> {
+        if let Operation::MoveStep(step) = operation
+            && let Some(move_step::Kind::RaiseLayoutEpoch(epoch)) = step.kind
+        {
+            self.view.raise_layout_epoch(epoch);
+            return Ok(self.create_response());
+        }
         if !self.view.placements.is_empty() {
             let target = require_field("target", request.target.as_ref())?;
             self.view.check_route(target, scope, Access::Write)?;

@@ -91,7 +91,9 @@ impl Shard {
         !view.placements.is_empty()
             && target.as_ref().zip(scope).is_some_and(|(target, scope)| {
                 let verdict = view.check_route(target, scope, access);
-                verdict.is_err_and(|error| error.code() == ErrorCode::Unavailable)
+                verdict.is_err_and(|error| {
+                    error.code() == ErrorCode::Unavailable && error.layout_epoch == 0
+                })
             })
     }
 }

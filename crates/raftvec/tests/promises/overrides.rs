@@ -1,9 +1,11 @@
 //! `force-rejoin` shortens a log, and affects only the writes in the lost entries.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
 use raftvec_api::*;
+use raftvec_client::{DECLARED_ITEMS_PER_SHARD, Session};
 use raftvec_harness::wait_until;
 
 use crate::fixture::*;
@@ -12,7 +14,7 @@ use crate::fixture::*;
 const OVERRIDE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Continues from node 0, which is stopped, while the other two nodes lose their disks.
-async fn override_from_first_node(fixture: &mut Fixture) {
+async fn override_from_first_node(fixture: &mut Fixture, shard_count: usize) {
     for node in &mut fixture.cluster.nodes[1..] {
         node.kill().unwrap();
         node.wipe_disk().unwrap();
@@ -31,7 +33,10 @@ async fn override_from_first_node(fixture: &mut Fixture) {
             let has_polled = |replica: &&ReplicaStatus| {
                 replica.phase == "serving" || !replica.waiting_for.is_empty()
             };
-            ensure!(replicas.filter(has_polled).count() == 2, "{status:?}");
+            ensure!(
+                replicas.filter(has_polled).count() == shard_count + 1,
+                "{status:?}"
+            );
         }
         for collection in ["", COLLECTION] {
             let request = ForceRejoinRequest {
@@ -68,7 +73,7 @@ async fn session_continues_with_greater_item_versions_after_an_override() {
     for revision in 1..50 {
         lost_version = upsert_item(&fixture, revision).await;
     }
-    override_from_first_node(&mut fixture).await;
+    override_from_first_node(&mut fixture, 1).await;
     let new_version = upsert_item(&fixture, 50).await;
     assert!(
         new_version > lost_version,
@@ -78,4 +83,51 @@ async fn session_continues_with_greater_item_versions_after_an_override() {
     fixture.trim_logs().await;
     fixture.restart_cluster().await;
     assert!(upsert_item(&fixture, 51).await > new_version);
+}
+
+#[tokio::test]
+async fn router_discards_the_layouts_that_an_override_has_lost() {
+    let spec = CollectionSpec {
+        multi_tenant: true,
+        ..build_spec(2)
+    };
+    let mut fixture = Fixture::start(spec).await;
+    let upsert_ids = async |session: &Session, ids: Range<u64>| {
+        retry_until_ok(|| session.upsert(build_items(ids.clone(), 0, &["v1"]))).await;
+    };
+    let tenants = ["kept", "declared", "moved"];
+    let sessions = tenants.map(|tenant| fixture.session.with_tenant(tenant));
+    let [kept, declared, moved] = &sessions;
+    retry_until_ok(|| kept.declare_tenant(2 * DECLARED_ITEMS_PER_SHARD)).await;
+    upsert_ids(kept, 0..8).await;
+    let check_items = || async {
+        let replicas = fixture.cluster.nodes[0].get_status().await?.replicas;
+        ensure!(
+            replicas
+                .iter()
+                .filter(|replica| replica.item_count > 0)
+                .count()
+                == 2
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_items).await.unwrap();
+    fixture.cluster.nodes[0].kill().unwrap();
+
+    retry_until_ok(|| declared.declare_tenant(2 * DECLARED_ITEMS_PER_SHARD)).await;
+    upsert_ids(moved, 0..1).await;
+    let finish_move = || async {
+        ensure!(moved.move_tenant(vec![0, 1]).await?.state() == TenantMoveState::Finished);
+        Ok(())
+    };
+    wait_until(TIMEOUT, finish_move).await.unwrap();
+    upsert_ids(moved, 0..1).await;
+
+    override_from_first_node(&mut fixture, 2).await;
+    for (tenant, session) in tenants.into_iter().zip(&sessions) {
+        upsert_ids(session, 0..16).await;
+        let new_session = fixture.open_new_session().with_tenant(tenant);
+        let items = retry_until_ok(|| list_items(&new_session)).await;
+        assert_eq!(list_ids(&items), Vec::from_iter(0..16), "{tenant}");
+    }
 }

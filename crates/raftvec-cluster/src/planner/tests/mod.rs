@@ -53,6 +53,20 @@ fn catalog_size_follows_node_and_rack_counts() {
 }
 
 #[test]
+fn catalog_keeps_six_voters_until_a_second_unreachable_voter_is_dead() {
+    let mut cluster = ModelCluster::new(3, 2, 0);
+    cluster.stop_nodes([5]);
+    cluster.run_for(REPLACE_DELAY_S - 1);
+    cluster.stop_nodes([6]);
+    cluster.run_for(REPLACE_DELAY_S - 1);
+    assert_eq!(cluster.state.catalog_group.voters.len(), 6);
+    cluster.run_until_idle();
+    let voters = &cluster.state.catalog_group.voters;
+    assert_eq!(voters.len(), 3);
+    assert!(voters.iter().all(|&voter| cluster.is_running(voter)));
+}
+
+#[test]
 fn new_collections_are_balanced_and_in_distinct_racks() {
     for seed in 0..140 {
         let mut cluster =
