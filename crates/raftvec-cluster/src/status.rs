@@ -87,12 +87,13 @@ impl<S: ShardMachine> Member<S> {
     }
 }
 
-/// Rounds down to a power of two, because each change of the report sends a heartbeat.
+/// Rounds down to five significant bits, because each change of the report sends a heartbeat.
 fn count_available_replicas(memory: &api::MemoryUsage) -> u64 {
     /// An empty replica takes about 240 kB.
     const EMPTY_REPLICA_BYTES: u64 = 320 << 10;
     let count = memory.growth_limit_bytes.saturating_sub(memory.used_bytes) / EMPTY_REPLICA_BYTES;
-    count.checked_ilog2().map_or(0, |exponent| 1 << exponent)
+    let shift = count.checked_ilog2().unwrap_or(0).saturating_sub(4);
+    count >> shift << shift
 }
 
 fn round_capacity(byte_count: u64) -> u64 {

@@ -31,12 +31,12 @@ pub struct TenantRecovery {
 #[derive(Default)]
 struct TenantStates<'a>(BTreeMap<u32, &'a PlacementState>);
 
-/// Plans for the tenants whose moves involve `overridden_shard`. `shards` has every shard's state,
+/// Plans for the tenants whose moves involve `overridden_shards`. `shards` has every shard's state,
 /// and `initial_shard_count` is the shard count at the collection's creation.
 pub fn plan_recoveries(
     shards: &[ShardPlacements],
     initial_shard_count: u32,
-    overridden_shard: u32,
+    overridden_shards: &BTreeSet<u32>,
 ) -> Vec<TenantRecovery> {
     let mut tenants = BTreeMap::<&str, TenantStates<'_>>::new();
     for (shard_index, shard) in (0..).zip(shards) {
@@ -49,7 +49,7 @@ pub fn plan_recoveries(
         let home_shard = get_home_shard(tenant, initial_shard_count);
         let mut shard_indexes = states.list_shard_indexes();
         shard_indexes.insert(home_shard);
-        if !shard_indexes.contains(&overridden_shard) {
+        if shard_indexes.is_disjoint(overridden_shards) {
             return None;
         }
         shard_indexes.remove(&home_shard);

@@ -241,3 +241,19 @@ async fn new_shards_are_placed_only_on_nodes_with_memory_for_them() {
         .await
         .unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_shards_use_the_only_node_of_a_rack_if_it_has_memory_for_them() {
+    let mut cluster = TestCluster::new(4, 3, 0);
+    cluster.nodes[3].config.rack = "r0".into();
+    // Enough for 15 empty replicas.
+    cluster.nodes[2].memory_bytes = 4800 << 10;
+    cluster.start_nodes();
+    cluster.initialize().await;
+    let node_id = cluster.get_process(2).get_node_id().unwrap();
+    let process = cluster.get_process(0);
+    let result = process.create_collection(create_spec("a", 15, 3)).await;
+    for shard in result.unwrap().shards {
+        assert!(shard.node_ids.contains(&node_id), "{shard:?}");
+    }
+}

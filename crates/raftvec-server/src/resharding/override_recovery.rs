@@ -5,6 +5,7 @@
 //! item versions of the lost entries.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use crate::{ClusterNode, ShardReplica};
 const MIN_CLOCK_EPOCH: u64 = 1 << 16;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_TENANT_COUNT: usize = 64;
+const MAX_CONCURRENT_SHARD_COUNT: usize = 32;
 
 /// Returns the epoch of an override from which the shard has yet to recover.
 pub fn find_pending_override(shard: &ShardReplica) -> Option<u64> {
@@ -54,42 +56,51 @@ pub async fn wait_for_override_recovery(shard: &ShardReplica) -> Result<()> {
     Ok(())
 }
 
+/// A shard that this node leads, and the epoch of its pending override.
+type OverriddenShard = (Arc<ShardReplica>, u64);
+
 /// Runs until it is dropped.
 pub async fn run_override_recovery(cluster: ClusterNode, router: Client) {
-    let recover = async |shard: Arc<ShardReplica>| {
-        if let Some(epoch) = find_pending_override(&shard)
-            && let Err(error) = Box::pin(recover_shard(&cluster, &router, &shard, epoch)).await
-        {
-            let group_id = shard.replica.get_group_id();
-            tracing::warn!(group_id, %error, "the recovery after force-rejoin is deferred");
+    let recover = async |(uuid, shards): (String, Vec<OverriddenShard>)| {
+        if let Err(error) = Box::pin(recover_shards(&cluster, &router, &uuid, &shards)).await {
+            tracing::warn!(uuid, %error, "the recovery after force-rejoin is deferred");
         }
     };
     loop {
-        join_all(list_led_shards(&cluster).into_iter().map(recover)).await;
+        let mut collections = BTreeMap::<_, Vec<_>>::new();
+        for shard in list_led_shards(&cluster) {
+            if let Some(epoch) = find_pending_override(&shard) {
+                let uuid = shard.collection.uuid.clone();
+                collections.entry(uuid).or_default().push((shard, epoch));
+            }
+        }
+        join_all(collections.into_iter().map(recover)).await;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn recover_shard(
+/// The `shards` of one collection share one read of each placement, which follows all their overrides.
+async fn recover_shards(
     cluster: &ClusterNode,
     router: &Client,
-    shard: &ShardReplica,
-    epoch: u64,
+    uuid: &str,
+    shards: &[OverriddenShard],
 ) -> Result<()> {
-    let (topology, uuid) = (cluster.get_topology()?, &shard.collection.uuid);
-    let collection = topology
-        .collections
-        .iter()
-        .find(|known| known.uuid == *uuid);
+    let topology = cluster.get_topology()?;
+    let collection = topology.collections.iter().find(|known| known.uuid == uuid);
     let shard_count = require_field("collection", collection)?.shards.len() as u32;
-    let spec = require_field("spec", shard.collection.spec.as_ref())?;
+    let spec = require_field("spec", shards[0].0.collection.spec.as_ref())?;
     if shard_count > 1 {
         let caller = ShardCaller::new(router, &spec.name, uuid, "").await?;
-        let reads = (0..shard_count).map(|index| read_placements(&caller, index));
-        let placements = try_join_all(reads).await?;
-        let writes = (0..shard_count).map(|index| raise_layout_epoch(&caller, index, epoch));
-        try_join_all(writes).await?;
-        let plans = plan_recoveries(&placements, spec.shard_count.max(1), shard.shard_index);
+        let placements =
+            call_shards(0..shard_count, |index| read_placements(&caller, index)).await?;
+        let epoch = shards.iter().map(|&(_, epoch)| epoch).fold(0, u64::max);
+        call_shards(0..shard_count, |index| {
+            raise_layout_epoch(&caller, index, epoch)
+        })
+        .await?;
+        let shard_indexes = shards.iter().map(|(shard, _)| shard.shard_index).collect();
+        let plans = plan_recoveries(&placements, spec.shard_count.max(1), &shard_indexes);
         futures::stream::iter(plans)
             .map(Ok)
             .try_for_each_concurrent(MAX_CONCURRENT_TENANT_COUNT, |plan| async move {
@@ -98,8 +109,22 @@ async fn recover_shard(
             })
             .await?;
     }
-    let command = shard_command::Kind::FinishOverrideEpoch(epoch);
-    propose_command(shard, command).await.map(drop)
+    let proposals = Vec::from_iter(shards.iter().map(|(shard, epoch)| {
+        propose_command(shard, shard_command::Kind::FinishOverrideEpoch(*epoch))
+    }));
+    (join_all(proposals).await.into_iter()).try_for_each(|result| result.map(drop))
+}
+
+/// Returns the results in the order of `shard_indexes`.
+pub async fn call_shards<T, F: Future<Output = Result<T>>>(
+    shard_indexes: Range<u32>,
+    call: impl FnMut(u32) -> F,
+) -> Result<Vec<T>> {
+    let calls = futures::stream::iter(shard_indexes).map(call);
+    calls
+        .buffered(MAX_CONCURRENT_SHARD_COUNT)
+        .try_collect()
+        .await
 }
 
 async fn raise_layout_epoch(caller: &ShardCaller, shard_index: u32, epoch: u64) -> Result<()> {

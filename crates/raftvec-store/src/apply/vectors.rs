@@ -100,7 +100,8 @@ impl ItemWriter<'_> {
             let vector = require_field("vector", entry.vector.as_ref())?;
             let generation_index = self
                 .view
-                .check_written_vector(vector)
+                .check_alias_active(&self.tenant, std::slice::from_ref(vector))
+                .and_then(|()| self.view.check_written_vector(vector))
                 .map_err(|error| add_id_context(error, id))?;
             let is_current = |item: &Location| {
                 self.view.items.get_record(*item).version == entry.version

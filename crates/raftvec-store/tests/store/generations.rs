@@ -139,6 +139,21 @@ fn alias_of_a_deactivated_generation_is_refused() {
 }
 
 #[test]
+fn backfill_of_a_deactivated_generation_needs_its_name() {
+    let mut replica = Replica::new(&[""]);
+    replica.select_tenant("t");
+    replica.write(upsert_ids([1], &[""]));
+    replica.select_tenant("");
+    replica.write(change_generation(Change::Rename("a".into())));
+    replica.write(add_generation("b"));
+    replica.select_tenant("t");
+    replica.write(backfill_ids(1..2, 1, ""));
+    replica.write(change_generation(Change::Deactivate("a".into())));
+    replica.assert_refused(backfill_ids(1..2, 1, ""), ErrorCode::FailedPrecondition);
+    replica.write(backfill_ids(1..2, 1, "a"));
+}
+
+#[test]
 fn renamed_generation_has_no_alias_in_format_version_1() {
     let mut replica = Replica::new(&[""]);
     replica.format_version = raftvec_api::CLUSTER_VERSION_1;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use raftvec_resharding::plan_recoveries;
 
 use super::*;
-use crate::resharding::override_recovery::recover_tenant;
+use crate::resharding::override_recovery::{call_shards, recover_tenant};
 
 fn create_upsert(id: u64) -> Operation {
     let items = vec![Item {
@@ -93,7 +93,7 @@ impl TestShards {
     }
 
     async fn recover_shard(&self, shard_index: u32) {
-        for plan in plan_recoveries(&self.list_placements(), SHARD_COUNT, shard_index) {
+        for plan in plan_recoveries(&self.list_placements(), SHARD_COUNT, &[shard_index].into()) {
             recover_tenant(self, &plan).await.unwrap();
         }
     }
@@ -179,4 +179,33 @@ async fn override_of_source_and_target_keeps_the_rows_on_the_source() {
         );
         shards.check_tenant_serves().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overridden_shards_share_one_plan_for_a_tenant() {
+    let [home, target, ..] = list_shard_indexes();
+    let entries = record_moves(&[&[target]]).await;
+    let shards = TestShards::from_entries(&entries, &[], 0);
+    let expected_ids = shards.list_routed_ids().await;
+    let plans = plan_recoveries(
+        &shards.list_placements(),
+        SHARD_COUNT,
+        &[home, target].into(),
+    );
+    assert_eq!(plans.len(), 1);
+    recover_tenant(&shards, &plans[0]).await.unwrap();
+    assert_eq!(shards.list_routed_ids().await, expected_ids);
+    shards.check_tenant_serves().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_to_many_shards_overload_no_node_and_keep_their_order() {
+    let permits = &tokio::sync::Semaphore::new(64);
+    let call = |index: u32| async move {
+        let _permit = permits.try_acquire().expect("too many concurrent calls");
+        tokio::time::sleep(Duration::from_millis(u64::from(7 - index % 7))).await;
+        Ok(index)
+    };
+    let indexes = call_shards(0..1024, call).await.unwrap();
+    assert_eq!(indexes, Vec::from_iter(0..1024));
 }
