@@ -83,3 +83,14 @@ def test_body_size_is_limited(http, path):
     refusal = http.post(f"{path}/points/count", content=b"{}".ljust(limit + 1))
     assert refusal.status_code == 400
     assert str(limit) in refusal.text
+
+
+def test_status_counts_the_refusals_of_an_incomplete_generation(http, collection):
+    path, parameters = f"/collections/{collection}", {"size": 1, "distance": "Dot"}
+    http.put(path, json={"vectors": {"v1": parameters}}).raise_for_status()
+    points = [{"id": 1, "vector": {"v1": [1]}}]
+    http.put(f"{path}/points", json={"points": points}).raise_for_status()
+    http.put(f"/raftvec{path}/generations/v2", json=parameters).raise_for_status()
+    response = http.post(f"{path}/points/query", json={"query": [1], "using": "v2"})
+    assert response.json()["status"]["code"] in http.get("/raftvec/cluster").text
+    http.delete(path).raise_for_status()

@@ -54,10 +54,15 @@ where
             unresolved_count.fetch_sub(1, Relaxed);
         }
         // These refusals are final and unrecorded, so a running hedge would make the outcome unknown.
-        if result
-            .as_ref()
-            .is_err_and(|error| matches!(error.code(), ErrorCode::MemoryFull | ErrorCode::DiskFull))
-        {
+        if result.as_ref().is_err_and(|error| {
+            matches!(
+                error.code(),
+                ErrorCode::MemoryFull
+                    | ErrorCode::DiskFull
+                    | ErrorCode::PermissionDenied
+                    | ErrorCode::Unauthenticated
+            )
+        }) {
             let end_time = Instant::now() + MAX_HEDGE_WAIT;
             while running_count.load(Relaxed) > 0 && Instant::now() < end_time {
                 sleep(HEDGE_POLL_INTERVAL).await;
