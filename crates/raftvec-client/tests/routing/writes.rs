@@ -403,3 +403,15 @@ async fn payload_with_a_repeated_or_reserved_key_is_not_sent() {
     }
     assert!(cluster.writes.lock().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn denied_write_waits_for_its_hedge() {
+    for code in [ErrorCode::PermissionDenied, ErrorCode::Unauthenticated] {
+        let mut cluster =
+            MockCluster::new(1).script_writes(move |_| Err(Error::new(code, "denied")));
+        cluster.response_delay = Duration::from_millis(300);
+        let (cluster, session) = cluster.open_session();
+        assert_eq!(delete_item(&session).await, Err(code));
+        assert!(cluster.writes.lock().len() > 1);
+    }
+}
