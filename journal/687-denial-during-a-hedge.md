@@ -5,6 +5,9 @@
 **Cause.** A refusal that the shard has not recorded proves nothing about another running attempt. The client waited for
 that attempt only after a full disk or full memory.
 
-**Fix.** It also waits, for up to 1 s, after a refusal of the API key.
+**Fix.** It also waits after a refusal of the API key. It waits for half of the remaining timeout, at most 30 s, instead
+of 1 s: the test of journal 686 still failed when a follower took longer.
 
-**Test.** `denied_write_waits_for_its_hedge`.
+**Cost.** Such a refusal arrives that much later if a follower stops during its hedge.
+
+**Tests.** `refused_write_waits_for_a_hedge_that_takes_seconds`, `denied_write_waits_for_its_hedge`.

@@ -12,7 +12,7 @@ use crate::retry::ShardCall;
 use crate::routing::{Route, ShardState};
 use crate::selection::Destination;
 
-const MAX_HEDGE_WAIT: Duration = Duration::from_secs(1);
+const MAX_HEDGE_WAIT: Duration = Duration::from_secs(30);
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Calls `send` on replicas of `shard` until one gives a final answer or the deadline passes.
@@ -63,7 +63,8 @@ where
                     | ErrorCode::Unauthenticated
             )
         }) {
-            let end_time = Instant::now() + MAX_HEDGE_WAIT;
+            let now = Instant::now();
+            let end_time = now + MAX_HEDGE_WAIT.min((route.deadline - now) / 2);
             while running_count.load(Relaxed) > 0 && Instant::now() < end_time {
                 sleep(HEDGE_POLL_INTERVAL).await;
             }

@@ -415,3 +415,19 @@ async fn denied_write_waits_for_its_hedge() {
         assert!(cluster.writes.lock().len() > 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_write_waits_for_a_hedge_that_takes_seconds() {
+    let refuse = |_: &_| Err(Error::new(ErrorCode::MemoryFull, "full"));
+    let mut cluster = MockCluster::new(1).script_writes(refuse);
+    cluster.response_delay = Duration::from_secs(2);
+    let (cluster, session) = cluster.open_session();
+    let session = session.with_timeout(Duration::from_mins(1));
+    // The hedges' pings have started by then, so only their writes are slow.
+    let slow_down_followers = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        *cluster.slow_node_ids.lock() = vec![2, 3];
+    };
+    let (result, ()) = tokio::join!(delete_item(&session), slow_down_followers);
+    assert_eq!(result, Err(ErrorCode::MemoryFull));
+}

@@ -22,7 +22,8 @@ async fn create_collection(client: &Client, items: Vec<Item>) -> Result<Session>
     };
     client.create_collection(spec).await?;
     let session = client.open_session("a");
-    session.upsert(items).await?;
+    let loading_session = session.with_timeout(std::time::Duration::from_mins(2));
+    loading_session.upsert(items).await?;
     Ok(session)
 }
 
