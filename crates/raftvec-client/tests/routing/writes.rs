@@ -425,7 +425,9 @@ async fn refused_write_waits_for_a_hedge_that_takes_seconds() {
     let session = session.with_timeout(Duration::from_mins(1));
     // The hedges' pings have started by then, so only their writes are slow.
     let slow_down_followers = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        while cluster.writes.lock().is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
         *cluster.slow_node_ids.lock() = vec![2, 3];
     };
     let (result, ()) = tokio::join!(delete_item(&session), slow_down_followers);
