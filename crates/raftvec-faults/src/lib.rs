@@ -18,7 +18,7 @@ pub use node_loss::{add_node_loss_rounds, generate_node_loss_round};
 pub use plan::{Activity, Fault, FaultKind, Step, generate_plan, generate_plan_of_kinds};
 pub use report::{Coverage, Report};
 pub use scenario::{observe_cluster, run_plan};
-pub use workload::{Endpoints, WorkloadOptions};
+pub use workload::{Endpoints, HttpRead, HttpReader, WorkloadOptions};
 
 fn choose_element<T: Copy>(elements: &[T], rng: &mut StdRng) -> T {
     elements[rng.random_range(0..elements.len())]

@@ -6,6 +6,5 @@ pub fn build_http_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder()
         .tls_certs_only([])
         .no_proxy()
-        .tls_certs_only([])
         .build()
 }

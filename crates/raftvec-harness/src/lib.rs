@@ -33,6 +33,7 @@ pub use conditions::{
 };
 pub use database::{Answer, Database, QueryRequest, ReplicaState, Row, WriteError};
 pub use dataset::{Dataset, Distribution, Generation};
+pub use http_client::build_http_client;
 pub use http_database::HttpDatabase;
 pub use local::{
     ClusterOptions, DiskCopy, LocalCluster, LocalNode, MemoryUsage, find_raftvec_binary,

@@ -61,6 +61,11 @@ pub enum Event {
         /// The attempts that were aborted first.
         failed_attempt_count: u32,
     },
+    /// A correct answer to an HTTP read of the second collection.
+    HttpRead {
+        /// The route, or the form of its request.
+        route: String,
+    },
     /// A violation that requests do not show, such as the exit of a process.
     Failure(Violation),
     /// Context for a person who reads the history. The checker ignores it.

@@ -13,6 +13,7 @@ use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, Result, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session};
+use raftvec_mutation::Mutation;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{HttpError, HttpResult};
@@ -326,6 +327,7 @@ fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> R
         Some(token) if !token.positions.is_empty() => {
             session.with_session_reads_of(&token.collection_uuid)
         }
+        _ if raftvec_mutation::is_enabled(Mutation::ReuseResponseToken) => session,
         _ => session.with_linearizable_reads(),
     };
     match get_header(headers, ROUTING_HEADER)? {

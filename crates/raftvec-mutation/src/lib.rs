@@ -52,6 +52,8 @@ pub enum Mutation {
     KeepStaleVectors,
     /// The responses for a moved tenant omit the positions of its earlier shards.
     OmitMoveDependencies,
+    /// The reads of an HTTP request without a token send the tokens of its earlier responses.
+    ReuseResponseToken,
     /// A move does not copy the writes that precede its freeze.
     SkipFinalCopy,
     /// A shard accepts a step of an attempt that it has ended.

@@ -32,6 +32,7 @@ use self::context::Context;
 pub use self::context::Endpoints;
 use self::declarations::Declarer;
 use self::migration::Migrator;
+pub use self::moves::{HttpRead, HttpReader};
 use self::reader::{Reader, TokenPolicy};
 use self::tenants::{
     APPEND_ONLY_TENANT, CHURNED_TENANTS, DELETED_TENANT, SHARD_COUNT, Tenant, iter_tenants,
@@ -55,6 +56,8 @@ pub struct WorkloadOptions {
     pub has_declarations: bool,
     /// Moves, splits and merges the tenants of a second collection.
     pub has_moves: bool,
+    /// Also reads the moving tenants through HTTP, unless the cluster has TLS or API keys.
+    pub has_http_reads: bool,
     /// Takes backups and restores them.
     pub has_backups: bool,
     /// Adds and removes read replicas, if the cluster has more than three nodes.
@@ -70,6 +73,7 @@ impl WorkloadOptions {
             has_edits: true,
             has_declarations: true,
             has_moves: true,
+            has_http_reads: true,
             has_backups: true,
             has_read_replicas: true,
             ..seed.into()

@@ -139,6 +139,7 @@ fn check_other_events(
             Event::Write(_)
             | Event::Read(_)
             | Event::NodeStart { .. }
+            | Event::HttpRead { .. }
             | Event::Note { .. }
             | Event::TenantMove { .. } => {}
         }
@@ -174,6 +175,7 @@ fn count_events(history: &History) -> Statistics {
         statistics.add_count("queries", matches!(read.lookup, Lookup::Query(_)));
     }
     for event in history.events {
+        statistics.add_count("http_reads", matches!(event, Event::HttpRead { .. }));
         if let &Event::TenantMove {
             is_automatic,
             failed_attempt_count,

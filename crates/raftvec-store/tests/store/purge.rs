@@ -99,6 +99,27 @@ fn sweep_under_writes_and_restores_removes_a_tenant_from_all_files() {
 }
 
 #[test]
+#[should_panic(expected = "a known issue of the README")]
+fn purge_of_a_second_tenant_starts_at_once_on_a_large_shard() {
+    let mut replica = Replica::new(&["a", "b"]);
+    for id in 0..40 {
+        replica.write(upsert_items([Item {
+            payload: format!(r#"{{"text":"{}"}}"#, "x".repeat(1 << 19)).into(),
+            ..create_item(id, 0, &["a", "b"])
+        }]));
+    }
+    for (tenant, message) in [
+        ("first", "no step"),
+        ("second", "a known issue of the README"),
+    ] {
+        (replica.select_tenant(tenant)).write(upsert_deleted_text(0..2));
+        replica.write(Write::DeleteTenant(DeleteTenant::default()));
+        assert!(apply_step(&mut replica, 1_000), "{message}");
+        while apply_step(&mut replica, 1_000) {}
+    }
+}
+
+#[test]
 fn deleted_item_is_swept_once_after_the_interval() {
     let mut replica = Replica::new(&["a"]);
     replica.write(upsert_ids(0..100, &["a"]));

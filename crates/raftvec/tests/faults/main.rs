@@ -3,6 +3,7 @@
 mod edits;
 mod fixture;
 mod full_workload;
+mod http_reads;
 mod majority;
 mod moves;
 #[cfg(debug_assertions)]

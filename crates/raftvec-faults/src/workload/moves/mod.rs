@@ -4,6 +4,7 @@
 //! client instead, which therefore knows the right answer to each of its requests.
 
 mod generations;
+mod http_reads;
 mod model;
 mod owner;
 
@@ -19,6 +20,7 @@ use raftvec_harness::wait_until;
 use raftvec_history::{Event, Rule};
 use rand::prelude::*;
 
+pub use self::http_reads::{HttpRead, HttpReader};
 use self::model::build_generation;
 use self::owner::Owner;
 use super::context::Context;

@@ -10,8 +10,8 @@ use raftvec_api::{
 };
 use rand::prelude::*;
 
-const ID_COUNT: u64 = 400;
-const BUCKET_COUNT: u64 = 16;
+pub const ID_COUNT: u64 = 400;
+pub const BUCKET_COUNT: u64 = 16;
 const MAX_BATCH_SIZE: usize = 16;
 
 pub fn build_generation(name: &str) -> GenerationSpec {

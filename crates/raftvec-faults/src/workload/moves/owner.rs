@@ -8,11 +8,13 @@ use anyhow::{Context as _, Result};
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Describe, Item, Projection, Scroll, SessionToken, WriteId};
 use raftvec_client::{Client, Session};
-use raftvec_harness::wait_until;
-use raftvec_history::Rule;
+use raftvec_harness::{build_http_client, wait_until};
+use raftvec_history::{Event, Rule};
 use rand::prelude::*;
 
-use super::model::TenantModel;
+use super::model::{ID_COUNT, TenantModel};
+use super::{HttpRead, HttpReader};
+use crate::choose_element;
 use crate::health::LIVENESS_TIMEOUT;
 use crate::workload::context::{Context, RETRY_DELAY};
 
@@ -22,6 +24,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An attempt with this timeout is often abandoned after it has applied on some shards.
 const MAX_SHORT_TIMEOUT: Duration = Duration::from_millis(10);
 const READ_TIMEOUT: Duration = Duration::from_millis(150);
+/// Long enough for a node without a leader to forward the read.
+const HTTP_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const RETAINED_WRITE_COUNT: usize = 100;
 const WRITING_ROUTER_COUNT: usize = 3;
 
@@ -39,6 +43,9 @@ pub struct Owner {
     routers: Vec<Client>,
     /// For each node, a router that reads only there. A lagging replica never corrects it.
     node_routers: Vec<(u64, Client)>,
+    http_client: Option<reqwest::Client>,
+    /// The first tenant of an HTTP request for several.
+    other_tenant: String,
     token: SessionToken,
     model: TenantModel,
     recent_writes: VecDeque<Write>,
@@ -58,7 +65,12 @@ impl Owner {
             .nodes
             .iter()
             .map(|node| Ok((node.id, create_router()?)));
+        let config = &context.endpoints.config;
+        let has_http_reads =
+            context.options.has_http_reads && config.tls.is_none() && config.api_key.is_none();
         Ok(Self {
+            http_client: has_http_reads.then(build_http_client).transpose()?,
+            other_tenant: "absent".to_owned(),
             context: context.clone(),
             collection: collection.to_owned(),
             tenant,
@@ -127,6 +139,7 @@ impl Owner {
         }
         self.recent_writes.push_front(write);
         self.recent_writes.truncate(RETAINED_WRITE_COUNT);
+        self.check_http_read().await?;
         self.check_reads().await?;
         if self.rng.random_bool(0.2) {
             let index = self.rng.random_range(0..self.recent_writes.len());
@@ -204,6 +217,35 @@ impl Owner {
         }
     }
 
+    /// Reads through a random HTTP route and node, directly after a write.
+    async fn check_http_read(&mut self) -> Result<(), (Rule, String)> {
+        let Some(client) = &self.http_client else {
+            return Ok(());
+        };
+        let node = self.context.nodes.choose(&mut self.rng);
+        let reader = HttpReader {
+            client,
+            address: &node.expect("there are nodes").http_address,
+            collection: &self.collection,
+            tenant: &self.tenant,
+            other_tenant: &self.other_tenant,
+            timeout: HTTP_READ_TIMEOUT,
+        };
+        let read = choose_element(&HttpRead::ALL, &mut self.rng);
+        let stored_id = self.model.items.keys().choose(&mut self.rng).copied();
+        let id = stored_id
+            .filter(|_| self.rng.random_bool(0.8))
+            .unwrap_or_else(|| self.rng.random_range(0..ID_COUNT));
+        let result = reader.check_read(read, id, &self.model.items).await;
+        if result.map_err(|message| (Rule::Linearizability, message))? {
+            let route = format!("{read:?}");
+            self.context
+                .recorder
+                .record_event(&Event::HttpRead { route });
+        }
+        Ok(())
+    }
+
     /// A read may fail, but one that succeeds must equal the model.
     async fn check_reads(&mut self) -> Result<(), (Rule, String)> {
         let (node_id, router) = self
@@ -232,6 +274,13 @@ impl Owner {
                 .describe(Describe { list_tenants: true })
                 .await
         {
+            if self.http_client.is_some() {
+                let names = description.tenants.iter().map(|status| &status.name);
+                let other_names = names.filter(|name| **name != self.tenant);
+                if let Some(name) = other_names.choose(&mut self.rng) {
+                    self.other_tenant.clone_from(name);
+                }
+            }
             let status = description
                 .tenants
                 .iter()
