@@ -76,17 +76,22 @@ impl NodeContext {
         request: LeaderRequest,
         timeout: Duration,
     ) -> Result<T> {
-        let known_leader = *self.catalog_leader.lock();
-        let leader = match known_leader {
-            Some(leader) => leader,
-            None => self.discover_leader(state).await?,
-        };
+        let leader = self.find_leader(state).await?;
         let response = self
             .call_listed_node(state, leader, &Request::Leader(request), timeout)
             .await;
         *self.catalog_leader.lock() =
             Some(leader).filter(|_| !response.as_ref().is_err_and(is_retryable));
         response
+    }
+
+    /// Returns the node that last answered as the leader, or else asks the catalog replicas.
+    pub async fn find_leader(&self, state: &CatalogState) -> Result<NodeId> {
+        let known_leader = *self.catalog_leader.lock();
+        match known_leader {
+            Some(leader) => Ok(leader),
+            None => self.discover_leader(state).await,
+        }
     }
 
     /// Applies the leader's `update` to `base`, or fetches the whole state if it does not apply.

@@ -23,8 +23,8 @@ pub(crate) enum Freshness {
     Unchecked,
     /// It has asked the reachable peers for a newer copy.
     ComparedWithPeers,
-    /// The node was not removed before it started, so it may serve clients. Half of the catalog's
-    /// voters have answered, or it started without a copy, or an operator has ended the wait.
+    /// The node was not removed before it started, so it may serve clients. A verified node or half
+    /// of the catalog's voters have answered, or it created the cluster, or an operator has ended the wait.
     MembershipVerified,
     /// Every join address and every node of the copy has answered. Only the catalog's single voter
     /// checks this, because it has no leader to ask.

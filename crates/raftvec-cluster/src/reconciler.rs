@@ -70,7 +70,8 @@ impl<S: ShardMachine> Reconciler<S> {
         loop {
             let CatalogCopy { state, freshness } = copies.borrow_and_update().clone();
             if let Some(state) = state {
-                if saved_version != Some(state.version) {
+                // With that copy, the next start would take the replacement for a change of address.
+                if saved_version != Some(state.version) && !context.is_replaced(&state) {
                     let name = context.config.name.clone();
                     // A node with a full disk must still follow the catalog: a deletion frees space.
                     match node_file

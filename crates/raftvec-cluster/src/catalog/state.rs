@@ -151,6 +151,14 @@ impl CatalogState {
             .filter(move |group| group.has_member(node_id))
     }
 
+    /// Lists the catalog's nodes, then those that share a group with `node_id`, with repetitions.
+    pub fn list_peers(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        std::iter::once(&self.catalog_group)
+            .chain(self.list_groups_on_node(node_id))
+            .flat_map(Group::list_members)
+            .filter(move |&member| member != node_id)
+    }
+
     pub fn to_topology(&self) -> api::Topology {
         api::Topology {
             cluster_id: self.cluster_id.to_string(),

@@ -153,7 +153,7 @@ impl CatalogLeader {
             .collect();
         format!(
             "the deletion of collection {name:?} waits for nodes {node_names:?}, which may still \
-             serve it; bring them back, or stop and remove them"
+             serve it or let a removed node serve it; bring them back, or stop and remove them"
         )
     }
 

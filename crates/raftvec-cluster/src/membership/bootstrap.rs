@@ -72,13 +72,28 @@ impl NodeContext {
                 .call_address(address, &Request::Initialize, COMMIT_TIMEOUT)
                 .await;
         }
-        if discovery.seed_names.len() < 2 && self.started_at.elapsed() < HEARTBEAT_TIMEOUT {
-            // The only seed may have lost its disk. If so, the members probe it within this time.
+        if discovery.seed_names.len() < 2 {
+            self.check_no_member_has_probed()?;
+        }
+        self.create_cluster(discovery).await
+    }
+
+    /// The only seed may have lost its disk. If so, the running members probe it soon after its start.
+    /// The errors are retryable, because the node may be about to join their cluster.
+    fn check_no_member_has_probed(&self) -> Result<()> {
+        if let Some(address) = self.contacts.first_member_address.get() {
+            return Err(Error::unavailable(format!(
+                "a member of an existing cluster, at {address}, has contacted this node; to join that \
+                 cluster, add that address to --join; to create another, first remove this node's \
+                 address from that cluster, and restart this node"
+            )));
+        }
+        if self.started_at.elapsed() < HEARTBEAT_TIMEOUT {
             return Err(Error::unavailable(
                 "waiting for a probe from an existing cluster",
             ));
         }
-        self.create_cluster(discovery).await
+        Ok(())
     }
 
     async fn create_cluster(&self, discovery: Discovery) -> Result<bool> {

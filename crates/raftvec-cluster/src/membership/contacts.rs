@@ -1,6 +1,7 @@
 //! What a node has recently learned about peers outside the catalog.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -71,6 +72,8 @@ pub(crate) struct Contacts {
     /// Addresses that the catalog has not recorded yet. Without them, catalog replicas that all
     /// changed their addresses could never elect the leader that records the change.
     changed_addresses: ExpiringMap<NodeId, ChangedAddress>,
+    /// The first member of a cluster that probed this node before it had joined one.
+    pub(super) first_member_address: OnceLock<String>,
 }
 
 impl Contacts {

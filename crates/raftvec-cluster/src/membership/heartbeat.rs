@@ -10,7 +10,7 @@ use raftvec_replication::AddressResolver;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::probe::create_duplicate_name_error;
+use super::probe::{ProbeRound, create_duplicate_name_error};
 use crate::ShardMachine;
 use crate::catalog::CatalogState;
 use crate::context::Freshness;
@@ -86,6 +86,7 @@ impl<S: ShardMachine> Member<S> {
     async fn contact_leader(&self) -> Result<NodeReport> {
         let context = &self.context;
         if context.get_freshness() < Freshness::ConfirmedByLeader {
+            context.check_registration().await?;
             context.install_state(&context.register(&*context.get_state()?).await?);
             context.raise_freshness(Freshness::ConfirmedByLeader);
         }
@@ -132,18 +133,26 @@ impl<S: ShardMachine> Member<S> {
                 round.check_cluster_id(state.cluster_id)?;
                 context.check_own_name().await?;
             }
-            context.raise_freshness(Freshness::ComparedWithPeers);
-            if context.get_freshness() < Freshness::MembershipVerified {
-                context.compare_with_catalog_voters().await;
-            }
-            if state.catalog_group.may_be_single_voter(self.node_id)
-                && context.get_freshness() < Freshness::ComparedWithAllPeers
-                && self.probe_all_peers(&state).await
-            {
-                context.raise_freshness(Freshness::ComparedWithAllPeers);
+            if !context.is_replaced(&*context.get_state()?) {
+                self.update_freshness(&state, &round, round_index).await;
             }
             round_index += 1;
             sleep(self.get_probe_interval(&state)).await;
+        }
+    }
+
+    /// `round` was sent with `state`.
+    async fn update_freshness(&self, state: &CatalogState, round: &ProbeRound, round_index: usize) {
+        let context = &self.context;
+        context.raise_freshness(Freshness::ComparedWithPeers);
+        if context.get_freshness() < Freshness::MembershipVerified {
+            context.verify_membership(round, round_index).await;
+        }
+        if state.catalog_group.may_be_single_voter(self.node_id)
+            && context.get_freshness() < Freshness::ComparedWithAllPeers
+            && self.probe_all_peers(state).await
+        {
+            context.raise_freshness(Freshness::ComparedWithAllPeers);
         }
     }
 
@@ -173,14 +182,8 @@ impl<S: ShardMachine> Member<S> {
         MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * state.nodes.len() as u32)
     }
 
-    /// Lists the catalog's nodes and those that share a group with this one.
     fn list_peer_addresses(&self, state: &CatalogState) -> Vec<String> {
-        let groups = state
-            .list_groups_on_node(self.node_id)
-            .chain([&state.catalog_group]);
-        let mut node_ids: BTreeSet<_> = groups.flat_map(|group| group.list_members()).collect();
-        node_ids.remove(&self.node_id);
-        node_ids
+        BTreeSet::from_iter(state.list_peers(self.node_id))
             .into_iter()
             .filter_map(|node_id| self.context.resolve_address(node_id))
             .collect()

@@ -32,6 +32,7 @@ impl NodeContext {
         let (node, freshness) = match stored {
             Some(stored) => {
                 self.check_address_change(&stored).await?;
+                self.name_check.require_peer_contact(&stored);
                 (stored, Freshness::Unchecked)
             }
             None => {
@@ -40,6 +41,7 @@ impl NodeContext {
                 (self.find_own_identity(state)?, freshness)
             }
         };
+        self.name_check.record_own_address(&node);
         self.node_id.get_or_init(|| node.node_id);
         self.install_state(&node.state);
         self.raise_freshness(freshness);
@@ -130,7 +132,7 @@ impl NodeContext {
                 return Err(error);
             }
         }
-        Ok((peer_state, Freshness::MembershipVerified))
+        Ok((peer_state, Freshness::ComparedWithPeers))
     }
 
     /// The cluster exists from the moment at which this node's file is durable. No other node

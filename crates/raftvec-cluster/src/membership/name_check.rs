@@ -3,39 +3,104 @@
 //! Its own copy of the catalog cannot show that. A poll from its replicas would start an incarnation,
 //! and so revoke the replacement's intact disk.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use raftvec_api::Result;
+use parking_lot::Mutex;
+use raftvec_api::{Error, Result};
 use raftvec_replication::{AddressResolver, NodeId};
 use tokio::time::Instant;
 
-use crate::catalog::NodeRecord;
+use super::StoredNode;
+use super::probe::MAX_ADDRESSES_PER_LIST;
+use crate::catalog::{CatalogState, NodeRecord};
 use crate::context::{Freshness, NodeContext};
 
 /// How long the replicas wait for the rest of a probe round after its first response. That response
 /// may be from another replaced machine, and the last may never arrive.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(100);
 
+/// A replaced machine takes its name back after its replacement has answered no probe for this long.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub(crate) struct NameCheck {
     first_contact_at: OnceLock<Instant>,
     is_complete: AtomicBool,
+    /// Peers that may know of a replacement, and have not compared their copies with this node's.
+    unchecked_peer_ids: Mutex<BTreeSet<NodeId>>,
+    /// The address in this node's record at its start, or that of a replacement that timed out.
+    former_address: Mutex<String>,
+    /// The replacement's address, and the time of the first probe that it missed.
+    first_missed_probe: Mutex<Option<(String, Instant)>>,
 }
 
 impl NameCheck {
-    /// Records that another member's copy of the catalog is not newer than this node's.
-    pub(super) fn record_contact(&self) {
+    pub(super) fn record_own_address(&self, node: &StoredNode) {
+        if let Some(record) = node.state.nodes.get(&node.node_id) {
+            self.former_address.lock().clone_from(&record.peer_address);
+        }
+    }
+
+    /// Keeps the replicas from each peer until it has been in contact. It covers only as many peers
+    /// as every probe round can include, the catalog's nodes first.
+    pub(super) fn require_peer_contact(&self, node: &StoredNode) {
+        let mut peer_ids = self.unchecked_peer_ids.lock();
+        for peer_id in node.state.list_peers(node.node_id) {
+            if peer_ids.len() < MAX_ADDRESSES_PER_LIST {
+                peer_ids.insert(peer_id);
+            }
+        }
+    }
+
+    /// Records that the copy of the catalog on `node_id` is not newer than this node's.
+    pub(super) fn record_contact(&self, node_id: NodeId) {
         self.first_contact_at.get_or_init(Instant::now);
+        self.unchecked_peer_ids.lock().remove(&node_id);
     }
 
     pub(super) fn mark_complete(&self) {
         self.is_complete.store(true, Ordering::Relaxed);
     }
+
+    fn record_missed_probe(&self, replacement_address: String) {
+        let mut first_missed_probe = self.first_missed_probe.lock();
+        match &*first_missed_probe {
+            Some((address, missed_at)) if *address == replacement_address => {
+                if missed_at.elapsed() >= REPLACEMENT_TIMEOUT {
+                    *self.former_address.lock() = replacement_address;
+                }
+            }
+            _ => {
+                tracing::warn!(
+                    replacement_address,
+                    timeout = ?REPLACEMENT_TIMEOUT,
+                    "another machine has taken this node's name; waiting for its response"
+                );
+                *first_missed_probe = Some((replacement_address, Instant::now()));
+            }
+        }
+    }
 }
 
 impl NodeContext {
+    fn find_record_with_other_address<'a>(
+        &self,
+        state: &'a CatalogState,
+    ) -> Option<&'a NodeRecord> {
+        let node = state.nodes.get(self.node_id.get()?)?;
+        (node.peer_address != self.config.peer_address).then_some(node)
+    }
+
+    /// Returns whether `state` shows that another machine has registered under this node's name since
+    /// the disk's copy was saved, and that machine has not timed out.
+    pub fn is_replaced(&self, state: &CatalogState) -> bool {
+        self.find_record_with_other_address(state)
+            .is_some_and(|node| node.peer_address != *self.name_check.former_address.lock())
+    }
+
     /// The catalog leader checks the name at the registration.
     fn is_name_checked(&self) -> bool {
         self.name_check.is_complete.load(Ordering::Relaxed)
@@ -45,9 +110,8 @@ impl NodeContext {
     /// Returns this node's record if it has another address, at which a replacement may be running.
     pub(super) fn find_unchecked_replacement(&self) -> Option<NodeRecord> {
         let state = self.get_state().ok()?;
-        let node = state.nodes.get(self.node_id.get()?)?;
-        (node.peer_address != self.config.peer_address && !self.is_name_checked())
-            .then(|| node.clone())
+        let node = self.find_record_with_other_address(&state)?;
+        (self.is_replaced(&state) || !self.is_name_checked()).then(|| node.clone())
     }
 
     /// Completes the check after a probe round, unless no member has been in contact.
@@ -55,17 +119,57 @@ impl NodeContext {
         if self.name_check.first_contact_at.get().is_some() {
             if let Some(node) = self.find_unchecked_replacement() {
                 self.check_name_is_unused(&node, self.process_id).await?;
+                self.name_check.record_missed_probe(node.peer_address);
             }
             self.name_check.mark_complete();
         }
         Ok(())
     }
 
-    fn may_replicas_contact_peers(&self) -> bool {
-        let first_contact_at = self.name_check.first_contact_at.get();
-        self.is_name_checked()
-            || (first_contact_at.is_some_and(|time| time.elapsed() >= RESPONSE_GRACE_PERIOD)
-                && self.find_unchecked_replacement().is_none())
+    /// Fails, with a retryable error, unless the leader's copy of the catalog shows no replacement.
+    /// The leader itself would give the name away after one missed probe.
+    pub(super) async fn check_registration(&self) -> Result<()> {
+        let leader = self.find_leader(&*self.get_state()?).await?;
+        let has_answered = match self.resolve_address(leader) {
+            Some(address) => self.send_probe(&address).await.is_some(),
+            None => false,
+        };
+        *self.catalog_leader.lock() = has_answered.then_some(leader);
+        if !has_answered || self.is_replaced(&*self.get_state()?) {
+            return Err(Error::unavailable(format!(
+                "another machine may be running under the name {:?}",
+                self.config.name
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_unchecked_peer_addresses(&self) -> Vec<String> {
+        if self.get_freshness() == Freshness::ConfirmedByLeader {
+            return Vec::new();
+        }
+        let peer_ids = self.name_check.unchecked_peer_ids.lock().clone();
+        Vec::from_iter(
+            peer_ids
+                .into_iter()
+                .filter_map(|id| self.resolve_address(id)),
+        )
+    }
+
+    fn may_replicas_contact(&self, node_id: NodeId) -> bool {
+        let check = &self.name_check;
+        if self.node_id.get() == Some(&node_id)
+            || self.get_freshness() == Freshness::ConfirmedByLeader
+        {
+            return true;
+        }
+        // A contact is recorded after the peer's copy is installed, so it must be read first.
+        let is_peer_checked = !check.unchecked_peer_ids.lock().contains(&node_id);
+        let has_grace_period_ended = (check.first_contact_at.get())
+            .is_some_and(|time| time.elapsed() >= RESPONSE_GRACE_PERIOD);
+        is_peer_checked
+            && (self.is_name_checked() || has_grace_period_ended)
+            && self.find_unchecked_replacement().is_none()
     }
 }
 
@@ -74,8 +178,7 @@ pub(crate) struct ReplicaAddressResolver(pub Arc<NodeContext>);
 
 impl AddressResolver for ReplicaAddressResolver {
     fn resolve_address(&self, node_id: NodeId) -> Option<String> {
-        let is_allowed =
-            self.0.may_replicas_contact_peers() || self.0.node_id.get() == Some(&node_id);
+        let is_allowed = self.0.may_replicas_contact(node_id);
         is_allowed.then(|| self.0.resolve_address(node_id))?
     }
 

@@ -19,7 +19,7 @@ impl NodeContext {
     pub fn answer_older_node(&self, sender_version: u32, request: &Request) -> Result<Bytes> {
         match request {
             Request::Probe(_) => Ok(encode_result(Ok(
-                self.create_probe_response(Some(self.create_referral()?))
+                self.create_probe_response(Some(self.create_referral()?), self.get_freshness())
             ))),
             Request::Discover => Ok(encode_result(Ok(None::<WaitingNode>))),
             Request::Leader(LeaderRequest::CheckLeadership) => Ok(encode_result(Ok(()))),

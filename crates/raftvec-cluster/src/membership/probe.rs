@@ -13,12 +13,12 @@ use uuid::Uuid;
 
 use super::contacts::{ChangedAddress, ContactKind};
 use crate::catalog::{CatalogState, NodeRecord};
-use crate::context::NodeContext;
+use crate::context::{CatalogCopy, Freshness, NodeContext};
 use crate::protocol::{PEER_TIMEOUT, Request};
 
 /// Addresses that one round takes from one list. A longer list is used in rotation, so traffic
 /// is not all-to-all even if every node lists every other as a join address.
-const MAX_ADDRESSES_PER_LIST: usize = 8;
+pub(super) const MAX_ADDRESSES_PER_LIST: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PeerIdentity {
@@ -41,9 +41,17 @@ pub(crate) struct ProbeResponse {
     /// Set if the sender has no copy or an older one.
     state: Option<Arc<CatalogState>>,
     changed_addresses: Vec<(NodeId, String)>,
+    /// The responder may have been removed. Releases before 0.3.0 serve without that check.
+    #[serde(with = "crate::encoding::trailer")]
+    is_unverified: bool,
 }
 
 impl ProbeResponse {
+    pub(super) fn is_from_verified_member(&self, cluster_id: Uuid) -> bool {
+        let member = self.responder.member;
+        !self.is_unverified && member.is_some_and(|member| member.cluster_id == cluster_id)
+    }
+
     pub(super) fn is_from_member(&self, cluster_id: Uuid, node_id: NodeId) -> bool {
         let member = self.responder.member;
         member.is_some_and(|member| (member.cluster_id, member.node_id) == (cluster_id, node_id))
@@ -78,7 +86,10 @@ impl NodeContext {
     }
 
     pub fn handle_probe(&self, sender: PeerIdentity) -> ProbeResponse {
-        let own_state = self.get_state().ok();
+        let CatalogCopy {
+            state: own_state,
+            freshness,
+        } = self.catalog.borrow().clone();
         let state = match (sender.member, own_state) {
             (None, own_state) => {
                 self.contacts
@@ -86,6 +97,8 @@ impl NodeContext {
                 own_state
             }
             (Some(_), None) => {
+                let first_member_address = &self.contacts.first_member_address;
+                first_member_address.get_or_init(|| sender.peer_address.clone());
                 self.request_catalog_update(sender.peer_address);
                 None
             }
@@ -98,14 +111,20 @@ impl NodeContext {
             }
             (Some(_), Some(_)) => None,
         };
-        self.create_probe_response(state)
+        self.create_probe_response(state, freshness)
     }
 
-    pub(super) fn create_probe_response(&self, state: Option<Arc<CatalogState>>) -> ProbeResponse {
+    /// `freshness` is that of the copy with which the sender's was compared.
+    pub(super) fn create_probe_response(
+        &self,
+        state: Option<Arc<CatalogState>>,
+        freshness: Freshness,
+    ) -> ProbeResponse {
         ProbeResponse {
             responder: self.get_identity(),
             state,
             changed_addresses: self.contacts.list_direct_addresses(),
+            is_unverified: freshness < Freshness::MembershipVerified,
         }
     }
 
@@ -122,7 +141,7 @@ impl NodeContext {
             self.record_address(state, member.node_id, peer_address, true);
         }
         if member.catalog_version <= state.version && self.node_id.get() != Some(&member.node_id) {
-            self.name_check.record_contact();
+            self.name_check.record_contact(member.node_id);
         }
     }
 
@@ -170,7 +189,8 @@ impl NodeContext {
         Some(response)
     }
 
-    /// Probes the join addresses, the peers that announced a newer catalog, and `other_addresses`.
+    /// Probes the join addresses, the peers that announced a newer catalog or that the name check
+    /// waits for, and `other_addresses`.
     pub(super) async fn run_probe_round(
         &self,
         round_index: usize,
@@ -178,8 +198,9 @@ impl NodeContext {
     ) -> ProbeRound {
         let announcers = self.contacts.list_senders(ContactKind::NewerCatalog);
         let join_targets = select_addresses(&self.config.join_addresses, round_index);
-        let other_targets = &select_addresses(&announcers, round_index)
+        let mut other_targets = &select_addresses(&announcers, round_index)
             | &select_addresses(&other_addresses, round_index);
+        other_targets.extend(self.list_unchecked_peer_addresses());
         let (join_responses, other_responses) = tokio::join!(
             join_all(join_targets.iter().map(|address| self.send_probe(address))),
             join_all(
@@ -214,7 +235,7 @@ pub(super) fn create_duplicate_name_error(node: &NodeRecord) -> Error {
     ))
 }
 
-fn select_addresses(addresses: &[String], round_index: usize) -> BTreeSet<String> {
+pub(super) fn select_addresses(addresses: &[String], round_index: usize) -> BTreeSet<String> {
     let start = round_index * MAX_ADDRESSES_PER_LIST % addresses.len().max(1);
     addresses
         .iter()
@@ -226,6 +247,13 @@ fn select_addresses(addresses: &[String], round_index: usize) -> BTreeSet<String
 }
 
 impl ProbeRound {
+    pub fn has_verified_member(&self, cluster_id: Uuid) -> bool {
+        let responses = self.join_responses.iter().chain(&self.other_responses);
+        responses
+            .flatten()
+            .any(|response| response.is_from_verified_member(cluster_id))
+    }
+
     fn list_join_cluster_ids(&self) -> impl Iterator<Item = Uuid> {
         let responses = self.join_responses.iter().flatten();
         responses.filter_map(|response| Some(response.responder.member?.cluster_id))

@@ -222,8 +222,10 @@ impl Observations {
         self.count_serving_voters(group) == group.voters.len()
     }
 
-    /// Returns the nodes that may still form a majority of a deleted collection's shard. A node
-    /// that was removed from the cluster does not count.
+    /// Returns the nodes that may still form a majority of a deleted collection's shard.
+    ///
+    /// If such a majority needs a removed node, these are all nodes that do not know of the deletion.
+    /// Any of them could tell the removed node, when it starts again, that it is still a member.
     pub fn list_nodes_blocking_deletion(&self, tombstone: &Tombstone) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
         for group in &tombstone.shards {
@@ -234,14 +236,20 @@ impl Observations {
             for mut voters in [group.voters.clone(), group.get_voters_after_move()] {
                 let minority_size = voters.len() / 2;
                 voters.retain(|voter| {
-                    self.nodes
-                        .get(voter)
-                        .is_some_and(|node| !node.report.as_deref().is_some_and(has_deleted))
+                    let node = self.nodes.get(voter);
+                    !node.is_some_and(|node| node.report.as_deref().is_some_and(has_deleted))
                 });
                 if voters.len() > minority_size {
                     node_ids.extend(voters);
                 }
             }
+        }
+        if node_ids.iter().any(|id| !self.nodes.contains_key(id)) {
+            node_ids.retain(|id| self.nodes.contains_key(id));
+            node_ids.extend(self.nodes.iter().filter_map(|(&node_id, node)| {
+                let version = node.report.as_ref().map(|report| report.reconciled_version);
+                (version < Some(tombstone.version)).then_some(node_id)
+            }));
         }
         node_ids
     }

@@ -99,6 +99,21 @@ async fn init_on_the_only_seed_with_an_empty_disk_rejoins_the_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn init_on_the_only_seed_is_refused_once_a_member_has_contacted_it() {
+    let mut cluster = TestCluster::new(3, 1, 0);
+    cluster.initialize().await;
+    cluster.nodes[0].config.name = "renamed".to_owned();
+    cluster.nodes[0]
+        .restart_with_disk(DiskImage::create_empty())
+        .await;
+    for stopped_indexes in [0..0, 1..3] {
+        cluster.kill_nodes(stopped_indexes).await;
+        let error = cluster.get_process(0).init_cluster().await.unwrap_err();
+        assert!(error.message.contains("has contacted this node"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn init_refuses_duplicate_names() {
     let mut cluster = TestCluster::new(3, 3, 0);
     cluster.nodes[2].config.name = "n001".to_owned();

@@ -283,10 +283,88 @@ async fn replaced_machine_exits_without_revoking_its_replacement() {
         cluster.kill_nodes([1, 2]).await;
         cluster.write_to_all_shards(&collection).await;
         sleep(Duration::from_secs(2)).await;
-        let status = cluster.get_process(3).get_node_status();
+        assert_nodes_serve(&cluster, &[3]);
+    }
+}
+
+/// Gives the name of the stopped node `index` to a new machine, and returns that machine's index.
+async fn replace_machine(cluster: &mut TestCluster, index: usize) -> usize {
+    let old_config = cluster.nodes[index].config.clone();
+    let node = cluster.add_node();
+    (node.config.name, node.config.rack) = (old_config.name, old_config.rack);
+    node.start();
+    sleep(Duration::from_secs(5)).await;
+    cluster.wait_until_healthy().await;
+    cluster.nodes.len() - 1
+}
+
+/// Asserts that the nodes `indexes` still run, and that none of their replicas has to rejoin.
+fn assert_nodes_serve(cluster: &TestCluster, indexes: &[usize]) {
+    for &index in indexes {
+        let process = cluster.get_process(index);
+        assert_eq!(process.wait_for_fatal_error().now_or_never(), None);
+        let status = process.get_node_status();
         for replica in status.catalog_replica.iter().chain(&status.replicas) {
             assert_eq!(replica.phase, "serving", "{replica:?}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_machine_waits_for_a_replacement_that_misses_probes() {
+    for is_other_node_down in [false, true] {
+        let (mut cluster, collection) = TestCluster::start_with_collection(3, 2).await;
+        cluster.nodes[1].lose_power().await;
+        let replacement = replace_machine(&mut cluster, 1).await;
+        if is_other_node_down {
+            cluster.kill_nodes([2]).await;
+        }
+        cluster.write_to_all_shards(&collection).await;
+        cluster.isolate_node(replacement);
+        // The second start has whatever the first one has saved.
+        for _ in 0..2 {
+            cluster.nodes[1].kill().await;
+            cluster.nodes[1].start();
+            sleep(Duration::from_secs(8)).await;
+        }
+        cluster.network.unblock_links();
+        let message = cluster.nodes[1].wait_for_fatal_error().await;
+        assert!(message.contains("host3:1"), "{message}");
+        cluster.kill_nodes([1]).await;
+        cluster.write_to_all_shards(&collection).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_nodes_serve(&cluster, &[0, replacement]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replaced_machines_that_reach_each_other_first_revoke_nothing() {
+    for delay_ms in (2_000..2_500).step_by(100) {
+        let (mut cluster, collection) = TestCluster::start_with_collection(3, 2).await;
+        let old_disks = [1, 2].map(|index| cluster.nodes[index].copy_disk());
+        for index in [1, 2] {
+            cluster.nodes[index].lose_power().await;
+            replace_machine(&mut cluster, index).await;
+        }
+        for old_address in ["host1:1", "host2:1"] {
+            for address in ["host0:1", "host3:1", "host4:1"] {
+                cluster.network.block_link(old_address, address);
+                cluster.network.block_link(address, old_address);
+            }
+        }
+        for (index, disk) in [1, 2].into_iter().zip(old_disks) {
+            cluster.nodes[index].restart_with_disk(disk).await;
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.network.unblock_links();
+        for index in [1, 2] {
+            let message = cluster.nodes[index].wait_for_fatal_error().await;
+            assert!(message.contains("is in use"), "{message}");
+        }
+        cluster.kill_nodes([1, 2]).await;
+        cluster.write_to_all_shards(&collection).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_nodes_serve(&cluster, &[0, 3, 4]);
     }
 }
 

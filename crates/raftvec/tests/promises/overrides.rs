@@ -74,6 +74,8 @@ async fn session_continues_with_greater_item_versions_after_an_override() {
         lost_version = upsert_item(&fixture, revision).await;
     }
     override_from_first_node(&mut fixture, 1).await;
+    let new_session = fixture.open_new_session().with_timeout(SHORT_TIMEOUT);
+    assert_eq!(retry_until_ok(|| new_session.count(None)).await, 1);
     let new_version = upsert_item(&fixture, 50).await;
     assert!(
         new_version > lost_version,

@@ -1,15 +1,14 @@
-"""A rolling restart stops a shard whose three replicas run, if the catalog is down.
+"""A restart of all running nodes at once stops a shard whose three replicas run, if the catalog is down.
 
 Promise: docs/operations.md: reads, writes, restarts and /readyz work without a catalog leader.
-Trigger: two of the catalog's three voters are down. The shard's nodes restart in turn.
-Cause: LocalView::get_shard refuses requests below MembershipVerified.
+Trigger: two of the catalog's three voters are down. The other three nodes restart together.
+Cause: they cannot tell this from having been removed while they were stopped (journal 965).
 --control stops one catalog voter. It imports the harness of tests/known_issues/clients.
 """
 
-import subprocess
 import time
 
-from harness import BINARY, IS_CONTROL, Cluster, run_check, wait_until
+from harness import IS_CONTROL, Cluster, run_check, wait_until
 
 
 def find_violations() -> list[str]:
@@ -30,27 +29,19 @@ def find_violations() -> list[str]:
         name = next(name for name in names if len(catalog_nodes - shard_nodes[name]) == 2)
         for node in sorted(catalog_nodes - shard_nodes[name])[IS_CONTROL:]:
             cluster.kill_process(node)
-        cluster.nodes, all_nodes = sorted(shard_nodes[name]), cluster.nodes
-
-        def send_writes():
+        for node in shard_nodes[name]:
+            cluster.kill_process(node)
+        for node in shard_nodes[name]:
+            cluster.start_node(node)
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            time.sleep(1)
             body = {"points": [{"id": 1, "vector": [1, 0]}]}
             path = f"/collections/{name}/points"
-            return [cluster.send(node, "PUT", path, body)[:2] for node in shard_nodes[name]]
-
-        for restart_count in range(1, 4):
-            cluster.nodes = sorted(shard_nodes[name])
-            leader = cluster.find_leader(name)
-            cluster.nodes = all_nodes
-            cluster.kill_process(leader)
-            cluster.start_node(leader)
-            time.sleep(8)
-            responses = send_writes() + send_writes()
-            print(f"restart_count={restart_count}: {[status for status, _ in responses]}")
-            if all(status != 200 for status, _ in responses):
-                url = f"--url=http://127.0.0.1:{cluster.ports[leader]}"
-                subprocess.run([BINARY, "cluster", "status", url], check=False)
-                return [f"{name}: no write succeeds after {restart_count=}: {responses[-1]}"]
-        return []
+            response = cluster.send(min(shard_nodes[name]), "PUT", path, body)[:2]
+            if response[0] == 200:
+                return []
+        return [f"{name}: no write succeeds within 30 s of the restart: {response}"]
 
 
 run_check(find_violations)
