@@ -1,11 +1,13 @@
 """Expected failures: the scripts in known_issues/, each of which shows one known issue.
 
 A script takes BINARY and FIRST_PORT. It exits with 1 if it shows its bug, and with 0 if not, as it
-should with --control, which leaves the trigger out. Many depend on a race, so none can fail a run.
+should with --control, which leaves the trigger out. Many depend on a race, so neither outcome fails
+a run, nor does a failed set-up. A defect of the script itself does, such as a missing import.
 """
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -20,6 +22,14 @@ FIRST_PORT, PORTS_PER_SCRIPT = 7_000, 100
 # The scripts' memory limits assume the thread count of a machine of this size.
 CORES_PER_SCRIPT = 4
 TIMEOUT_S = 240
+# No behavior of a cluster causes these exceptions.
+DEFECT_PATTERN = re.compile(
+    r"^(Import|Indentation|ModuleNotFound|Name|Syntax)Error: .*", flags=re.MULTILINE
+)
+# The scripts lack type annotations, so mypy's other errors are mostly false.
+MYPY_DEFECT_PATTERN = re.compile(
+    r"^.*\[(attr-defined|call-arg|import-not-found|name-defined|syntax)\]$", flags=re.MULTILINE
+)
 
 
 def list_scripts():
@@ -61,7 +71,11 @@ def run_script(script, script_index, binary, environment):
 @pytest.fixture(scope="module")
 def results(request, binary):
     """The future result of each selected script. They mostly wait, so several run at once."""
-    items = [item for item in request.session.items if item.path == request.path]
+    items = [
+        item
+        for item in request.session.items
+        if item.path == request.path and "results" in item.fixturenames
+    ]
     scripts = [
         item.callspec.params["script"] for item in items if not item.get_closest_marker("skip")
     ]
@@ -79,10 +93,55 @@ def results(request, binary):
         executor.shutdown(cancel_futures=True)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue of the README")
-@pytest.mark.parametrize("script", list_scripts())
-def test_script_shows_no_bug(script, results):
-    status, output = results[script].result()
+def find_static_defects(directory, cache_directory):
+    """Returns mypy's messages about modules, names, attributes and parameters that do not exist."""
+    command = [sys.executable, "-m", "mypy", "--config-file=", "--check-untyped-defs", "--no-color"]
+    command += [f"--cache-dir={cache_directory}", *directory.glob("*.py")]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    defects = [match[0] for match in MYPY_DEFECT_PATTERN.finditer(result.stdout)]
+    assert defects or re.search(r"\d+ source files?", result.stdout), result
+    return defects
+
+
+def check_script_result(status, output):
+    if defect := DEFECT_PATTERN.search(output):
+        pytest.fail(f"the script is broken: {defect[0]}\n{output}")
     if status not in (0, 1) or "Traceback (most recent call last)" in output:
         pytest.skip(f"the script's set-up ended with status={status}: {output[-200:]}")
     assert status == 0, output
+
+
+def test_each_file_is_a_listed_script_or_is_imported():
+    listed_paths = {DIRECTORY / parameter.values[0] for parameter in list_scripts()}
+    paths = set(DIRECTORY.glob("*/*.py"))
+    imported_paths = {
+        path.with_stem(name)
+        for path in paths
+        for name in re.findall(r"^(?:from|import) (\w+)", path.read_text(), flags=re.MULTILINE)
+    }
+    assert paths - imported_paths == listed_paths
+
+
+def test_scripts_use_only_names_that_exist(tmp_path):
+    """This includes the scripts that are skipped, and the lines that a run does not reach."""
+    for directory in {path.parent for path in DIRECTORY.glob("*/*.py")}:
+        assert find_static_defects(directory, tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    "source", ["time.sleep(1)", "import absent", "from harness import absent", "if"]
+)
+def test_broken_script_is_detected(source, tmp_path):
+    (tmp_path / "harness.py").touch()
+    (tmp_path / "script.py").write_text(source)
+    assert find_static_defects(tmp_path, tmp_path / "cache")
+    result = run_script(tmp_path / "script.py", 0, "binary", os.environ)
+    with pytest.raises((pytest.fail.Exception, pytest.skip.Exception)) as outcome:
+        check_script_result(*result)
+    assert outcome.type is pytest.fail.Exception
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue of the README")
+@pytest.mark.parametrize("script", list_scripts())
+def test_script_shows_no_bug(script, results):
+    check_script_result(*results[script].result())
