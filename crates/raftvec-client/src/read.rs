@@ -13,9 +13,11 @@ use raftvec_api::{
 
 use crate::batching::Dispatch;
 use crate::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
+use crate::fan_out_memory::reserve_read_copies;
 use crate::merge::{extract_count, extract_description, extract_page, merge_read_results};
 use crate::outcome::call_shard;
 use crate::replica::RequestClass;
+use crate::response_memory::reserve_items;
 use crate::routing::Route;
 use crate::selection::Destination;
 
@@ -35,6 +37,7 @@ impl Reader<'_> {
         if matches!(operation, Operation::Describe(_)) && self.route.tenant.is_empty() {
             return merge_read_results(operation, Box::pin(self.read_all_tenants(operation)).await);
         }
+        let _reservation = reserve_items(operation)?;
         if let [shard_index] = self.route.shard_indexes[..] {
             if let Operation::Query(query) = operation
                 && query.effective_k.is_some()
@@ -49,7 +52,27 @@ impl Reader<'_> {
     }
 
     async fn read_all_shards(&self, operation: &Operation) -> Result<ReadResponse> {
-        let _reservation = self.route.reserve_filter_copies(operation.find_filter())?;
+        let shard_count = self.route.shard_indexes.len();
+        let (projection, vector, destination_count) = match operation {
+            Operation::Query(query) => (
+                query.projection.as_ref(),
+                query.vector.as_ref(),
+                shard_count,
+            ),
+            Operation::Get(get) => (
+                get.projection.as_ref(),
+                None,
+                shard_count.min(get.ids.len()),
+            ),
+            Operation::Scroll(scroll) => (scroll.projection.as_ref(), None, shard_count),
+            _ => (None, None, shard_count),
+        };
+        let _reservation = reserve_read_copies(
+            operation.find_filter(),
+            projection,
+            vector,
+            destination_count,
+        )?;
         let parts = self.split_operation(operation);
         let reads = parts
             .iter()

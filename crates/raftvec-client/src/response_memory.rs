@@ -1,14 +1,32 @@
-//! Charges a unary response to the memory budget of a node or proxy before tonic allocates for it.
+//! Charges a response to the memory budget of a node or proxy before it is received and decoded.
 
 use futures::StreamExt;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use raftvec_api::Error;
+use raftvec_api::limits::MAX_K;
+use raftvec_api::read_request::Operation;
 use raftvec_resources::{Reservation, get_memory_budget};
 use tonic::Status;
 use tonic::body::Body;
 
 /// A flag, and the length of the message.
 const HEADER_BYTES: usize = 5;
+
+/// An item of ten bytes as decoded, as merged and as the record of an HTTP response.
+const MEMORY_PER_ITEM_BYTES: usize = 512;
+
+/// Reserves the structs of the most items that `operation` can return, if that exceeds a query's.
+pub(crate) fn reserve_items(operation: &Operation) -> Result<Option<Reservation<'static>>, Error> {
+    let item_count = match operation {
+        Operation::Get(get) => get.ids.len(),
+        Operation::Scroll(scroll) => scroll.limit as usize,
+        _ => 0,
+    };
+    let reserve =
+        || get_memory_budget().reserve_response((item_count * MEMORY_PER_ITEM_BYTES) as u64);
+    let result = (item_count > MAX_K).then(reserve).transpose();
+    result.map_err(|refusal| Error::overloaded(refusal.to_string()))
+}
 
 #[derive(Default)]
 struct ResponseMemory {

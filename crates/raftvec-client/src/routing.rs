@@ -215,15 +215,6 @@ impl<'a> Route<'a> {
         }
     }
 
-    /// Charges the copies of `filter` for all of the tenant's shards to the memory budget of a node
-    /// or proxy. Like a response, they are never refused in a process without a limit.
-    pub fn reserve_filter_copies(
-        &self,
-        filter: Option<&raftvec_api::Filter>,
-    ) -> Result<raftvec_resources::Reservation<'static>> {
-        crate::reserve_filter_copies(filter, self.shard_indexes.len())
-    }
-
     /// Gives each of the tenant's shards a copy of `operation`.
     pub fn broadcast<O: Clone>(&self, operation: &O) -> Vec<(u32, O)> {
         self.shard_indexes

@@ -66,6 +66,11 @@ impl Session {
         session
     }
 
+    /// Checks the names of the collection and the tenant, as each operation does.
+    pub fn validate_target(&self) -> Result<()> {
+        self.target.validate()
+    }
+
     /// Returns a copy whose operations, retries included, end after `timeout`.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {

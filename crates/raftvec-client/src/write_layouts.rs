@@ -10,6 +10,7 @@ use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, ErrorCode, Filter, IdSlices, ItemId, Result, WriteResponse};
 
+use crate::fan_out_memory::reserve_write_copies;
 use crate::merge::merge_write_results;
 use crate::routing::Route;
 use crate::tenant_agreement::{check_tenant_agreement, find_redundant_result};
@@ -21,7 +22,7 @@ impl Writer<'_> {
         operation: &Operation,
     ) -> Result<WriteResponse> {
         let (collection, tenant) = (&self.route.collection, self.route.tenant);
-        let _reservation = self.route.reserve_filter_copies(operation.find_filter())?;
+        let _reservation = reserve_write_copies(operation, self.route.shard_indexes.len())?;
         let mut min_version = 0;
         let mut remainder = None;
         let mut applied_results = PartResults::new();

@@ -8,6 +8,8 @@ use raftvec_api::{Error, ErrorCode, HTTP_REFUSALS};
 use serde_json::json;
 
 const RETRY_AFTER_SECONDS: &str = "1";
+/// A message can quote a value of the request, and an error response has no reservation.
+const MAX_MESSAGE_TEXT_BYTES: usize = 32 << 10;
 
 pub(crate) type HttpResult = Result<Response, HttpError>;
 
@@ -40,7 +42,9 @@ fn get_status_code(code: ErrorCode) -> StatusCode {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let Self(error) = self;
+        let Self(mut error) = self;
+        let message_bytes = error.message.floor_char_boundary(MAX_MESSAGE_TEXT_BYTES);
+        error.message.truncate(message_bytes);
         HTTP_REFUSALS.record_error(&error);
         let code = error.code();
         let mut status = json!({"error": error.message, "code": code.as_name()});

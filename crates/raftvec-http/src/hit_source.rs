@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::{Error, Filter, Hit, ItemId, Metric, Projection, Query, Result, Scroll, Vector};
-use raftvec_client::{Session, reserve_filter_copies};
+use raftvec_client::{Session, reserve_read_copies};
 
 use crate::full_page::read_full_page;
 use crate::tenant_session::TenantSession;
@@ -73,6 +73,7 @@ impl HitSource {
             generations: vec![generation.clone()],
             ..Projection::new(false, true)
         };
+        let _reservation = reserve_read_copies(None, Some(&projection), None, self.tenants.len())?;
         let reads = (0..self.tenants.len()).map(async |tenant_index| {
             let session = self.get_session(tenant_index)?;
             let items = session.get(vec![id.clone()], projection.clone()).await?;
@@ -105,7 +106,12 @@ impl HitSource {
             return self.find_tenant_hits(0, count, condition).await;
         }
         let concurrent_count = self.tenants.len().min(CONCURRENT_TENANT_COUNT);
-        let _reservation = reserve_filter_copies(self.filter.as_ref(), concurrent_count)?;
+        let _reservation = reserve_read_copies(
+            self.filter.as_ref(),
+            Some(&self.projection),
+            self.vector.as_ref(),
+            concurrent_count,
+        )?;
         let mut parts = stream::iter(0..self.tenants.len())
             .map(|tenant_index| self.find_tenant_hits(tenant_index, count, condition))
             .buffered(CONCURRENT_TENANT_COUNT);

@@ -56,18 +56,25 @@ pub struct TenantSession {
     pub shard_key: Option<Arc<Value>>,
 }
 
+/// A batch opens up to 100,000 sessions, and each has a copy of the names in the path and headers.
+fn open_valid_session(context: &Context, key: Option<ShardKey>) -> Result<Session> {
+    let session = context.get_session(key)?;
+    session.validate_target()?;
+    Ok(session)
+}
+
 impl TenantSession {
     /// Fails unless the API key may read every tenant.
     pub fn open_all(context: &Context, keys: Option<ShardKeys>) -> Result<Vec<Self>> {
         let Some(ShardKeys(keys)) = keys else {
-            let session = context.get_session(None)?;
+            let session = open_valid_session(context, None)?;
             let tenant = Some(session.get_tenant()).filter(|name| !name.is_empty());
             let shard_key = tenant.map(|name| Arc::new(name.into()));
             return Ok(vec![Self { session, shard_key }]);
         };
         let sessions = keys.into_iter().map(|(key, json)| {
             Ok(Self {
-                session: context.get_session(Some(key))?,
+                session: open_valid_session(context, Some(key))?,
                 shard_key: Some(Arc::new(json)),
             })
         });

@@ -155,6 +155,7 @@ pub struct MemoryBudget {
     small_response_bytes: AtomicU64,
     large_request_bytes: AtomicU64,
     /// [`MAX_REQUEST_TOTAL_BYTES`] does not apply, because clients decide how long responses last.
+    /// It includes [`Self::reserve_elements`].
     large_response_bytes: AtomicU64,
     /// Serializes additions to `large_request_bytes` and `large_response_bytes`, which share memory.
     large_reservation_lock: Mutex<()>,
@@ -191,6 +192,18 @@ impl MemoryBudget {
         self.growth_bytes.load(Relaxed)
     }
 
+    /// Returns the sum of all reservations. It does not allocate.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        let totals = [
+            &self.small_request_bytes,
+            &self.small_response_bytes,
+            &self.large_request_bytes,
+            &self.large_response_bytes,
+            &self.growth_bytes,
+        ];
+        totals.iter().map(|total| total.load(Relaxed)).sum()
+    }
+
     /// Reserves memory for the response to a read. It always succeeds in a process without a limit.
     pub fn reserve_response(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
         let limit_bytes = self.limit_bytes.load(Relaxed);
@@ -214,6 +227,15 @@ impl MemoryBudget {
             return reserve_bytes(&self.small_request_bytes, byte_count, share, 0);
         }
         self.reserve_large_request(byte_count, 0)
+    }
+
+    /// Reserves memory for the parsed elements of a request whose body has a reservation. The total
+    /// of large requests does not apply, because a request that exceeds it could never run.
+    pub fn reserve_elements(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
+        if byte_count <= MAX_SMALL_REQUEST_BYTES {
+            return self.reserve_request(byte_count);
+        }
+        self.reserve_remaining_memory(&self.large_response_bytes, byte_count, u64::MAX, 0)
     }
 
     /// Grows a reservation of [`Self::reserve_request`] to at least `byte_count`.
@@ -452,6 +474,16 @@ mod tests {
         drop(request);
         let _response = budget.reserve_response(5_680 * MIB).unwrap();
         assert_eq!(budget.reserve_request(MIB).unwrap_err(), Busy);
+    }
+
+    #[test]
+    fn elements_may_exceed_the_request_total_but_not_the_memory() {
+        let budget = create_budget(0, 8_192);
+        let _body = budget.reserve_request(256 * MIB).unwrap();
+        let _elements = budget.reserve_elements(4_096 * MIB).unwrap();
+        let _filter = budget.reserve_request(MIB).unwrap();
+        assert_eq!(budget.get_reserved_bytes(), 4_353 * MIB);
+        assert_eq!(budget.reserve_elements(4_096 * MIB).unwrap_err(), Busy);
     }
 
     #[test]

@@ -17,11 +17,15 @@ use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 use tokio::sync::Semaphore;
 
 use crate::memory::{create_overload_error, reserve_request};
+use crate::request_size::has_request_stream;
+use crate::stream_admission::charge_request_stream;
 
 /// Requests that one port holds at a time.
 const MAX_REQUEST_COUNT: usize = 8_192;
 /// A body is held as received, as parsed, as a log entry and in messages to peers.
-const MEMORY_PER_BODY_BYTE: usize = 4;
+pub const MEMORY_PER_BODY_BYTE: usize = 4;
+/// The entry of a chunk in the lists of a body's chunks, which exceeds a very short chunk.
+const MIN_CHUNK_MEMORY_BYTES: usize = 256;
 /// Limits the time for which a stalled upload holds its part of the budget.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -96,11 +100,17 @@ impl Admission {
             ))
         })?;
         let (head, body) = request.into_parts();
-        let (body, _reservation) = tokio::time::timeout(BODY_TIMEOUT, self.receive_body(body))
-            .await
-            .map_err(|_| {
-                Error::unavailable(format!("request body took more than {BODY_TIMEOUT:?}"))
-            })??;
+        let (body, _reservation) = match self.protocol {
+            Protocol::Grpc if has_request_stream(head.uri.path()) => {
+                (charge_request_stream(body)?, None)
+            }
+            _ => tokio::time::timeout(BODY_TIMEOUT, self.receive_body(body))
+                .await
+                .map_err(|_| {
+                    Error::unavailable(format!("request body took more than {BODY_TIMEOUT:?}"))
+                })?
+                .map(|(body, reservation)| (body, Some(reservation)))?,
+        };
         Ok(attach_body_reservation(
             next.run(Request::from_parts(head, body)).await,
         ))
@@ -112,7 +122,7 @@ impl Admission {
             Error::invalid_argument(format!("request body is incomplete: {error}"))
         });
         let mut buffer = reserve_request(0).map(|reservation| (Vec::new(), reservation));
-        let mut byte_count = 0;
+        let (mut byte_count, mut required_bytes) = (0, 0);
         // Once the budget is exhausted the rest is read and discarded. An HTTP/1 client that is
         // still sending would otherwise see a connection reset instead of the refusal.
         while let Some(chunk) = stream.try_next().await? {
@@ -122,18 +132,21 @@ impl Admission {
                     "request body has more than {MAX_MESSAGE_BYTES} bytes"
                 )));
             }
+            required_bytes +=
+                (chunk.len() * MEMORY_PER_BODY_BYTE).max(MIN_CHUNK_MEMORY_BYTES) as u64;
             buffer = buffer.and_then(|(mut chunks, mut reservation)| {
-                let required_bytes = (byte_count * MEMORY_PER_BODY_BYTE) as u64;
                 get_memory_budget()
                     .extend_request(&mut reservation, required_bytes)
                     .map_err(create_overload_error)?;
-                chunks.push(Ok::<_, Error>(chunk));
+                chunks.push(chunk);
                 Ok((chunks, reservation))
             });
         }
         let (chunks, reservation) = buffer?;
         Ok((
-            Body::from_stream(futures::stream::iter(chunks)),
+            Body::from_stream(futures::stream::iter(
+                chunks.into_iter().map(Ok::<_, Error>),
+            )),
             reservation,
         ))
     }

@@ -5,6 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use axum::Router;
+use axum::body::Body;
+use axum::middleware::map_request;
 use futures::stream::{self, BoxStream, StreamExt};
 use raftvec_api::backup_server::{Backup, BackupServer};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
@@ -19,43 +22,60 @@ use raftvec_backup::messages::{
     access_repository, decode_file_id, decode_manifest, encode_file_id,
 };
 use raftvec_replication::Seed;
+use raftvec_resources::Reservation;
 use raftvec_snapshot::Manifest;
 use raftvec_store::{
     Adoption, ShardConfig, ShardMetadata, adopt_snapshot, estimate_resident_bytes,
 };
 use tokio::sync::oneshot;
-use tonic::service::interceptor::InterceptedService;
-use tonic::{Request, Streaming};
+use tonic::service::Routes;
+use tonic::{Request, Response, Status, Streaming};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admin_service::GrpcResult;
+use crate::admission::{BodyReservation, Protocol, add_admission_layer};
 use crate::backup_capture::{BackupCapture, get_repository};
-use crate::memory::check_restore_memory;
+use crate::memory::{check_restore_memory, reserve_elements};
+use crate::scheduling_layer::add_element_layer;
+use crate::stream_admission::{receive_message, reserve_file_stream};
 use crate::{ClusterNode, ShardReplica};
 
 /// Exceeds the entries that a log gains after a backup. As a time, it is about 13 days.
 const MIN_VERSION_GAP: u64 = 1 << 40;
+/// The entry of a file can have five bytes, and takes over a hundred as decoded and listed.
+const MEMORY_PER_MANIFEST_BYTE: usize = 48;
 
 type ChunkStream = BoxStream<'static, tonic::Result<FileChunk>>;
-type Interceptor = fn(Request<()>) -> tonic::Result<Request<()>>;
 
 pub struct BackupService {
     cluster: ClusterNode,
 }
 
-/// The admission layer would wait for the end of a request stream, so this service is outside it.
-/// It therefore refuses a caller that is not an administrator before it reads a message.
-pub fn create_backup_service(
-    cluster: ClusterNode,
-) -> InterceptedService<BackupServer<BackupService>, Interceptor> {
+/// Refuses a caller that is not an administrator before admission reads a message.
+pub fn build_backup_routes(cluster: ClusterNode) -> Router {
     let server = BackupServer::new(BackupService { cluster });
-    InterceptedService::new(
-        server.max_decoding_message_size(MAX_MESSAGE_BYTES),
-        |request| {
-            Caller::from_extensions(request.extensions())?.authorize(Action::Administer)?;
-            Ok(request)
-        },
-    )
+    let routes = Routes::new(server.max_decoding_message_size(MAX_MESSAGE_BYTES));
+    let routes = add_admission_layer(add_element_layer(routes.into_axum_router()), Protocol::Grpc);
+    routes.layer(map_request(async |request: axum::extract::Request| {
+        Caller::from_extensions(request.extensions())
+            .and_then(|caller| caller.authorize(Action::Administer))
+            .map(|()| request)
+            .map_err(|error| Status::from(error).into_http::<Body>())
+    }))
+}
+
+/// Holds `reservation` until `chunks` has ended and its last chunk has been sent.
+fn build_chunk_response(
+    chunks: ChunkStream,
+    reservation: Reservation<'static>,
+) -> Response<ChunkStream> {
+    let mut response = Response::new(chunks);
+    (response.extensions_mut()).insert(BodyReservation(Arc::new(reservation)));
+    response
+}
+
+fn reserve_manifest(snapshot: &ShardSnapshot) -> Result<Reservation<'static>> {
+    reserve_elements(snapshot.manifest.len() * MEMORY_PER_MANIFEST_BYTE)
 }
 
 #[async_trait]
@@ -71,7 +91,7 @@ impl Backup for BackupService {
         request: Request<Streaming<CaptureRequest>>,
     ) -> GrpcResult<Self::CaptureSnapshotStream> {
         let mut requests = request.into_inner();
-        let header = requests.message().await?.unwrap_or_default();
+        let header = receive_message(&mut requests).await?.unwrap_or_default();
         let shard = self.find_serving_shard(require_field("route", header.route.as_ref())?)?;
         let capture = BackupCapture::reserve(shard).await?;
         Ok(capture.answer_requests(requests).into())
@@ -105,12 +125,13 @@ impl Backup for BackupService {
 
     async fn read_file(&self, request: Request<Streaming<FileChunk>>) -> GrpcResult<ChunkStream> {
         let mut requests = request.into_inner();
-        let header = requests.message().await?.unwrap_or_default();
+        let header = receive_message(&mut requests).await?.unwrap_or_default();
         let shard = self.find_serving_shard(require_field("route", header.route.as_ref())?)?;
+        let reservation = reserve_file_stream(&mut requests).await?;
         let source = FileSource::new(get_repository(&shard)?, decode_file_id(header.file)?);
         let responses =
             stream::try_unfold((requests, source), async |(mut requests, mut source)| {
-                let Some(request) = requests.message().await? else {
+                let Some(request) = receive_message(&mut requests).await? else {
                     return Ok(None);
                 };
                 let data = source.read_chunk(request.requested_bytes as usize).await?;
@@ -120,7 +141,7 @@ impl Backup for BackupService {
                 };
                 Ok(Some((response, (requests, source))))
             });
-        Ok(responses.boxed().into())
+        Ok(build_chunk_response(responses.boxed(), reservation))
     }
 
     async fn begin_restore(&self, request: Request<ShardSnapshot>) -> GrpcResult<RestoreState> {
@@ -134,6 +155,7 @@ impl Backup for BackupService {
             .into());
         };
         let repository = get_repository(&shard)?;
+        let _reservation = reserve_manifest(snapshot)?;
         let manifest = Manifest {
             cluster_id: repository.cluster_id(),
             group_id: repository.group_id(),
@@ -159,20 +181,21 @@ impl Backup for BackupService {
 
     async fn write_file(&self, request: Request<Streaming<FileChunk>>) -> GrpcResult<ChunkStream> {
         let mut requests = request.into_inner();
-        let header = requests.message().await?.unwrap_or_default();
+        let header = receive_message(&mut requests).await?.unwrap_or_default();
         let Some(shard) = self.find_unstarted_shard(&header.route)? else {
             return Ok(stream::empty().boxed().into());
         };
+        let reservation = reserve_file_stream(&mut requests).await?;
         let sink = FileSink::open(&get_repository(&shard)?, decode_file_id(header.file)?).await?;
         let responses = stream::try_unfold((requests, sink), async |(mut requests, mut sink)| {
-            let Some(request) = requests.message().await? else {
+            let Some(request) = receive_message(&mut requests).await? else {
                 sink.finish().await?;
                 return Ok(None);
             };
             sink.write_chunk(&request.data).await?;
             Ok(Some((FileChunk::default(), (requests, sink))))
         });
-        Ok(responses.boxed().into())
+        Ok(build_chunk_response(responses.boxed(), reservation))
     }
 
     async fn finish_restore(
@@ -181,6 +204,7 @@ impl Backup for BackupService {
     ) -> GrpcResult<FinishRestoreResponse> {
         let snapshot = request.into_inner();
         if let Some(shard) = self.find_unstarted_shard(&snapshot.route)? {
+            let _reservation = reserve_manifest(&snapshot)?;
             let seed = create_seed(&shard, snapshot, self.cluster.get_cluster_version()).await?;
             shard.replica.offer_seed(seed);
         }

@@ -40,6 +40,12 @@ pub fn reserve_request(byte_count: usize) -> Result<Reservation<'static>> {
     reservation.map_err(create_overload_error)
 }
 
+/// Reserves memory for the parsed elements of a request that has been admitted.
+pub fn reserve_elements(byte_count: usize) -> Result<Reservation<'static>> {
+    let reservation = get_memory_budget().reserve_elements(byte_count as u64);
+    reservation.map_err(create_overload_error)
+}
+
 /// Reserves memory for the response to a read. That to a write must never be refused.
 pub fn reserve_response(byte_count: usize) -> Result<Reservation<'static>> {
     let reservation = get_memory_budget().reserve_response(byte_count as u64);

@@ -25,7 +25,7 @@ use tonic::service::Routes;
 use crate::admin_service::{AdminService, PROCESS_START_TIME};
 use crate::admission::{Protocol, add_admission_layer};
 use crate::authentication::{add_authentication_layer, add_host_check_layer};
-use crate::backup_service::create_backup_service;
+use crate::backup_service::build_backup_routes;
 use crate::bulk_runtime::BulkRuntime;
 use crate::connector::ForwardingConnector;
 use crate::credentials::{Credentials, TlsIdentity};
@@ -40,7 +40,7 @@ use crate::monitoring_routes::{ReadinessQuery, build_metrics_route, build_probe_
 use crate::purge_task::run_purges;
 use crate::resharding::run_resharding;
 use crate::scheduler::Scheduler;
-use crate::scheduling_layer::add_scheduling_layer;
+use crate::scheduling_layer::{add_element_layer, add_scheduling_layer};
 use crate::shard_machine::ShardMachine;
 use crate::shard_service::ShardService;
 use crate::stream_service::create_stream_service;
@@ -321,16 +321,17 @@ impl Node {
         });
         let routes = Routes::new(data_server).into_axum_router();
         let routes = add_scheduling_layer(routes, Protocol::Grpc, self.scheduler.clone());
-        let routes = Routes::from(routes).add_service(admin_server);
-        let routes = add_admission_layer(routes.into_axum_router(), Protocol::Grpc);
+        let admin_routes = add_element_layer(Routes::new(admin_server).into_axum_router());
+        let routes = routes.merge(admin_routes.reset_fallback());
+        let routes = add_admission_layer(routes, Protocol::Grpc);
         let stream_server = create_stream_service(
             self.data_service.clone(),
             self.scheduler.clone(),
             stop.clone(),
         );
-        let routes = Routes::from(routes)
-            .add_service(stream_server)
-            .add_service(create_backup_service(self.cluster.clone()));
+        let backup_routes = build_backup_routes(self.cluster.clone());
+        let routes = routes.merge(backup_routes.reset_fallback());
+        let routes = Routes::from(routes).add_service(stream_server);
         add_authentication_layer(routes.into_axum_router(), Protocol::Grpc, keys)
     }
 

@@ -6,7 +6,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
@@ -14,8 +14,9 @@ use raftvec_api::{Error, Result, catch_future_panic};
 use raftvec_auth::Caller;
 
 use crate::admission::Protocol;
-use crate::memory::reserve_request;
-use crate::request_size::{estimate_grpc_element_bytes, estimate_json_element_bytes};
+use crate::json_size::estimate_json_element_bytes;
+use crate::memory::reserve_elements;
+use crate::request_size::{estimate_grpc_element_bytes, has_request_stream};
 use crate::scheduler::Scheduler;
 use crate::tenant_hint::TenantHint;
 
@@ -29,6 +30,25 @@ pub fn add_scheduling_layer(
     scheduler: Arc<Scheduler>,
 ) -> Router {
     router.layer(from_fn_with_state((protocol, scheduler), schedule_request))
+}
+
+/// Like [`add_scheduling_layer`], for gRPC services whose calls belong to no tenant and never wait
+/// in a queue. It only charges their elements.
+pub fn add_element_layer(router: Router) -> Router {
+    router.layer(from_fn(async |request: Request, next: Next| {
+        if has_request_stream(request.uri().path()) {
+            return next.run(request).await;
+        }
+        let (head, body) = request.into_parts();
+        let response =
+            async { run_handler(Protocol::Grpc, head, collect_chunks(body).await?, next).await };
+        (response.await).unwrap_or_else(|error| Protocol::Grpc.format_error(error))
+    }))
+}
+
+async fn collect_chunks(body: Body) -> Result<Vec<Bytes>> {
+    (body.into_data_stream().try_collect().await)
+        .map_err(|error| Error::invalid_argument(format!("request body is incomplete: {error}")))
 }
 
 async fn schedule_request(
@@ -48,8 +68,7 @@ async fn run_request(
     next: Next,
 ) -> Result<Response> {
     let (head, body) = request.into_parts();
-    let chunks: Vec<Bytes> = (body.into_data_stream().try_collect().await)
-        .map_err(|error| Error::invalid_argument(format!("request body is incomplete: {error}")))?;
+    let chunks = collect_chunks(body).await?;
     let mut large_request_tenant = None;
     if chunks.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BODY_BYTES {
         let hint = match protocol {
@@ -82,8 +101,8 @@ async fn run_handler(
         Ok([chunk]) => chunk,
         Err(chunks) => chunks.concat().into(),
     };
-    let _reservation = reserve_request(match protocol {
-        Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body),
+    let _reservation = reserve_elements(match protocol {
+        Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body)?,
         Protocol::Http => estimate_json_element_bytes(&body),
     })?;
     Ok(next.run(Request::from_parts(head, Body::from(body))).await)

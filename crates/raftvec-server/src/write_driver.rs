@@ -19,7 +19,7 @@ use crate::growth_reservation::{GrowthReservation, reserve_on_voters};
 use crate::leader_tasks::list_led_shards;
 use crate::leader_tasks::propose_noop;
 use crate::memory::{estimate_growth_bytes, reserve_request};
-use crate::request_size::estimate_filter_bytes;
+use crate::request_size::estimate_planning_bytes;
 use crate::scheduler::{Flow, Scheduler, Work};
 use crate::shard_service::{get_format_version, propose_command};
 use crate::tenant_locks::TenantGuard;
@@ -55,11 +55,8 @@ async fn propose_planned_write(
 ) -> Result<WriteResponse> {
     let tenant = get_tenant(&request.target);
     wait_for_tenant(shard, tenant).await?;
-    let filter = request
-        .operation
-        .as_ref()
-        .and_then(Shard::find_write_filter);
-    let _filter_reservation = reserve_request(filter.map_or(0, estimate_filter_bytes))?;
+    let planning_bytes = (request.operation.as_ref()).map_or(0, estimate_planning_bytes);
+    let _planning_reservation = reserve_request(planning_bytes)?;
     // A filter has the meaning of the version that the log has reached.
     let is_outdated = || shard.machine.shard.get_format_version() < get_format_version(shard);
     if is_outdated() {

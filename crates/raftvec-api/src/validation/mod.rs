@@ -248,7 +248,8 @@ impl DeclareTenant {
 }
 
 impl Target {
-    fn validate(&self) -> Result<()> {
+    /// Checks the names of the collection and the tenant.
+    pub fn validate(&self) -> Result<()> {
         check_name("collection", &self.collection, 1)?;
         check_name("tenant", &self.tenant, 0)
     }

@@ -1,5 +1,6 @@
 //! Nodes that reach their memory limit.
 
+mod backup_streams;
 mod requests;
 mod stored_data;
 

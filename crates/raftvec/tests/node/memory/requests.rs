@@ -24,7 +24,7 @@ use super::{
     upsert_payloads,
 };
 
-fn connect_channel(node: &LocalNode) -> Result<Channel> {
+pub(super) fn connect_channel(node: &LocalNode) -> Result<Channel> {
     Ok(build_channel(&node.grpc_address.to_string(), None, None)?)
 }
 
@@ -273,4 +273,43 @@ async fn results_of_concurrent_query_batches_stay_within_the_limit() -> Result<(
         Ok(())
     })
     .await
+}
+
+/// The router reserves for the page before it knows how many items there are.
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_pages_of_small_items_stay_within_the_limit() -> Result<()> {
+    const ITEM_COUNT: u64 = 50_000;
+    let (cluster, session) = start_limited_cluster(4).await?;
+    for first_id in (0..ITEM_COUNT).step_by(10_000) {
+        let items = (first_id..first_id + 10_000).map(|id| Item {
+            id: Some(id.into()),
+            vectors: vec![raftvec_api::Vector::new("", &[1.0, id as f32])],
+            ..Item::default()
+        });
+        let items = Vec::from_iter(items);
+        wait_until(TIMEOUT, || async {
+            Ok(session.upsert(items.clone()).await?)
+        })
+        .await?;
+    }
+    let body = json!({"limit": ITEM_COUNT, "with_vector": true});
+    for node in &cluster.nodes {
+        let send_scroll = || send_json(node, Method::POST, "a/points/scroll", &body);
+        for response in try_join_all((0..96).map(|_| send_scroll())).await? {
+            assert!(
+                matches!(response.status().as_u16(), 200 | 429),
+                "{response:?}"
+            );
+        }
+        check_peak_usage(&cluster)?;
+        let page: Value = wait_until(TIMEOUT, || async {
+            Ok(send_scroll().await?.error_for_status()?.json().await?)
+        })
+        .await?;
+        assert_eq!(
+            page["result"]["points"].as_array().map(Vec::len),
+            Some(ITEM_COUNT as usize)
+        );
+    }
+    Ok(())
 }

@@ -1,0 +1,76 @@
+//! Charges what a fan-out copies for each destination to the memory budget of a node or proxy. Like
+//! a response, it is never refused in a process without a limit.
+
+use prost::Message;
+use raftvec_api::payload_edit::{Change, Selection};
+use raftvec_api::write_request::Operation;
+use raftvec_api::{Error, Filter, PayloadEdit, Projection, Result, Vector};
+use raftvec_resources::{Reservation, get_memory_budget};
+
+/// A field is in a destination's operation, in the request of an attempt, and in its encoding.
+const COPIES_PER_DESTINATION: usize = 3;
+/// The structs of one value or key in those copies, without the contents of a string.
+const MEMORY_PER_VALUE_BYTES: usize = 96;
+/// The futures of a read in progress.
+const MEMORY_PER_READ_BYTES: usize = 8 << 10;
+
+/// Reserves memory to send a read to `destination_count` shards or tenants concurrently.
+pub fn reserve_read_copies(
+    filter: Option<&Filter>,
+    projection: Option<&Projection>,
+    vector: Option<&Vector>,
+    destination_count: usize,
+) -> Result<Reservation<'static>> {
+    let byte_count = MEMORY_PER_READ_BYTES
+        + filter.map_or(0, estimate_filter_copies)
+        + projection.map_or(0, estimate_projection_copies)
+        // The copies of a vector share its values, so only the encoding counts.
+        + vector.map_or(0, Message::encoded_len);
+    reserve_bytes(byte_count * destination_count)
+}
+
+/// Reserves memory to send `operation` to the shards that it affects, among `shard_count`.
+pub(crate) fn reserve_write_copies(
+    operation: &Operation,
+    shard_count: usize,
+) -> Result<Reservation<'static>> {
+    let filter_bytes = operation.find_filter().map_or(0, estimate_filter_copies);
+    let edit_bytes = match operation {
+        Operation::EditPayload(edit) => estimate_edit_copies(edit, shard_count),
+        _ => 0,
+    };
+    reserve_bytes(filter_bytes * shard_count + edit_bytes)
+}
+
+fn estimate_filter_copies(filter: &Filter) -> usize {
+    let struct_bytes = filter.count_conditions() * size_of::<Filter>();
+    filter.count_values() * MEMORY_PER_VALUE_BYTES
+        + (struct_bytes + filter.encoded_len()) * COPIES_PER_DESTINATION
+}
+
+fn estimate_projection_copies(projection: &Projection) -> usize {
+    let key_count = (projection.payload_keys.as_ref()).map_or(0, |keys| keys.keys.len());
+    (key_count + projection.generations.len()) * MEMORY_PER_VALUE_BYTES
+        + projection.encoded_len() * COPIES_PER_DESTINATION
+}
+
+/// The reservation of the request covers the first shard.
+fn estimate_edit_copies(edit: &PayloadEdit, shard_count: usize) -> usize {
+    let destination_count = match &edit.selection {
+        Some(Selection::Ids(list)) => shard_count.min(list.ids.len()),
+        _ => shard_count,
+    };
+    let key_count = match &edit.change {
+        Some(Change::DeleteKeys(list)) => list.keys.len(),
+        _ => 0,
+    };
+    let byte_count = key_count * MEMORY_PER_VALUE_BYTES
+        + edit.change.as_ref().map_or(0, Change::encoded_len) * COPIES_PER_DESTINATION;
+    byte_count * destination_count.saturating_sub(1)
+}
+
+fn reserve_bytes(byte_count: usize) -> Result<Reservation<'static>> {
+    get_memory_budget()
+        .reserve_response(byte_count as u64)
+        .map_err(|refusal| Error::overloaded(refusal.to_string()))
+}

@@ -1,0 +1,178 @@
+//! gRPC requests that take much more memory than their size. None adds an item.
+
+use prost::Message;
+use raftvec_api::{
+    CollectionSpec, ConditionalUpsert, Count, Filter, GenerationSpec, Get, Item, KeySelection,
+    Projection, ReadRequest, Scroll, ShardRepair, ShardSnapshot, Target, UpsertMode, Vector,
+    WriteRequest, read_request, write_request,
+};
+use tonic::Code;
+
+use crate::ELEMENT_COUNT;
+
+pub struct GrpcRequest {
+    pub name: &'static str,
+    /// The service, a slash, and the method.
+    pub method: &'static str,
+    pub body: Vec<u8>,
+    pub expected_code: Code,
+}
+
+fn format_header(length: usize) -> Vec<u8> {
+    [&[0][..], &(length as u32).to_be_bytes()].concat()
+}
+
+fn encode_frame(message: &impl Message) -> Vec<u8> {
+    [
+        format_header(message.encoded_len()),
+        message.encode_to_vec(),
+    ]
+    .concat()
+}
+
+fn create_target(collection: &str) -> Option<Target> {
+    Some(Target {
+        collection: collection.into(),
+        ..Target::default()
+    })
+}
+
+fn encode_read(collection: &str, operation: read_request::Operation) -> Vec<u8> {
+    encode_frame(&ReadRequest {
+        target: create_target(collection),
+        operation: Some(operation),
+        timeout_ms: Some(120_000),
+        ..ReadRequest::default()
+    })
+}
+
+pub fn list_grpc_requests() -> Vec<GrpcRequest> {
+    use read_request::Operation;
+    let mut requests = Vec::new();
+    let mut add_request = |name, method, expected_code, body| {
+        requests.push(GrpcRequest {
+            name,
+            method,
+            body,
+            expected_code,
+        });
+    };
+    let names = |count: u64, length: usize| {
+        Vec::from_iter((0..count).map(|index| format!("{index:0length$}")))
+    };
+    for collection in ["single", "sharded"] {
+        let items = (0..ELEMENT_COUNT).map(|id| Item {
+            id: Some(id.into()),
+            vectors: vec![Vector::new("", &[1.0, 1.0])],
+            ..Item::default()
+        });
+        let upsert = ConditionalUpsert {
+            items: items.collect(),
+            condition: None,
+            mode: UpsertMode::UpdateOnly.into(),
+        };
+        let write = WriteRequest {
+            target: create_target(collection),
+            operation: Some(write_request::Operation::ConditionalUpsert(upsert)),
+            timeout_ms: Some(120_000),
+            ..WriteRequest::default()
+        };
+        add_request("items", "Data/Write", Code::Ok, encode_frame(&write));
+        let get = Get {
+            ids: (0..ELEMENT_COUNT).map(Into::into).collect(),
+            projection: None,
+        };
+        add_request(
+            "ids",
+            "Data/Read",
+            Code::Ok,
+            encode_read(collection, Operation::Get(get)),
+        );
+        let projection = Projection {
+            payload_keys: Some(KeySelection {
+                keys: names(8_192, 100),
+                exclude: false,
+            }),
+            ..Projection::new(true, false)
+        };
+        let scroll = Scroll {
+            limit: 1,
+            projection: Some(projection),
+            ..Scroll::default()
+        };
+        add_request(
+            "selected keys",
+            "Data/Read",
+            Code::Ok,
+            encode_read(collection, Operation::Scroll(scroll)),
+        );
+    }
+    let negations = (0..30).fold(Filter::default(), |filter, _| {
+        raftvec_api::filter::Kind::Not(filter.into()).into()
+    });
+    let count = Count {
+        filter: Some(Filter::or(vec![negations; 5_000])),
+    };
+    let body = encode_read("single", Operation::Count(count));
+    add_request(
+        "second message",
+        "Data/Read",
+        Code::Internal,
+        [format_header(0), body.clone()].concat(),
+    );
+    add_request("negations", "Data/Read", Code::InvalidArgument, body);
+    add_request(
+        "missing message",
+        "Data/Read",
+        Code::InvalidArgument,
+        format_header(60 << 20),
+    );
+    add_request(
+        "missing message",
+        "Backup/WriteFile",
+        Code::Internal,
+        format_header(60 << 20),
+    );
+    let spec = CollectionSpec {
+        generations: vec![GenerationSpec::default(); 500_000],
+        ..CollectionSpec::default()
+    };
+    add_request(
+        "generations",
+        "Admin/CreateCollection",
+        Code::InvalidArgument,
+        encode_frame(&spec),
+    );
+    let repairs = [
+        (
+            "tenants",
+            ShardRepair {
+                removed_tenants: names(200_000, 1),
+                ..ShardRepair::default()
+            },
+        ),
+        (
+            "map",
+            ShardRepair {
+                tenant_shard_counts: names(200_000, 1)
+                    .into_iter()
+                    .map(|name| (name, 0))
+                    .collect(),
+                ..ShardRepair::default()
+            },
+        ),
+    ];
+    for (name, repair) in repairs {
+        let snapshot = ShardSnapshot {
+            repair: Some(repair),
+            ..ShardSnapshot::default()
+        };
+        add_request(
+            name,
+            "Backup/FinishRestore",
+            Code::InvalidArgument,
+            encode_frame(&snapshot),
+        );
+    }
+    requests
+}
