@@ -1,8 +1,9 @@
 //! Maps tenants and items to shards. Stored data depends on these functions, so they never change.
 
+use num_integer::gcd;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CollectionSpec, IdSlices, ItemId, Target, TenantLayout, item_id};
+use crate::{CollectionSpec, IdHashes, IdSlices, ItemId, Target, TenantLayout, item_id};
 
 /// A move creates layouts from this version on, which every shard of the layout checks. Lower
 /// versions are the log indexes of declarations, which only the home shard knows.
@@ -49,6 +50,21 @@ impl IdSlices {
     pub fn contains(&self, id: &ItemId) -> bool {
         let index = hash_id(id).checked_rem(self.slice_count.into());
         index.is_some_and(|index| self.indexes.contains(&(index as u32)))
+    }
+}
+
+impl IdHashes {
+    /// Returns `None` if `ids` is empty.
+    pub fn from_ids(ids: impl IntoIterator<Item = ItemId>) -> Option<Self> {
+        let mut hashes = ids.into_iter().map(|id| hash_id(&id));
+        let sample = hashes.next()?;
+        let modulus = hashes.fold(0, |modulus, hash| gcd(modulus, hash.abs_diff(sample)));
+        Some(Self { sample, modulus })
+    }
+
+    /// Returns the index that holds all the ids in a layout of `shard_count` shards, if one does.
+    pub fn find_slice_index(&self, shard_count: u64) -> Option<usize> {
+        (self.modulus.is_multiple_of(shard_count)).then(|| (self.sample % shard_count) as usize)
     }
 }
 

@@ -5,6 +5,7 @@
 //! docs/resharding.md.
 
 mod coordinator;
+mod lost_declaration;
 mod placement;
 mod planner;
 mod recovery;
@@ -12,4 +13,4 @@ mod recovery;
 pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
-pub use recovery::{TenantRecovery, plan_recoveries};
+pub use recovery::{TenantRecovery, list_lost_declarations, plan_recoveries};

@@ -12,11 +12,11 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use raftvec_api::{
-    CLUSTER_VERSION_3, Error, MoveStep, Result, ShardPlacements, move_step, read_request,
-    read_response, require_field, shard_command, write_request,
+    CLUSTER_VERSION_3, Error, MoveStep, PlacementQuery, Result, ShardPlacements, move_step,
+    read_request, read_response, require_field, shard_command, write_request,
 };
 use raftvec_client::{Client, ShardCaller};
-use raftvec_resharding::{TenantRecovery, plan_recoveries};
+use raftvec_resharding::{TenantRecovery, list_lost_declarations, plan_recoveries};
 
 use super::shards::{MoveShards, RoutedShards};
 use super::{POLL_INTERVAL, wait_for_move};
@@ -28,6 +28,8 @@ use crate::{ClusterNode, ShardReplica};
 /// recovery at the upgrade could only delete later writes.
 const MIN_CLOCK_EPOCH: u64 = 1 << 16;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a read that hashes the ids of whole tenants.
+const SCAN_TIMEOUT: Duration = Duration::from_mins(1);
 const MAX_CONCURRENT_TENANT_COUNT: usize = 64;
 const MAX_CONCURRENT_SHARD_COUNT: usize = 32;
 
@@ -79,7 +81,7 @@ pub async fn run_override_recovery(cluster: ClusterNode, router: Client) {
     }
 }
 
-/// The `shards` of one collection share one read of each placement, which follows all their overrides.
+/// The `shards` of one collection share the reads of the placements, which follow all their overrides.
 async fn recover_shards(
     cluster: &ClusterNode,
     router: &Client,
@@ -92,15 +94,23 @@ async fn recover_shards(
     let spec = require_field("spec", shards[0].0.collection.spec.as_ref())?;
     if shard_count > 1 {
         let caller = ShardCaller::new(router, &spec.name, uuid, "").await?;
-        let placements =
-            call_shards(0..shard_count, |index| read_placements(&caller, index)).await?;
+        let mut placements = read_placements(&caller, shard_count, Vec::new()).await?;
         let epoch = shards.iter().map(|&(_, epoch)| epoch).fold(0, u64::max);
         call_shards(0..shard_count, |index| {
             raise_layout_epoch(&caller, index, epoch)
         })
         .await?;
         let shard_indexes = shards.iter().map(|(shard, _)| shard.shard_index).collect();
-        let plans = plan_recoveries(&placements, spec.shard_count.max(1), &shard_indexes);
+        let initial_count = spec.shard_count.max(1);
+        if spec.multi_tenant {
+            // Until the epoch rose, routers could write under a lost declaration.
+            placements = read_placements(&caller, shard_count, Vec::new()).await?;
+            let tenants = list_lost_declarations(&placements, initial_count, &shard_indexes);
+            if !tenants.is_empty() {
+                placements = read_placements(&caller, shard_count, tenants).await?;
+            }
+        }
+        let plans = plan_recoveries(&placements, initial_count, &shard_indexes);
         futures::stream::iter(plans)
             .map(Ok)
             .try_for_each_concurrent(MAX_CONCURRENT_TENANT_COUNT, |plan| async move {
@@ -136,13 +146,23 @@ async fn raise_layout_epoch(caller: &ShardCaller, shard_index: u32, epoch: u64) 
     write.await.map(drop)
 }
 
-async fn read_placements(caller: &ShardCaller, shard_index: u32) -> Result<ShardPlacements> {
-    let operation = read_request::Operation::ListPlacements(true);
-    let response = caller.read(shard_index, &operation, CALL_TIMEOUT).await?;
-    match response.result {
-        Some(read_response::Result::Placements(placements)) => Ok(placements),
-        _ => Err(Error::unavailable("the response has no placements")),
-    }
+async fn read_placements(
+    caller: &ShardCaller,
+    shard_count: u32,
+    hashed_tenants: Vec<String>,
+) -> Result<Vec<ShardPlacements>> {
+    let timeout = match hashed_tenants.is_empty() {
+        true => CALL_TIMEOUT,
+        false => SCAN_TIMEOUT,
+    };
+    let operation = &read_request::Operation::ListPlacements(PlacementQuery { hashed_tenants });
+    call_shards(0..shard_count, |index| async move {
+        match caller.read(index, operation, timeout).await?.result {
+            Some(read_response::Result::Placements(placements)) => Ok(placements),
+            _ => Err(Error::unavailable("the response has no placements")),
+        }
+    })
+    .await
 }
 
 /// The first pass switches the shards, and the second releases them.

@@ -1,8 +1,11 @@
 //! Gives a shard the rows of a layout whose move `force-rejoin` has interrupted or rolled back.
 
+use std::collections::HashSet;
+
 use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
-    Cutover, MoveRecovery, PartitionState, PlacementState, Result, ShardPlacements, require_field,
+    Cutover, IdHashes, MoveRecovery, PartitionState, PlacementQuery, PlacementState, Result,
+    ShardPlacements, TenantRecord, require_field,
 };
 use raftvec_resharding::{Access, Effect};
 
@@ -62,7 +65,7 @@ impl State {
 }
 
 impl View {
-    pub(crate) fn describe_placements(&self) -> ShardPlacements {
+    pub(crate) fn describe_placements(&self, query: &PlacementQuery) -> ShardPlacements {
         let tenants = self
             .placements
             .iter()
@@ -71,15 +74,40 @@ impl View {
                 layout: placement.layout.clone(),
                 attempt_version: placement.get_attempt_version(),
                 is_frozen: placement.blocks_all_tenants(Access::Write),
-                partition: Some(PartitionState {
-                    schema: None,
-                    ..self.describe_partition(name)
-                }),
+                partition: Some(self.describe_partition_without_schema(name)),
             });
         ShardPlacements {
             tenants: tenants.collect(),
             schema: self.has_schema().then(|| self.get_schema()),
+            records: self.list_tenant_records(query),
         }
+    }
+
+    fn describe_partition_without_schema(&self, name: &str) -> PartitionState {
+        PartitionState {
+            schema: None,
+            ..self.describe_partition(name)
+        }
+    }
+
+    fn list_tenant_records(&self, query: &PlacementQuery) -> Vec<TenantRecord> {
+        let hashed_names: HashSet<_> = query.hashed_tenants.iter().map(String::as_str).collect();
+        let tenants = self.tenants.iter().filter(|&(name, tenant)| {
+            !name.is_empty()
+                && (self.placements.get(name)).is_none_or(|known| known.layout.is_none())
+                && (tenant.declaration.is_some()
+                    || !self.is_home_shard(name)
+                    || hashed_names.contains(name))
+        });
+        let hash_ids = |tenant_id| {
+            let items = self.items.scan_tenant(tenant_id);
+            IdHashes::from_ids(items.map(|item| self.items.get_key(item).id.to_message()))
+        };
+        Vec::from_iter(tenants.map(|(name, tenant)| TenantRecord {
+            tenant: name.to_owned(),
+            partition: Some(self.describe_partition_without_schema(name)),
+            id_hashes: (hashed_names.contains(name).then_some(tenant.id)).and_then(hash_ids),
+        }))
     }
 
     /// Returns the activations of `cutover`, or else the shard's own, or else any generation. An

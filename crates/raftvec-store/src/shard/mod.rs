@@ -122,7 +122,9 @@ impl Shard {
                 view.select_view(tenant)?
                     .describe_tenants(tenant, describe)?,
             ),
-            Operation::ListPlacements(_) => ReadResult::Placements(view.describe_placements()),
+            Operation::ListPlacements(query) => {
+                ReadResult::Placements(view.describe_placements(query))
+            }
             Operation::ExportRows(export) => {
                 ReadResult::Rows(view.export_rows(tenant, export, deadline)?)
             }

@@ -5,6 +5,7 @@ mod edits;
 mod fixture;
 mod generations;
 mod items;
+mod lost_declaration;
 mod majority;
 mod old_disks;
 mod outages;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use raftvec_resharding::plan_recoveries;
+use raftvec_resharding::{TenantRecovery, list_lost_declarations, plan_recoveries};
 
 use super::*;
 use crate::resharding::override_recovery::{call_shards, recover_tenant};
@@ -34,7 +34,11 @@ impl TestShards {
     }
 
     fn list_placements(&self) -> Vec<ShardPlacements> {
-        let operation = read_request::Operation::ListPlacements(true);
+        self.list_hashed_placements(Vec::new())
+    }
+
+    fn list_hashed_placements(&self, hashed_tenants: Vec<String>) -> Vec<ShardPlacements> {
+        let operation = read_request::Operation::ListPlacements(PlacementQuery { hashed_tenants });
         let read_shard = |index| match self.0.lock().read(index, "", operation.clone()) {
             Ok(read_response::Result::Placements(placements)) => placements,
             other => panic!("unexpected result {other:?}"),
@@ -92,8 +96,18 @@ impl TestShards {
         ids
     }
 
+    fn plan_recoveries(&self, shard_index: u32) -> Vec<TenantRecovery> {
+        let shard_indexes = [shard_index].into();
+        let tenants = list_lost_declarations(&self.list_placements(), SHARD_COUNT, &shard_indexes);
+        plan_recoveries(
+            &self.list_hashed_placements(tenants),
+            SHARD_COUNT,
+            &shard_indexes,
+        )
+    }
+
     async fn recover_shard(&self, shard_index: u32) {
-        for plan in plan_recoveries(&self.list_placements(), SHARD_COUNT, &[shard_index].into()) {
+        for plan in self.plan_recoveries(shard_index) {
             recover_tenant(self, &plan).await.unwrap();
         }
     }
@@ -179,6 +193,73 @@ async fn override_of_source_and_target_keeps_the_rows_on_the_source() {
         );
         shards.check_tenant_serves().await;
     }
+}
+
+/// Declares the tenant on `layout`, and upserts the ids below `item_count`.
+fn declare_tenant(layout: &[u32], item_count: u64) -> TestShards {
+    let ([home, ..], shards) = (list_shard_indexes(), TestShards::new());
+    let mut collection = shards.0.lock();
+    let declaration = Operation::DeclareTenant(DeclareTenant {
+        shard_indexes: layout.to_vec(),
+        ..DeclareTenant::default()
+    });
+    let response = collection.write(home, TENANT, declaration).unwrap();
+    collection.layout_version = response.layout.unwrap().version;
+    for id in 0..item_count {
+        let index = sharding::get_item_shard(&id.into(), layout);
+        collection.write(index, TENANT, create_upsert(id)).unwrap();
+    }
+    drop(collection);
+    shards
+}
+
+#[tokio::test]
+async fn override_that_loses_a_declaration_keeps_the_rows_of_the_other_shards() {
+    let [home, first, second] = list_shard_indexes();
+    let layouts: [&[u32]; 5] = [
+        &[first],
+        &[home, first],
+        &[second, first],
+        &[first, home, second],
+        &[second, first, home],
+    ];
+    for layout in layouts {
+        for (item_count, is_interrupted) in
+            (1..40).flat_map(|count| [(count, false), (count, true)])
+        {
+            let entries = declare_tenant(layout, item_count).0.into_inner().entries;
+            let shards = TestShards::from_entries(&entries.into_inner(), &[home], 0);
+            for plan in shards
+                .plan_recoveries(home)
+                .iter()
+                .filter(|_| is_interrupted)
+            {
+                let step = plan.create_step(home, &Default::default());
+                shards.send_step(home, step, Duration::ZERO).await.unwrap();
+            }
+            shards.recover_shard(home).await;
+            let ids = (0..item_count).map(ItemId::from);
+            let expected_ids = ids.filter(|id| sharding::get_item_shard(id, layout) != home);
+            assert_eq!(shards.list_routed_ids().await, expected_ids.collect());
+            if item_count > 30 {
+                assert_eq!(shards.refresh_layout().shard_indexes, layout);
+            }
+            shards.check_tenant_serves().await;
+        }
+    }
+}
+
+#[test]
+fn override_leaves_a_tenant_that_its_home_shard_knows() {
+    let [home, first, _] = list_shard_indexes();
+    let intact = declare_tenant(&[home, first], 20);
+    assert!(intact.plan_recoveries(home).is_empty());
+
+    // The home shard has served the tenant since an override of an earlier release.
+    let entries = intact.0.into_inner().entries.into_inner();
+    let shards = TestShards::from_entries(&entries, &[home], 0);
+    shards.upsert_items(0..20);
+    assert!(shards.plan_recoveries(home).is_empty());
 }
 
 #[tokio::test(start_paused = true)]

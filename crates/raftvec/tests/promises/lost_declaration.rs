@@ -1,0 +1,72 @@
+//! An override of a tenant's home shard hides none of the items on its other shards.
+
+use anyhow::ensure;
+use raftvec_api::sharding::{get_home_shard, get_item_shard};
+use raftvec_api::*;
+use raftvec_client::DECLARED_ITEMS_PER_SHARD;
+use raftvec_harness::wait_until;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_declaration() {
+    let mut fixture = Fixture::start(CollectionSpec {
+        multi_tenant: true,
+        replication_factor: 1,
+        ..build_spec(3)
+    })
+    .await;
+    let (session, home_shard) = (
+        fixture.session.with_tenant("acme"),
+        get_home_shard("acme", 3),
+    );
+    let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
+    session
+        .upsert(build_items(0..60, 0, &["v1"]))
+        .await
+        .unwrap();
+
+    let mut home_index = None;
+    for (index, node) in fixture.cluster.nodes.iter().enumerate() {
+        let replicas = node.get_status().await.unwrap().replicas;
+        assert_eq!(replicas.len(), 1);
+        home_index = home_index.or((replicas[0].shard_index == home_shard).then_some(index));
+    }
+    let home_node = &mut fixture.cluster.nodes[home_index.unwrap()];
+    home_node.kill().unwrap();
+    home_node.wipe_disk().unwrap();
+    home_node.start().unwrap();
+    let client = fixture.cluster.connect().unwrap();
+    let force_rejoin = || async {
+        let status = client.get_cluster_status().await?;
+        let replicas = fixture.cluster.nodes[home_index.unwrap()]
+            .get_status()
+            .await?
+            .replicas;
+        ensure!(!status.outages.is_empty(), "{status:?}");
+        ensure!(
+            replicas
+                .iter()
+                .any(|replica| !replica.waiting_for.is_empty()),
+            "{replicas:?}"
+        );
+        let request = ForceRejoinRequest {
+            collection: COLLECTION.into(),
+            accept_data_loss: true,
+            ..ForceRejoinRequest::default()
+        };
+        Ok(client.force_rejoin(request).await?)
+    };
+    wait_until(TIMEOUT, force_rejoin).await.unwrap();
+    fixture.cluster.wait_until_ready().await.unwrap();
+
+    let is_intact = |&id: &u64| get_item_shard(&id.into(), &layout.shard_indexes) != home_shard;
+    let new_session = fixture.open_new_session().with_tenant("acme");
+    let items = retry_until_ok(|| list_items(&new_session)).await;
+    assert_eq!(list_ids(&items), Vec::from_iter((0..60).filter(is_intact)));
+    // This router has cached the lost declaration.
+    retry_until_ok(|| session.upsert(build_items(0..70, 1, &["v1"]))).await;
+    let new_session = new_session.with_linearizable_reads();
+    let items = retry_until_ok(|| list_items(&new_session)).await;
+    assert_eq!(list_ids(&items), Vec::from_iter(0..70));
+}
