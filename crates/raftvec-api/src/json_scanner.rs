@@ -78,6 +78,29 @@ impl<'a> JsonScanner<'a> {
         }
     }
 
+    /// Consumes an object or an array, and returns the name, if any, and the text of each member.
+    pub fn list_members(&mut self) -> Option<Vec<(Option<String>, &'a [u8])>> {
+        let is_object = match self.read_token_start()? {
+            b'{' => true,
+            b'[' => false,
+            _ => return None,
+        };
+        let mut members = Vec::new();
+        loop {
+            let (mut name, mut first_byte) = (None, self.read_token_start()?);
+            if matches!(first_byte, b'}' | b']') {
+                return Some(members);
+            }
+            if is_object {
+                name = Some(String::from_utf8(self.read_string()?.decode()?.into()).ok()?);
+                first_byte = self.read_token_start()?;
+            }
+            let start = self.position - 1;
+            self.skip_value(first_byte)?;
+            members.push((name, self.text.get(start..self.position)?));
+        }
+    }
+
     /// Consumes the rest of an object, and descends into its `field`.
     fn visit_object(
         &mut self,

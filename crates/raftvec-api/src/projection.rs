@@ -3,8 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use serde_json::value::{RawValue, to_raw_value};
-
+use crate::json_scanner::JsonScanner;
 use crate::limits::{MAX_KEY_BYTES, MAX_SELECTED_KEY_COUNT};
 use crate::validation::check_range;
 use crate::{Error, KeySelection, PayloadPath, Projection, Result};
@@ -29,16 +28,18 @@ impl Projection {
     /// Returns the selected part of `payload`, which is valid JSON or empty. Values keep their text.
     pub fn select_payload<'a>(&self, payload: &'a [u8]) -> Cow<'a, [u8]> {
         let selected = self.payload_keys.as_ref().and_then(|selection| {
-            let paths = Vec::from_iter(selection.keys.iter().map(String::as_str));
-            prune_value(
-                serde_json::from_slice(payload).ok()?,
-                &paths,
-                !selection.exclude,
-            )
+            let parent_keys = selection.parent_keys.iter().filter(|_| selection.exclude);
+            let paths =
+                Vec::from_iter(selection.keys.iter().chain(parent_keys).map(String::as_str));
+            let mode = match selection.exclude {
+                true => Mode::Exclude {
+                    retained_path: &selection.retained_key,
+                },
+                false => Mode::Include,
+            };
+            prune_value(payload.trim_ascii(), &paths, mode)
         });
-        selected.map_or(payload.into(), |value| {
-            value.get().as_bytes().to_vec().into()
-        })
+        selected.map_or(payload.into(), Cow::Owned)
     }
 
     /// Extends the selected part of the payload by the values at `path`.
@@ -49,9 +50,10 @@ impl Projection {
         let key = path.to_key();
         match &mut self.payload_keys {
             Some(selection) if selection.exclude => {
-                selection
-                    .keys
-                    .retain(|selector| !covers_key(selector, &key));
+                let parent_keys =
+                    (selection.keys).extract_if(.., |selector| covers_key(selector, &key));
+                selection.parent_keys = parent_keys.collect();
+                selection.retained_key = key;
             }
             Some(selection) => selection.keys.push(key),
             None => {}
@@ -59,10 +61,9 @@ impl Projection {
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
-        let key_count = self
-            .payload_keys
-            .as_ref()
-            .map_or(0, |selection| selection.keys.len());
+        let key_count = self.payload_keys.as_ref().map_or(0, |selection| {
+            selection.keys.len() + selection.parent_keys.len()
+        });
         check_range(
             "number of payload_keys",
             key_count,
@@ -71,7 +72,7 @@ impl Projection {
         let mut keys = self
             .payload_keys
             .iter()
-            .flat_map(|selection| &selection.keys);
+            .flat_map(|selection| selection.keys.iter().chain(&selection.parent_keys));
         keys.try_for_each(|key| check_selector(key))?;
         check_range(
             "number of generations",
@@ -119,35 +120,72 @@ fn check_selector(key: &str) -> Result<()> {
     )))
 }
 
-/// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `value` is an
+#[derive(Clone, Copy)]
+enum Mode<'a> {
+    Include,
+    /// Keeps the values at `retained_path`, unless that is empty.
+    Exclude {
+        retained_path: &'a str,
+    },
+}
+
+/// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `json` is an
 /// object or an array.
-fn prune_value(value: &RawValue, paths: &[&str], keeps_listed_keys: bool) -> Option<Box<RawValue>> {
-    if value.get().starts_with('[') {
-        let elements: Vec<&RawValue> = serde_json::from_str(value.get()).ok()?;
-        let elements = elements.into_iter().map(|element| {
-            prune_value(element, paths, keeps_listed_keys)
-                .map_or(Cow::Borrowed(element), Cow::Owned)
-        });
-        return to_raw_value(&Vec::from_iter(elements)).ok();
+fn prune_value(json: &[u8], paths: &[&str], mode: Mode<'_>) -> Option<Vec<u8>> {
+    let members = JsonScanner::new(json, false).list_members()?;
+    let (mut output, end) = match json[0] {
+        b'[' => (vec![b'['], b']'),
+        _ => (vec![b'{'], b'}'),
+    };
+    let mut fields = BTreeMap::new();
+    for (name, value) in members {
+        if let Some(name) = name {
+            fields.insert(name, value);
+        } else {
+            output.extend(prune_value(value, paths, mode).as_deref().unwrap_or(value));
+            output.push(b',');
+        }
     }
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(value.get()).ok()?;
-    let fields = fields.into_iter().filter_map(|(name, field)| {
-        let suffixes = paths
-            .iter()
-            .filter_map(|path| split_first_field(path))
-            .filter_map(|(first_field, suffix)| (first_field == name).then_some(suffix));
-        if suffixes.clone().any(str::is_empty) {
-            return keeps_listed_keys.then_some((name, Cow::Borrowed(field)));
+    for (name, value) in fields {
+        if let Some(value) = prune_field(&name, value, paths, mode) {
+            serde_json::to_writer(&mut output, &name).ok()?;
+            output.push(b':');
+            output.extend(&*value);
+            output.push(b',');
         }
-        let nested_paths = Vec::from_iter(suffixes.filter_map(|suffix| suffix.strip_prefix('.')));
-        let pruned = (!nested_paths.is_empty())
-            .then(|| prune_value(field, &nested_paths, keeps_listed_keys));
-        match pruned.flatten() {
-            Some(pruned) => Some((name, Cow::Owned(pruned))),
-            None => (!keeps_listed_keys).then_some((name, Cow::Borrowed(field))),
-        }
-    });
-    to_raw_value(&BTreeMap::from_iter(fields)).ok()
+    }
+    output.pop_if(|byte| *byte == b',');
+    output.push(end);
+    Some(output)
+}
+
+/// Returns what remains of the field `name` of an object, to which `paths` are relative.
+fn prune_field<'a>(
+    name: &str,
+    value: &'a [u8],
+    paths: &[&str],
+    mode: Mode<'_>,
+) -> Option<Cow<'a, [u8]>> {
+    fn find_suffix<'p>(path: &'p str, name: &str) -> Option<&'p str> {
+        split_first_field(path).and_then(|(field, suffix)| (field == name).then_some(suffix))
+    }
+    let suffixes = paths.iter().filter_map(|path| find_suffix(path, name));
+    let is_listed = suffixes.clone().any(str::is_empty);
+    let nested_paths = Vec::from_iter(suffixes.filter_map(|suffix| suffix.strip_prefix('.')));
+    let prune = |paths: &[&str], mode| match paths {
+        [] => None,
+        _ => prune_value(value, paths, mode).map(Cow::Owned),
+    };
+    let Mode::Exclude { retained_path } = mode else {
+        return (is_listed.then_some(value.into())).or_else(|| prune(&nested_paths, mode));
+    };
+    let retained_suffix = find_suffix(retained_path, name);
+    let retained_path = (retained_suffix.and_then(|suffix| suffix.strip_prefix('.'))).unwrap_or("");
+    match retained_suffix {
+        None if is_listed => None,
+        Some(suffix) if is_listed && !suffix.is_empty() => prune(&[retained_path], Mode::Include),
+        _ => prune(&nested_paths, Mode::Exclude { retained_path }).or(Some(value.into())),
+    }
 }
 
 #[cfg(test)]
@@ -160,7 +198,11 @@ mod tests {
         let select = |exclude| {
             let keys = ["a.b", "list[].x", "z", "ab.c"].map(String::from).into();
             let projection = Projection {
-                payload_keys: Some(KeySelection { keys, exclude }),
+                payload_keys: Some(KeySelection {
+                    keys,
+                    exclude,
+                    ..KeySelection::default()
+                }),
                 ..Projection::new(true, false)
             };
             assert!(projection.select_payload(b"").is_empty());
@@ -171,5 +213,30 @@ mod tests {
             r#"{"a":{"b":1},"list":[{"x":1},7],"z":123456789012345678901234}"#
         );
         assert_eq!(select(true), r#"{"a":{"c":2},"ab":3,"list":[{"y":2},7]}"#);
+    }
+
+    #[test]
+    fn included_path_is_all_that_remains_of_its_excluded_parent() {
+        let payload = br#" {"a": [{"b": {"key": [1], "text": 2}, "c": 3}, {"b": 4}], "z": {}} "#;
+        for (excluded_key, expected) in [
+            ("a", r#"{"a":[{"b":{"key":[1]}},{}]}"#),
+            ("a[].b", r#"{"a":[{"b":{"key":[1]},"c":3},{}]}"#),
+            (
+                "a.b.key",
+                r#"{"a":[{"b":{"key":[1],"text":2},"c":3},{"b":4}]}"#,
+            ),
+        ] {
+            let mut projection = Projection {
+                payload_keys: Some(KeySelection {
+                    keys: vec![excluded_key.into(), "z".into()],
+                    exclude: true,
+                    ..KeySelection::default()
+                }),
+                ..Projection::new(true, false)
+            };
+            projection.include_payload_path(&PayloadPath::parse("a.b.key").unwrap());
+            let selected = projection.select_payload(payload);
+            assert_eq!(str::from_utf8(&selected), Ok(expected));
+        }
     }
 }

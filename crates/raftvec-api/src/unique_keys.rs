@@ -15,7 +15,7 @@ use crate::write_request::Operation;
 use crate::{ConditionalUpsert, Error, Result, Upsert};
 
 /// `serde_json` cannot parse a `RawValue` that has an object with this first key.
-const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+pub(crate) const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
 /// Fails if an object in `json` has a repeated or reserved key. Other defects are left to the
 /// caller's parser.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use raftvec_api::{Item, ItemId, Vector, item_id};
+use raftvec_api::{Item, ItemId, StoredPayload, Vector, item_id};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::ser::SerializeMap;
@@ -135,7 +135,7 @@ pub(crate) fn format_row(tenant: &str, item: &Item) -> Result<Vec<u8>> {
     if !item.payload.is_empty() {
         // In valid JSON, these characters occur only as white space.
         let payload = str::from_utf8(&item.payload)?.replace(['\r', '\n'], " ");
-        object.serialize_entry("payload", &RawValue::from_string(payload)?)?;
+        object.serialize_entry("payload", &StoredPayload(payload.as_bytes()))?;
     }
     object.end()?;
     let mut line = serializer.into_inner();

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use raftvec_api::{Describe, Error, Hit, Item, ItemPage, KeySelection, Projection, Result, Vector};
+use raftvec_api::{
+    Describe, Error, Hit, Item, ItemPage, KeySelection, Projection, Result, StoredPayload, Vector,
+};
 use raftvec_client::Session;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
-use serde_json::value::RawValue;
 
 use super::PointId;
 use super::bounded::Bounded;
@@ -48,7 +49,16 @@ impl Selection {
         with_vector: WithVector,
         has_payload_by_default: bool,
     ) -> Self {
-        let select_keys = |keys, exclude| (true, Some(KeySelection { keys, exclude }));
+        let select_keys = |keys, exclude| {
+            (
+                true,
+                Some(KeySelection {
+                    keys,
+                    exclude,
+                    ..KeySelection::default()
+                }),
+            )
+        };
         let (payload, payload_keys) = match with_payload.map(|selector| selector.0) {
             None => (has_payload_by_default, None),
             Some(PayloadSelector::All(is_returned)) => (is_returned, None),
@@ -184,15 +194,7 @@ struct SelectedPayload {
 
 impl Serialize for SelectedPayload {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        use serde::ser::Error;
-        let json: &[u8] = if self.json.is_empty() {
-            b"{}"
-        } else {
-            &self.json
-        };
-        let json = self.projection.select_payload(json);
-        let payload: &RawValue = serde_json::from_slice(&json).map_err(S::Error::custom)?;
-        payload.serialize(serializer)
+        StoredPayload(&self.projection.select_payload(&self.json)).serialize(serializer)
     }
 }
 

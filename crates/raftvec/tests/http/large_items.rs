@@ -110,6 +110,7 @@ async fn grouped_query_is_not_limited_by_the_size_of_unselected_fields() {
             json!({"exclude": ["metadata.text", "metadata.document"]}),
             &json!({"metadata": {}}),
         ),
+        (json!({"exclude": ["metadata"]}), &json!({})),
     ] {
         let body = json!({"query": [0, 0], "group_by": "metadata.document", "limit": 70, "group_size": 1, "with_payload": selector, "params": {"exact": true}});
         let result = api

@@ -116,3 +116,33 @@ async fn scroll_page_is_full_if_all_matches_are_on_one_shard() {
     let page = api.call(SCROLL, json!({"limit": 300})).await;
     assert_eq!(list_ids(&page["points"]), json!(ids[..300]));
 }
+
+#[tokio::test]
+async fn stored_payload_with_the_reserved_key_is_returned_and_selected() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let field = r#""a":{"$serde_json::private::RawValue":"1"}"#;
+    let item = raftvec_api::Item {
+        id: Some(1.into()),
+        vectors: vec![raftvec_api::Vector::new("", &[1.0, 0.0])],
+        payload: format!(r#"{{{field},"b":2}}"#).into(),
+        version: 0,
+    };
+    let client = api.cluster.connect().unwrap().without_payload_key_check();
+    let session = client
+        .open_session("c")
+        .with_timeout(std::time::Duration::from_mins(1));
+    session.upsert(vec![item]).await.unwrap();
+    for (selector, expected_payload) in [
+        (json!(true), format!(r#"{{{field},"b":2}}"#)),
+        (json!(["a"]), format!("{{{field}}}")),
+        (json!({"exclude": ["a"]}), r#"{"b":2}"#.into()),
+    ] {
+        let body = json!({"with_payload": selector});
+        let request = api.build_request(0, "POST /collections/c/points/scroll", body);
+        let text = request.send().await.unwrap().text().await.unwrap();
+        assert!(
+            text.contains(&format!(r#""payload":{expected_payload}"#)),
+            "{text}"
+        );
+    }
+}
