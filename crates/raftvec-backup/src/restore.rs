@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use raftvec_api::{
-    Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot, check_cluster_version,
+    CLUSTER_VERSION_3, Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot,
+    check_cluster_version,
 };
 use raftvec_snapshot::{Manifest, Repository, SnapshotFile};
 use raftvec_store::{ShardMetadata, plan_repairs};
@@ -79,6 +80,9 @@ pub async fn restore_backup(
         .map(|shard| shard.get_max_item_version(&source));
     let max_item_version = item_versions.max().unwrap_or(0);
     let repairs = plan_repairs(&source, metadata, record.is_point_in_time);
+    if record.is_point_in_time {
+        check_repairs_keep_write_ids(&repairs, topology.get_cluster_version())?;
+    }
     let spec = CollectionSpec {
         name: options.collection.unwrap_or_else(|| source.name.clone()),
         replication_factor: options
@@ -125,6 +129,16 @@ fn check_all_shards_present(backup_id: &str, shards: &[ShardMetadata]) -> Result
          on the shards {incomplete_tenants:?}; select another backup with --backup-id",
         shards.len()
     );
+    Ok(())
+}
+
+/// Below cluster version 3, a repaired shard forgets recorded results, so retries would apply twice.
+fn check_repairs_keep_write_ids(repairs: &[ShardRepair], cluster_version: u32) -> Result<()> {
+    if (repairs.iter()).any(|repair| !repair.result_shard_counts.is_empty()) {
+        let feature = "a backup that has a change on only some of its shards";
+        check_cluster_version(feature, CLUSTER_VERSION_3, cluster_version)
+            .context("nothing was restored; finish the upgrade, or select another backup")?;
+    }
     Ok(())
 }
 

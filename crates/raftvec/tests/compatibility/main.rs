@@ -11,6 +11,7 @@ mod override_during_upgrade;
 mod purge_after_upgrade;
 mod releases;
 mod replay;
+mod restore_during_upgrade;
 mod snapshots;
 mod stopped_node_during_upgrade;
 mod upgrade;
