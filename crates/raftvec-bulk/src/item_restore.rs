@@ -4,9 +4,8 @@
 //! option, and without one the collections are only compared.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::File;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +17,7 @@ use raftvec_client::{Client, Session};
 
 use crate::batch::{WriteMode, write_rows};
 use crate::export::read_tenant_pages;
-use crate::json_lines::JsonLinesReader;
+use crate::item_selection::{ItemSelection, remove_record};
 use crate::output_file::OutputFile;
 use crate::row::{Position, Row, format_row};
 use crate::row_checker::RowChecker;
@@ -63,6 +62,9 @@ pub struct ItemRestoreReport {
     pub changed_count: u64,
     /// Differing items that `only` excluded. The other counts omit them.
     pub excluded_count: u64,
+    /// Listed items that an earlier run with `only` had inserted, or was about to, and that are
+    /// absent. They are skipped, and the other counts omit them.
+    pub deleted_again_count: u64,
     /// Deleted items that were inserted.
     pub undeleted_count: u64,
     /// Changed items that were replaced.
@@ -110,7 +112,7 @@ pub async fn restore_items(
         selection: options
             .only
             .as_deref()
-            .map(|path| read_selection(path, &tenant))
+            .map(|path| ItemSelection::read(path, &tenant))
             .transpose()?,
         tenant,
         options,
@@ -123,6 +125,7 @@ pub async fn restore_items(
         .transpose()?;
     let report = restore.compare_items(list, false).await;
     let report = report.context("nothing was changed")?;
+    options.list.as_deref().map(remove_record).transpose()?;
     if !options.undelete && !options.overwrite {
         return Ok(report);
     }
@@ -146,37 +149,13 @@ fn map_generation_names(
     source.iter().filter_map(map_name).collect()
 }
 
-/// Returns the version of each listed id, which is 0 for a deleted item.
-fn read_selection(path: &Path, tenant: &str) -> Result<HashMap<Option<ItemId>, u64>> {
-    let read_file = || {
-        let mut reader = JsonLinesReader::new(File::open(path)?, &ProgressBar::hidden())?;
-        let mut versions = HashMap::new();
-        loop {
-            let rows = reader.read_rows(PAGE_ITEM_COUNT as usize, usize::MAX)?;
-            if rows.is_empty() {
-                return Ok(versions);
-            }
-            for row in rows {
-                ensure!(
-                    row.tenant.is_empty() || row.tenant == tenant,
-                    "{}: field tenant is {:?}, but --tenant is {tenant:?}",
-                    row.position,
-                    row.tenant
-                );
-                versions.insert(row.item.id, row.item.version);
-            }
-        }
-    };
-    read_file().with_context(|| format!("--only {path:?}"))
-}
-
 struct ItemRestore<'a> {
     source: Session,
     target: Session,
     tenant: String,
     /// The result of [`map_generation_names`].
     generation_names: HashMap<String, String>,
-    selection: Option<HashMap<Option<ItemId>, u64>>,
+    selection: Option<ItemSelection>,
     options: &'a ItemRestoreOptions,
     progress: &'a ProgressBar,
 }
@@ -201,6 +180,7 @@ impl ItemRestore<'_> {
         let mut pages = pin!(read_tenant_pages(self.source.clone(), scroll));
         while let Some(items) = pages.try_next().await? {
             self.progress.inc(items.len() as u64);
+            let ids = Vec::from_iter(items.iter().map(|item| item.id.clone()));
             let mut rows = self.select_differences(items, &mut report).await?;
             if let Some(list) = &mut list {
                 for row in &rows {
@@ -222,6 +202,9 @@ impl ItemRestore<'_> {
             if !is_storing {
                 checker.check_items(&self.tenant, &rows).await?;
                 continue;
+            }
+            if let Some(selection) = self.selection.as_ref().filter(|_| self.options.undelete) {
+                selection.record_undeletions(&self.tenant, ids)?;
             }
             // The modes keep a concurrent insertion, edit or deletion.
             let (deleted, changed) = rows.into_iter().partition(is_deleted);
@@ -253,12 +236,13 @@ impl ItemRestore<'_> {
                     report.omitted_generations.insert(vector.generation);
                 }
             }
-            let is_excluded =
-                |versions: &HashMap<_, _>| versions.get(&item.id) != Some(&item.version);
+            let selection = self.selection.as_ref();
             if live_item.is_some_and(|live_item| has_content(live_item, &item)) {
                 report.equal_count += 1;
-            } else if self.selection.as_ref().is_some_and(is_excluded) {
+            } else if selection.is_some_and(|selection| !selection.contains_item(&item)) {
                 report.excluded_count += 1;
+            } else if selection.is_some_and(|selection| selection.is_deleted_again(&item)) {
+                report.deleted_again_count += 1;
             } else {
                 report.deleted_count += u64::from(live_item.is_none());
                 report.changed_count += u64::from(live_item.is_some());

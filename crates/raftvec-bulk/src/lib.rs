@@ -7,6 +7,7 @@ mod batch;
 mod export;
 mod import;
 mod item_restore;
+mod item_selection;
 mod json_lines;
 mod line_decoder;
 mod npy;

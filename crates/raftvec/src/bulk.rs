@@ -99,6 +99,12 @@ pub async fn run_item_restore(command: ItemRestoreCommand) -> Result<()> {
             report.excluded_count
         ))?;
     }
+    if report.deleted_again_count > 0 {
+        eprintln!(
+            "warning: skipped {} listed items that were deleted again, or whose insertion was interrupted; make a new --list to review them",
+            report.deleted_again_count
+        );
+    }
     print_line(if options.undelete || options.overwrite {
         format!(
             "Undeleted {} items and overwrote {}.",

@@ -216,3 +216,33 @@ async fn overwrite_skips_an_item_that_is_edited_after_its_comparison() -> Result
     assert_eq!((report.changed_count, report.overwritten_count), (3, 1));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_undelete_skips_an_item_that_was_deleted_again() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    let tenant = tenant.with_linearizable_reads();
+    tenant.upsert(create_items(0..6)).await?;
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection before").await?;
+    tenant.delete(vec![1.into(), 2.into(), 3.into()]).await?;
+    let command = "restore-items passages --from before --tenant acme";
+    let list_path = fixture.directory.path().join("list.jsonl");
+    let list = format!("{command} --list {}", list_path.display());
+    let undelete = format!("{command} --only {} --undelete", list_path.display());
+    fixture.run_client_command(&list).await?;
+    // The first run inserts the items 1 and 3, and finds item 2.
+    tenant.upsert(create_items(2..3)).await?;
+    fixture.run_client_command(&undelete).await?;
+    assert_eq!(tenant.count(None).await?, 6);
+
+    tenant.delete(vec![1.into(), 2.into()]).await?;
+    fixture.run_client_command(&undelete).await?;
+    assert_eq!(tenant.count(None).await?, 4);
+
+    fs::remove_file(&list_path)?;
+    fixture.run_client_command(&list).await?;
+    fixture.run_client_command(&undelete).await?;
+    assert_eq!(tenant.count(None).await?, 6);
+    Ok(())
+}
