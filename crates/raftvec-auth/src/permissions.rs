@@ -66,7 +66,10 @@ impl<'a> Action<'a> {
             ) => (Role::ReadWrite, Some(tenant)),
             Self::Write(
                 tenant,
-                Operation::DeclareTenant(_)
+                Operation::DeclareTenant(raftvec_api::DeclareTenant {
+                    deleted_layout_version: None,
+                    ..
+                })
                 | Operation::ChangeGeneration(GenerationChange {
                     kind: Some(Kind::Activate(_) | Kind::Deactivate(_)),
                     ..

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use futures::future::try_join_all;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     CLUSTER_VERSION_3, Error, ErrorCode, Filter, GenerationStatus, RecordRefusal, Result,
@@ -27,8 +28,18 @@ impl Writer<'_> {
             None if matches!(parts[0].1, Operation::UpdateVectors(_)) => {
                 Box::pin(self.find_part_with_incomplete_replacement(parts)).await
             }
+            None if matches!(parts[0].1, Operation::EditPayload(_)) => {
+                Box::pin(self.find_oversized_edit(parts)).await
+            }
             index => Ok(index),
         }
+    }
+
+    /// Returns the index of one of `parts` that exceeds a limit on the size of its edited payloads.
+    async fn find_oversized_edit(&self, parts: &[(u32, Operation)]) -> Result<Option<usize>> {
+        let dry_runs = (parts.iter()).map(|(index, part)| self.is_dry_run_refused(*index, part));
+        let refusals = try_join_all(dry_runs).await?;
+        Ok(refusals.into_iter().position(|is_refused| is_refused))
     }
 
     /// Returns the index of one of `parts` that replaces a vector and omits an active generation.
@@ -42,7 +53,7 @@ impl Writer<'_> {
             if let Operation::UpdateVectors(update) = part
                 && may_replace_incompletely(self.route, *shard_index, update, &generations).await?
             {
-                if first_index.is_some() && self.is_dry_run_refused(*shard_index, update).await? {
+                if first_index.is_some() && self.is_dry_run_refused(*shard_index, part).await? {
                     return Ok(Some(index));
                 }
                 first_index.get_or_insert(index);
@@ -51,8 +62,9 @@ impl Writer<'_> {
         Ok(first_index)
     }
 
-    /// Only a shard can tell whether a vector is identical to the stored one, and so replaces nothing.
-    async fn is_dry_run_refused(&self, shard_index: u32, update: &UpdateVectors) -> Result<bool> {
+    /// Only a shard can tell the size of an edited payload, or whether a vector is identical to the
+    /// stored one, and so replaces nothing.
+    async fn is_dry_run_refused(&self, shard_index: u32, part: &Operation) -> Result<bool> {
         if !has_cluster_version_3(self.route) {
             return Ok(false);
         }
@@ -60,10 +72,12 @@ impl Writer<'_> {
             caller_write_id: None,
             ..*self
         };
-        let dry_run = Operation::UpdateVectors(UpdateVectors {
-            is_dry_run: true,
-            ..update.clone()
-        });
+        let mut dry_run = part.clone();
+        match &mut dry_run {
+            Operation::UpdateVectors(update) => update.is_dry_run = true,
+            Operation::EditPayload(edit) => edit.is_dry_run = true,
+            _ => return Ok(false),
+        }
         match writer.write_shard(shard_index, &dry_run).await {
             Ok(_) => Ok(false),
             Err(error) if is_final_refusal(&error) => Ok(true),
@@ -128,7 +142,7 @@ impl Writer<'_> {
     }
 }
 
-fn has_cluster_version_3(route: &Route<'_>) -> bool {
+pub(crate) fn has_cluster_version_3(route: &Route<'_>) -> bool {
     let topology = route.topology.get_cached();
     topology.is_some_and(|topology| topology.get_cluster_version() >= CLUSTER_VERSION_3)
 }

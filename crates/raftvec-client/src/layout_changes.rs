@@ -3,18 +3,40 @@
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    DeclareTenant, Describe, Error, MoveTenant, Result, TenantLayout, WriteResponse,
+    DeclareTenant, Describe, Error, ErrorCode, MoveTenant, Result, TenantLayout, WriteResponse,
 };
 use tokio::time::timeout_at;
 
+use crate::doubtful_parts::has_cluster_version_3;
 use crate::merge::merge_descriptions;
-use crate::read::describe_shards;
+use crate::read::{describe_each_shard, describe_shards};
 use crate::routing::Route;
 use crate::write::Writer;
 use crate::write_id::scope_to_layout;
 
 /// A declared tenant gets one shard for this many expected items.
 pub const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
+
+/// Returns the route's layout if it is a declared or moved one, and all its shards have deleted the
+/// explicit tenant. Below cluster version 3, which cannot resize such a tenant, it returns `None`.
+pub(crate) async fn find_deleted_layout(route: &Route<'_>) -> Result<Option<TenantLayout>> {
+    if !has_cluster_version_3(route) {
+        return Ok(None);
+    }
+    let mut is_deleted = route.layout_version != 0;
+    for result in describe_each_shard(route, Describe::default()).await {
+        match result {
+            Ok(_) => is_deleted = false,
+            Err(error) if error.code() == ErrorCode::NotFound => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(is_deleted.then(|| TenantLayout {
+        version: route.layout_version,
+        shard_indexes: route.shard_indexes.clone(),
+        ..TenantLayout::default()
+    }))
+}
 
 impl Writer<'_> {
     pub(crate) async fn move_tenant(&self, request: &MoveTenant) -> Result<WriteResponse> {
@@ -50,12 +72,15 @@ impl Writer<'_> {
             deadline,
             ..
         } = self.route;
+        let home_shard = get_home_shard(tenant, collection.spec.shard_count);
+        declaration.deleted_layout_version = (find_deleted_layout(self.route).await?)
+            .filter(|layout| !layout.shard_indexes.contains(&home_shard))
+            .map(|layout| layout.version);
         let _guard = timeout_at(*deadline, collection.declaration_lock.lock())
             .await
             .map_err(|_| {
                 Error::overloaded("earlier tenant declarations did not finish within the timeout")
             })?;
-        let home_shard = get_home_shard(tenant, collection.spec.shard_count);
         if declaration.shard_indexes.is_empty() {
             declaration.shard_indexes = self
                 .choose_shards(home_shard, declaration.expected_item_count)

@@ -227,6 +227,7 @@ impl Session {
             selection: Some(selection),
             change: Some(change),
             requires_existing_ids: false,
+            is_dry_run: false,
         };
         self.write(WriteOperation::EditPayload(edit), None).await
     }
@@ -265,6 +266,7 @@ impl Session {
         let declaration = DeclareTenant {
             expected_item_count,
             shard_indexes: Vec::new(),
+            deleted_layout_version: None,
         };
         let response = self
             .write(WriteOperation::DeclareTenant(declaration), None)
@@ -272,6 +274,15 @@ impl Session {
         response
             .layout
             .ok_or_else(|| Error::outcome_unknown("the response has no layout"))
+    }
+
+    /// Returns the layout that a deleted explicit tenant has kept from a declaration or a move. From
+    /// cluster version 3, a new declaration replaces it.
+    pub async fn find_deleted_layout(&self) -> Result<Option<TenantLayout>> {
+        (self
+            .client
+            .find_deleted_layout(&self.target, self.write_options))
+        .await
     }
 
     /// Starts to move the tenant to `shard_indexes`. The `placements` of a description of all

@@ -121,6 +121,7 @@ impl Writer<'_> {
                 selection: Some(Selection::Ids(list)),
                 change,
                 requires_existing_ids,
+                is_dry_run,
             }) => route.split_by_id(
                 &list.ids,
                 |id| Some(id),
@@ -129,6 +130,7 @@ impl Writer<'_> {
                         selection: Some(Selection::Ids(IdList { ids })),
                         change: change.clone(),
                         requires_existing_ids: *requires_existing_ids,
+                        is_dry_run: *is_dry_run,
                     })
                 },
             ),

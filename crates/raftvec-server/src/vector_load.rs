@@ -46,7 +46,7 @@ pub fn measure_vector_load(shard: &ShardReplica, request: &WriteRequest) -> Vect
             .iter()
             .flat_map(|entry| &entry.vector)
             .for_each(add_vector),
-        Some(Operation::EditPayload(edit)) => {
+        Some(Operation::EditPayload(edit)) if !edit.is_dry_run => {
             // An edit copies its items' vectors. The matches of a filter delay only later writes.
             let item_count = match &edit.selection {
                 Some(payload_edit::Selection::Ids(list)) => list.ids.len(),

@@ -213,8 +213,10 @@ impl View {
                 let editor =
                     PayloadEditor::compile(require_field("change", edit.change.as_ref())?)?;
                 let check_item = |size: EditSize, payload: bytes::Bytes| {
-                    prepared.copied_bytes = size.bytes as u64;
-                    prepared.plan.is_bulk = size.exceeds_steps(1);
+                    if !edit.is_dry_run {
+                        prepared.copied_bytes = size.bytes as u64;
+                        prepared.plan.is_bulk = size.exceeds_steps(1);
+                    }
                     check_deadline(deadline, payload.len() + ROW_COST)
                 };
                 if let Err(error) = self.compute_payloads(&editor, &matches, check_item) {

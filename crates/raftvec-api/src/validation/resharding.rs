@@ -25,8 +25,9 @@ impl Operation {
             |feature| check_cluster_version(feature, crate::CLUSTER_VERSION_3, cluster_version);
         let feature = match self {
             Self::RecordRefusal(_) => return require_version_3("record_refusal"),
-            Self::UpdateVectors(update) if update.is_dry_run => {
-                return require_version_3("is_dry_run");
+            _ if self.is_dry_run() => return require_version_3("is_dry_run"),
+            Self::DeclareTenant(declaration) if declaration.deleted_layout_version.is_some() => {
+                return require_version_3("deleted_layout_version");
             }
             _ if cluster_version >= CLUSTER_VERSION_2 => return Ok(()),
             Self::ChangeGeneration(crate::GenerationChange {
@@ -49,6 +50,15 @@ impl Operation {
             },
         };
         check_cluster_version(feature, CLUSTER_VERSION_2, cluster_version)
+    }
+
+    /// Returns whether a shard only checks the operation.
+    pub fn is_dry_run(&self) -> bool {
+        match self {
+            Self::UpdateVectors(update) => update.is_dry_run,
+            Self::EditPayload(edit) => edit.is_dry_run,
+            _ => false,
+        }
     }
 
     /// Returns whether the operation applies to all tenants if it names none.

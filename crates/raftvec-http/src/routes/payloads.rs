@@ -55,6 +55,7 @@ fn parse_edit(
         selection: Some(selection),
         change: Some(change),
         requires_existing_ids: true,
+        is_dry_run: false,
     };
     Ok((body.shard_key, Operation::EditPayload(edit)))
 }

@@ -137,7 +137,7 @@ impl State {
                 Action::DeleteRemainder
             }
             Operation::DeleteTenant(_) => Action::DeleteTenant,
-            Operation::EditPayload(edit) => {
+            Operation::EditPayload(edit) if !edit.is_dry_run => {
                 let edit = PayloadEdit {
                     change: edit.change.clone(),
                     ..PayloadEdit::default()

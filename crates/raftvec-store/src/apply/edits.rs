@@ -74,6 +74,10 @@ impl ItemWriter<'_> {
 
     pub fn edit_payloads(&mut self, edit: &PayloadEdit, plan: Option<&WritePlan>) -> Result<usize> {
         let editor = PayloadEditor::compile(require_field("change", edit.change.as_ref())?)?;
+        if edit.is_dry_run {
+            // The plan has checked the limits, and has no refusal.
+            return Ok(0);
+        }
         let locations = match require_field("selection", edit.selection.as_ref())? {
             Selection::Ids(list) => self.find_items(&list.ids)?,
             Selection::Filter(filter) => self.find_matches(filter, plan)?,

@@ -99,11 +99,14 @@ impl View {
         {
             return Ok(true);
         }
-        if !self.get_tenant(name).extension.is_deleted {
+        let layout = self.get_layout(name);
+        if !self.get_tenant(name).extension.is_deleted
+            && request.deleted_layout_version != Some(layout.version)
+        {
             return Ok(false);
         }
         self.check_declared_shards(&request.shard_indexes)?;
-        let mut shard_indexes = self.get_layout(name).shard_indexes;
+        let mut shard_indexes = layout.shard_indexes;
         if shard_indexes.len() != request.shard_indexes.len() {
             shard_indexes.clone_from(&request.shard_indexes);
         } else if check_repetition(name, &self.get_tenant(name), request).is_ok() {

@@ -67,6 +67,7 @@ fn declare_spanning_tenant(home_shard: &mut Replica) -> u64 {
         .write(Write::DeclareTenant(DeclareTenant {
             expected_item_count: 2,
             shard_indexes: vec![0, 1],
+            deleted_layout_version: None,
         }));
     home_shard.shard.get_applied_index()
 }
@@ -167,7 +168,16 @@ fn freeze_and_get_schema(shard: &mut Replica) -> ShardSchema {
 
 #[test]
 fn renamed_generation_that_a_restore_adds_back_has_its_alias_and_the_same_schema() {
+    // From cluster version 3, a write cannot use the alias of an inactive generation.
+    check_restored_alias(CLUSTER_VERSION_2, "");
+    check_restored_alias(CLUSTER_VERSION_3, "v1");
+}
+
+fn check_restored_alias(format_version: u32, written_name: &str) {
     let mut shards = create_shards(&[""], true);
+    for shard in &mut shards {
+        shard.format_version = format_version;
+    }
     for change in [
         Change::Rename("v1".into()),
         Change::Add(create_spec("v2")),
@@ -185,16 +195,27 @@ fn renamed_generation_that_a_restore_adds_back_has_its_alias_and_the_same_schema
         .write(change_generation(Change::Drop("v1".into())));
     shards[1]
         .select_tenant(TENANT)
-        .write(upsert_ids([1], &["v1"]));
+        .write(upsert_ids([1], &[written_name]));
     let mut restored = restore_shards(&shards, true);
-    restored[0]
+    let error = restored[0]
         .select_tenant(TENANT)
-        .write(upsert_ids([10], &["v1"]));
+        .assert_refused(upsert_ids([10], &[""]), ErrorCode::FailedPrecondition);
+    assert!(
+        error.message.contains(r#"alias of generation "v1""#),
+        "{error}"
+    );
+    restored[0].write(upsert_ids([10], &["v1"]));
     let alias_filter = Some(Filter::has_vector(""));
     assert_eq!(restored[0].count_items(alias_filter).unwrap(), 1);
     let items = restored[0].save_and_restore().get_items([9, 10]).unwrap();
     assert_eq!(items[0].vectors, [create_vector("v2", 9)]);
     assert_eq!(items[1].vectors[0].generation, "v1");
+
+    restored[0].write(upsert_ids(0..10, &["v1", "v2"]));
+    restored[0].write(change_generation(Change::Activate("v1".into())));
+    restored[0].write(upsert_ids([11], &[""]));
+    let items = restored[0].save_and_restore().get_items([11]).unwrap();
+    assert_eq!(items[0].vectors[0].generation, "v1");
     let [first, second] = restored.each_mut().map(freeze_and_get_schema);
     assert_eq!(first, second);
 }

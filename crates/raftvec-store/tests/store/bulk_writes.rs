@@ -10,6 +10,7 @@ pub fn set_field(filter: Filter, payload: String) -> Write {
             key: String::new(),
         })),
         requires_existing_ids: false,
+        is_dry_run: false,
     })
 }
 

@@ -251,6 +251,7 @@ fn payload_edit_past_a_limit_changes_nothing() {
                 payload: json!({ name: "x".repeat(length) }).to_string().into(),
                 key: String::new(),
             })),
+            is_dry_run: false,
         })
     };
     replica.write(upsert_ids(0..=limits::MAX_BATCH_ITEM_COUNT as u64, &["a"]));

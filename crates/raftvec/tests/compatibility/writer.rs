@@ -249,6 +249,7 @@ fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
                 key: String::new(),
             })),
             requires_existing_ids: true,
+            is_dry_run: false,
         }),
     ]
 }

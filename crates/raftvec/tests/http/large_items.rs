@@ -120,3 +120,35 @@ async fn grouped_query_is_not_limited_by_the_size_of_unselected_fields() {
         assert_eq!(&result["groups"][0]["hits"][0]["payload"], expected_payload);
     }
 }
+
+#[tokio::test]
+async fn edit_that_makes_one_payload_too_large_applies_on_no_shard() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let upsert_points = async |text_bytes| {
+        let mut points = build_points(0..20);
+        points[7]["payload"] = json!({"text": "x".repeat(text_bytes)});
+        api.call("PUT /collections/c/points", json!({"points": points}))
+            .await;
+    };
+    let count_edited = async || {
+        let body = json!({"filter": {"must_not": [{"is_empty": {"key": "note"}}]}});
+        api.call("POST /collections/c/points/count", body).await["count"].clone()
+    };
+    let route = "POST /collections/c/points/payload";
+    for mut edit in [
+        json!({"points": Vec::from_iter(0..20)}),
+        json!({"filter": {}}),
+    ] {
+        edit["payload"] = json!({"note": "x".repeat(200)});
+        // The retry stays refused, although its edit would fit.
+        for text_bytes in [raftvec_api::limits::MAX_PAYLOAD_BYTES - 100, 0] {
+            upsert_points(text_bytes).await;
+            let request = api.build_request(0, route, &edit);
+            let reply = send_request(request.header("idempotency-key", "key")).await;
+            reply.assert_error(400, &["id 7"]);
+            assert_eq!(count_edited().await, 0);
+        }
+        assert_eq!(api.call(route, &edit).await["affected_count"], 20);
+        assert_eq!(count_edited().await, 20);
+    }
+}

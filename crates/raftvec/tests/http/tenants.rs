@@ -168,3 +168,54 @@ async fn deleted_explicit_tenant_is_created_with_more_shards() {
     api.call(&format!("PUT {C}/shards"), &creation).await;
     assert_eq!(count_points(&api, "a").await.get_result()["count"], 10);
 }
+
+#[tokio::test]
+async fn deleted_explicit_tenant_is_resized_from_any_shards() {
+    let api = start_with_tenants().await;
+    api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
+        .await;
+    let create_tenant = async |tenant: &str, shard_count: usize| {
+        let creation = json!({"shard_key": tenant, "shards_number": shard_count});
+        api.call(&format!("PUT {C}/shards"), creation).await;
+    };
+    // Each tenant's shards, as offsets from its home shard, and its new number of shards.
+    let cases: [(_, &[u32], _); 4] = [
+        ("a", &[0, 1, 2], 1),
+        ("b", &[1, 2], 1),
+        ("c", &[1], 2),
+        ("d", &[1, 2], 3),
+    ];
+    for (index, (tenant, offsets, shard_count)) in cases.into_iter().enumerate() {
+        let home_shard = raftvec_api::sharding::get_home_shard(tenant, 3);
+        create_tenant(tenant, 1).await;
+        upsert_points(&api, tenant).await.get_result();
+        let shard_indexes = Vec::from_iter(offsets.iter().map(|offset| (home_shard + offset) % 3));
+        api.move_tenant(tenant, &shard_indexes).await;
+        let get_layout =
+            async || api.call(&format!("GET {R}/layouts"), "").await["tenants"][index].clone();
+        create_tenant(tenant, 1).await;
+        assert_eq!(get_layout().await["shard_indexes"], json!(shard_indexes));
+        assert_eq!(get_layout().await["move"]["state"], "finished");
+
+        api.call(
+            &format!("POST {C}/shards/delete"),
+            json!({"shard_key": tenant}),
+        )
+        .await;
+        create_tenant(tenant, shard_count).await;
+        let check_move = || async {
+            let layout = get_layout().await;
+            anyhow::ensure!(layout["move"]["state"] == "finished", "{layout}");
+            Ok(layout)
+        };
+        let layout = wait_until(Duration::from_mins(2), check_move)
+            .await
+            .unwrap();
+        assert_eq!(
+            layout["shard_indexes"].as_array().unwrap().len(),
+            shard_count
+        );
+        assert_eq!(count_points(&api, tenant).await.get_result()["count"], 0);
+        upsert_points(&api, tenant).await.get_result();
+    }
+}

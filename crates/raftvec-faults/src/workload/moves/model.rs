@@ -83,6 +83,7 @@ impl TenantModel {
                     selection: Some(Selection::Filter(filter)),
                     change: Some(Change::Overwrite(payload)),
                     requires_existing_ids: false,
+                    is_dry_run: false,
                 };
                 (Operation::EditPayload(edit), edited_count)
             }

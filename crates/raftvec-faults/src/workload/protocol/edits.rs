@@ -84,5 +84,6 @@ fn build_payload_edit(tenant: &Tenant, selection: &Selection, change: PayloadCha
         }),
         change: Some(change),
         requires_existing_ids: false,
+        is_dry_run: false,
     })
 }

@@ -70,6 +70,7 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
                 payload_edit::Selection::Filter(draw_filter(random, model))
             }),
             change: Some(draw_payload_change(random)),
+            is_dry_run: false,
         }),
         122.. => draw_index_change(random),
         _ => {
