@@ -49,7 +49,8 @@ fn estimate_filter_copies(filter: &Filter) -> usize {
 }
 
 fn estimate_projection_copies(projection: &Projection) -> usize {
-    let key_count = (projection.payload_keys.as_ref()).map_or(0, |keys| keys.keys.len());
+    let key_count = (projection.payload_keys.as_ref())
+        .map_or(0, |keys| keys.keys.len() + keys.parent_keys.len());
     (key_count + projection.generations.len()) * MEMORY_PER_VALUE_BYTES
         + projection.encoded_len() * COPIES_PER_DESTINATION
 }

@@ -91,7 +91,7 @@ pub fn list_grpc_requests() -> Vec<GrpcRequest> {
         let projection = Projection {
             payload_keys: Some(KeySelection {
                 keys: names(8_192, 100),
-                exclude: false,
+                ..KeySelection::default()
             }),
             ..Projection::new(true, false)
         };
