@@ -257,6 +257,23 @@ def test_migration_through_files(create_collection):
     assert [row["vector"] for row in target.export_rows()] == [{"v2": [7]}] * 4
 
 
+def test_backfill_of_a_deactivated_alias_is_refused_before_any_row_is_stored(create_collection):
+    target = create_collection(generation="")
+    target.import_rows([{"id": 1, "tenant": tenant, "vector": [1, 2, 3]} for tenant in "ab"])
+    target.run_command("generation rename", "v1")
+    target.run_command("generation add", "v2 --dimension 1 --metric dot")
+    target.import_rows([{"id": 1, "tenant": "b", "vector": {"v1": [1, 2, 3], "v2": [7]}}])
+    target.run_command("generation activate", "v2 --tenant b")
+    target.run_command("generation deactivate", "v1 --tenant b")
+    target.run_command("generation add", "v3 --dimension 1 --metric dot")
+    rows, versioned_rows = target.export_rows(), target.export_rows("--missing v3")
+    write_rows("backfill.jsonl", [row | {"vector": [4, 5, 6]} for row in versioned_rows])
+    error = target.get_error("import", "backfill.jsonl --backfill")
+    assert "line 2" in error
+    assert "has been deactivated" in error
+    assert target.export_rows() == rows
+
+
 def test_only_complete_generation_is_dropped_only_after_confirmation(create_collection):
     target = create_collection()
     row = {"id": 1, "tenant": "acme", "vector": {"v1": [1, 2, 3]}}

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -15,6 +15,7 @@ use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard, pin_
 use crate::directory::BackupRecord;
 use crate::messages::access_repository;
 use crate::replica::{PinnedSnapshot, RemoteReplica};
+use crate::source_selector::SourceSelector;
 use crate::{BackupDirectory, CONCURRENT_FILE_COUNT, CONCURRENT_SHARD_COUNT, ClusterConnection};
 
 /// The result of [`create_backup`].
@@ -100,9 +101,7 @@ struct Backup<'a> {
 }
 
 impl Backup<'_> {
-    /// Tries each shard's replicas in a fixed order, because each has its own graph files and a
-    /// change of replica copies them again. The preferred leader is last. After a failure all shards
-    /// are captured again, and the files that were copied are reused.
+    /// After a failure all shards are captured again, and the files that were copied are reused.
     async fn copy_collection(
         &self,
         connection: &ClusterConnection,
@@ -110,28 +109,21 @@ impl Backup<'_> {
     ) -> Result<Vec<Manifest>> {
         let mut shards = Vec::new();
         for (shard_index, placement) in (0..).zip(&collection.shards) {
-            let node_ids = placement.node_ids.iter().rev();
+            let node_ids = placement.node_ids.iter();
             let replicas = node_ids
                 .map(|&node_id| connection.connect_replica(&collection.uuid, shard_index, node_id));
             shards.push(try_join_all(replicas).await?);
         }
         let replicas = Vec::from_iter(shards.iter().flatten());
-        let mut failures = vec![Vec::new(); shards.len()];
+        let mut selector = SourceSelector::new(&collection.shards);
         loop {
-            let mut sources = Vec::new();
-            for (shard_index, (candidates, failures)) in shards.iter().zip(&failures).enumerate() {
-                sources.push(candidates.get(failures.len()).with_context(|| {
-                    format!(
-                        "cannot copy any replica of shard {shard_index}:{}",
-                        failures.concat()
-                    )
-                })?);
-            }
+            let sources = selector.select_sources()?.into_iter().zip(&shards);
+            let sources = Vec::from_iter(sources.map(|(index, candidates)| &candidates[index]));
             match self.copy_shards(&sources, &replicas).await {
                 Ok(result) => return Ok(result),
                 Err(ShardFailure { shard_index, error }) => {
                     let description = &sources[shard_index].description;
-                    failures[shard_index].push(format!("\n  {description}: {error:#}"));
+                    selector.record_failure(shard_index, format!("{description}: {error:#}"));
                 }
             }
         }

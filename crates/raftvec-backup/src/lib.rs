@@ -13,6 +13,7 @@ mod paced_call;
 mod replica;
 mod restore;
 mod restore_memory;
+mod source_selector;
 
 pub use backup::{BackupReport, create_backup};
 pub use directory::BackupDirectory;

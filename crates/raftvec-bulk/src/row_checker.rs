@@ -96,10 +96,21 @@ impl<'a> RowChecker<'a> {
                 "field version is missing, and --backfill needs it"
             );
             ensure!(!item.vectors.is_empty(), "field vector is missing");
-            return Ok(());
+            let mut vectors = item.vectors.chunks(1);
+            return vectors.try_for_each(|vector| check_alias_active(vector, generations));
         }
-        check_active_generations(item, generations)
+        check_active_generations(item, generations)?;
+        check_alias_active(&item.vectors, generations)
     }
+}
+
+fn check_alias_active(vectors: &[Vector], generations: &[GenerationStatus]) -> Result<()> {
+    for status in generations.iter().filter(|status| status.has_unnamed_alias) {
+        if let Some(spec) = &status.spec {
+            spec.check_alias_active(vectors, status.active)?;
+        }
+    }
+    Ok(())
 }
 
 fn check_vector(vector: &Vector, generations: &[GenerationStatus]) -> Result<()> {

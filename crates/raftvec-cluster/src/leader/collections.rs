@@ -41,10 +41,11 @@ impl CatalogLeader {
         request_id: Option<RequestId>,
     ) -> Result<Arc<CatalogState>> {
         let name = &spec.name.clone();
-        self.place_collection(spec, request_id).await?;
+        let uuid = self.place_collection(spec, request_id).await?;
         let find_active_state = || {
             let state = self.context.get_state().ok()?;
-            let record = state.collections.get(name);
+            // After an abort, the name may belong to another request's collection.
+            let record = (state.collections.get(name)).filter(|record| Some(record.uuid) == uuid);
             if let Some(request) = state.find_request(request_id)
                 && request.collection_uuid != record.map(|record| record.uuid)
             {
@@ -157,15 +158,16 @@ impl CatalogLeader {
         )
     }
 
+    /// Returns the UUID of the collection whose activation answers the request.
     async fn place_collection(
         &self,
         spec: CollectionSpec,
         request_id: Option<RequestId>,
-    ) -> Result<()> {
+    ) -> Result<Option<Uuid>> {
         let _guard = self.state.placement_lock.lock().await;
         let state = self.read_state(ReadConsistency::Linearizable).await?;
-        if state.find_request(request_id).is_some() {
-            return Ok(());
+        if let Some(request) = state.find_request(request_id) {
+            return Ok(request.collection_uuid);
         }
         if let Some(existing) = state.collections.get(&spec.name) {
             if request_id.is_some() {
@@ -176,7 +178,7 @@ impl CatalogLeader {
                     Error::already_exists(format!("collection {name:?} already exists"))
                 });
             }
-            return check_same_spec(spec, &existing.spec.0);
+            return check_same_spec(spec, &existing.spec.0).map(|()| Some(existing.uuid));
         }
         if let Some(tombstone) = state.tombstones.get(&spec.name) {
             return Err(Error::unavailable(
@@ -212,7 +214,7 @@ impl CatalogLeader {
             }),
         };
         let command = KeyedCommand::wrap_command(request_id, Some(uuid), command);
-        self.commit_command(&command).await.map(drop)
+        self.commit_command(&command).await.map(|_| Some(uuid))
     }
 
     fn select_shard_voters(

@@ -108,6 +108,34 @@ async fn deletion_during_a_stalled_creation_precedes_it_and_applies_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn aborted_creation_is_not_answered_with_another_requests_collection() {
+    let cluster = TestCluster::start_initialized(4).await;
+    for has_key in [false, true] {
+        let mut refusal_count = 0;
+        for delay_ms in [0, 1, 2, 4, 8, 16, 32, 64, 128] {
+            let name = &format!("items-{has_key}-{delay_ms}");
+            let creator =
+                (cluster.get_process(0)).with_request_id(has_key.then_some([delay_ms; 16]));
+            let replace_collection = async {
+                sleep(Duration::from_millis(delay_ms.into())).await;
+                cluster.delete_collection(name).await.unwrap();
+                let spec = create_spec(name, 1, 1);
+                cluster.get_process(1).create_collection(spec).await
+            };
+            let creation = creator.create_collection(create_spec(name, 4, 3));
+            match tokio::join!(creation, replace_collection).0 {
+                Ok(collection) => assert_eq!(collection.shards.len(), 4, "{name}"),
+                Err(error) => {
+                    assert_eq!(error.code(), ErrorCode::AlreadyExists, "{name}");
+                    refusal_count += 1;
+                }
+            }
+        }
+        assert!(refusal_count > 0, "has_key={has_key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletion_frees_files_also_on_a_node_that_was_down() {
     let (mut cluster, collection) = TestCluster::start_with_collection(4, 4).await;
     for process in cluster.list_processes() {

@@ -62,7 +62,9 @@ pub fn adopt_snapshot(
     } else {
         state.deduplication.expire_clients(adoption.log_index);
     }
-    state.view.format_version = state.view.format_version.max(adoption.cluster_version);
+    let previous_version = state.view.format_version;
+    state.view.format_version = previous_version.max(adoption.cluster_version);
+    state.update_purge(None, previous_version);
     CapturedSnapshot::new(&state, &Default::default())
         .assign_config(config)
         .write(repository)

@@ -11,8 +11,9 @@ use crate::placement::Scope;
 use crate::view::View;
 
 impl State {
-    /// Must follow each applied entry. `previous_version` is the `format_version` before it.
-    pub fn update_purge(&mut self, entry: &DecodedEntry, previous_version: u32) {
+    /// Must follow each applied entry, and the adoption of a snapshot, which has no `entry`.
+    /// `previous_version` is the `format_version` before it.
+    pub fn update_purge(&mut self, entry: Option<&DecodedEntry>, previous_version: u32) {
         let view = &mut self.view;
         // The leader may run an earlier release, which would never start the requested sweep.
         if view.format_version < CLUSTER_VERSION_3 {
@@ -22,7 +23,7 @@ impl State {
             view.request_upgrade_purge(previous_version);
         }
         if entry
-            .get_write()
+            .and_then(DecodedEntry::get_write)
             .is_some_and(|request| view.is_foreign_write(request))
         {
             view.request_purge();

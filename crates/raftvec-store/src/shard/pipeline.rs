@@ -82,7 +82,7 @@ impl Shard {
                 let entry = entry.as_mut().map_err(|error| error.clone())?;
                 let previous_version = state.view.format_version;
                 results.push(state.apply_entry(entry)?);
-                state.update_purge(entry, previous_version);
+                state.update_purge(Some(entry), previous_version);
                 state.view.check_storage().map_err(|reason| ApplyError {
                     log_index: entry.log_index,
                     kind: ApplyErrorKind::Storage,

@@ -73,6 +73,23 @@ fn declare_spanning_tenant(home_shard: &mut Replica) -> u64 {
 }
 
 #[test]
+fn restore_of_an_earlier_version_requests_a_purge_of_its_deletions() {
+    for format_version in [CLUSTER_VERSION_1, CLUSTER_VERSION_2] {
+        let mut shards = create_shards(&["a"], true);
+        for shard in &mut shards {
+            shard.format_version = format_version;
+        }
+        shards[0].select_tenant(TENANT);
+        shards[0].write(upsert_ids(0..100, &["a"]));
+        // Like a tenant's deletion that release 0.1.0 has applied, this leaves no request.
+        shards[0].write(delete_ids(0..1));
+        let target_indexes = (restore_shards(&shards, true).each_ref())
+            .map(|replica| replica.shard.get_purge_target_index());
+        assert_eq!(target_indexes, [1_000_000, 0]);
+    }
+}
+
+#[test]
 fn shards_agree_however_many_steps_of_a_migration_they_are_apart() {
     let steps = [
         upsert_ids(0..10, &[""]),
