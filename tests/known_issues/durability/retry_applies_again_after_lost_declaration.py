@@ -5,11 +5,18 @@ Cause: write ids are scoped to the declaration's version, which only the home sh
 `--control` overrides another shard.
 """
 
-from cluster_harness import IS_CONTROL, Cluster, run_main, wait_until
+from cluster_harness import IS_CONTROL, Cluster, poll_until, run_main, wait_until
 
 NODES = [0, 1, 2]
 SCOPE = {"shard_key": "acme"}
 POINTS = "/collections/items/points"
+
+
+def override_shard(cluster: Cluster, router: int, node: int) -> bool:
+    """Return whether `node` serves. An override has no effect before its replica's first poll."""
+    override = {"collection": "items", "accept_data_loss": True}
+    cluster.send(router, "POST", "/raftvec/cluster/force-rejoin", override)
+    return poll_until(lambda: cluster.send(node, "GET", "/readyz?full=true")[0] == 200, 10)
 
 
 def run_scenario() -> list[str]:
@@ -39,9 +46,7 @@ def run_scenario() -> list[str]:
         cluster.reboot_nodes([node])
         cluster.delete_disk(node)
         cluster.start_node(node)
-        wait_until(lambda: "NEEDS AN OPERATOR" in cluster.format_status(router))
-        override = {"collection": "items", "accept_data_loss": True}
-        cluster.call(router, "POST", "/raftvec/cluster/force-rejoin", override)
+        wait_until(lambda: override_shard(cluster, router, node), 120, "the override")
         cluster.wait_until_ready(NODES)
         wait_until(lambda: cluster.send(router, "PUT", POINTS, upsert, headers)[0] == 200)
         ids = cluster.read_point_ids(router, "items", {"x-raftvec-tenant": "acme"}, timeout_s=20)

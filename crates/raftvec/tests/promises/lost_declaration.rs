@@ -1,5 +1,7 @@
 //! An override of a tenant's home shard hides none of the items on its other shards.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use raftvec_api::sharding::{get_home_shard, get_item_shard};
 use raftvec_api::*;
@@ -7,6 +9,9 @@ use raftvec_client::DECLARED_ITEMS_PER_SHARD;
 use raftvec_harness::wait_until;
 
 use crate::fixture::*;
+
+/// An override has no effect on a replica that has not finished its first poll.
+const OVERRIDE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[tokio::test]
 async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_declaration() {
@@ -37,25 +42,22 @@ async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_decl
     home_node.wipe_disk().unwrap();
     home_node.start().unwrap();
     let client = fixture.cluster.connect().unwrap();
-    let force_rejoin = || async {
-        let status = client.get_cluster_status().await?;
-        let replicas = fixture.cluster.nodes[home_index.unwrap()]
+    let check_serving = || async {
+        let status = fixture.cluster.nodes[home_index.unwrap()]
             .get_status()
-            .await?
-            .replicas;
-        ensure!(!status.outages.is_empty(), "{status:?}");
-        ensure!(
-            replicas
-                .iter()
-                .any(|replica| !replica.waiting_for.is_empty()),
-            "{replicas:?}"
-        );
+            .await?;
+        let is_serving = |replica: &ReplicaStatus| replica.phase == "serving";
+        ensure!(status.replicas.iter().any(is_serving), "{status:?}");
+        Ok(())
+    };
+    let force_rejoin = || async {
         let request = ForceRejoinRequest {
             collection: COLLECTION.into(),
             accept_data_loss: true,
             ..ForceRejoinRequest::default()
         };
-        Ok(client.force_rejoin(request).await?)
+        client.force_rejoin(request).await?;
+        wait_until(OVERRIDE_RETRY_INTERVAL, check_serving).await
     };
     wait_until(TIMEOUT, force_rejoin).await.unwrap();
     fixture.cluster.wait_until_ready().await.unwrap();
