@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub uncalibrated_count: AtomicU64,
     /// See [`IndexStatistics::scan_count`](crate::IndexStatistics::scan_count).
     pub scan_count: AtomicU64,
+    /// See [`IndexStatistics::graph_search_count`](crate::IndexStatistics::graph_search_count).
+    pub graph_search_count: AtomicU64,
     /// Rows linked since the index was created or loaded.
     pub link_count: AtomicU64,
     /// `link_count` at the start of the last completed save.
@@ -47,6 +49,7 @@ impl Context {
             uncalibrated_count: AtomicU64::new(0),
             overdue_count: AtomicU64::new(0),
             scan_count: AtomicU64::new(0),
+            graph_search_count: AtomicU64::new(0),
             link_count: AtomicU64::new(0),
             saved_link_count: AtomicU64::new(0),
         }

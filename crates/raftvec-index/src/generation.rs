@@ -33,6 +33,8 @@ pub struct IndexStatistics {
     pub measured_recall: Option<f32>,
     /// Searches of a table that compared the query with every matching row.
     pub scan_count: u64,
+    /// The other searches of a table, which used its graph.
+    pub graph_search_count: u64,
     /// Approximate size of the index in memory.
     pub memory_bytes: u64,
 }
@@ -285,6 +287,7 @@ impl GenerationIndex {
             unlinked_count: self.get_unlinked_count(),
             linked_since_save_count: self.get_unsaved_link_count(),
             scan_count: self.context.scan_count.load(Ordering::Relaxed),
+            graph_search_count: self.context.graph_search_count.load(Ordering::Relaxed),
             ..IndexStatistics::default()
         };
         for tenant in self.tenants.load().values() {

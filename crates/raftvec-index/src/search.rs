@@ -132,14 +132,13 @@ impl<R: RowSource> TableSearch<'_, R> {
             query: self.query,
             accepts: &|slot| filter.accepts_slot(slot),
         };
+        let context = &self.table.context;
         if let Some(collector) = unlinked.and_then(|slots| self.collect_from_graph(scan, slots)) {
+            context.graph_search_count.fetch_add(1, Ordering::Relaxed);
             return collector;
         }
         self.cost += self.get_scan_cost();
-        self.table
-            .context
-            .scan_count
-            .fetch_add(1, Ordering::Relaxed);
+        context.scan_count.fetch_add(1, Ordering::Relaxed);
         let slot_count = self.counters.slot_count as usize;
         let length = filter
             .candidate_scan

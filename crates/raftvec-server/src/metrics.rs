@@ -112,6 +112,16 @@ fn list_replica_gauges(shard: &ShardReplica, status: &ReplicaStatus) -> Vec<Gaug
             "Vectors that wait for indexing",
             statistics.unlinked_count,
         ),
+        (
+            "graph_searches",
+            "Searches that used a graph",
+            statistics.graph_search_count,
+        ),
+        (
+            "scans",
+            "Searches that scanned the index instead of using a graph",
+            statistics.scan_count,
+        ),
     ];
     let recall = statistics.measured_recall.map(|recall| {
         (

@@ -28,6 +28,10 @@ pub struct ShardStatistics {
     pub unlinked_count: u64,
     /// The lowest recall that calibration measured, if any index is calibrated.
     pub measured_recall: Option<f32>,
+    /// Searches that used a graph, since the current indexes were created or loaded.
+    pub graph_search_count: u64,
+    /// Likewise, those that scanned the index instead.
+    pub scan_count: u64,
     /// Size of the item and vector rows, including dead ones.
     pub row_bytes: u64,
     /// The part of `row_bytes` that need not be in memory: the vectors of the sealed segments.
@@ -57,6 +61,8 @@ impl Shard {
             statistics.unlinked_count += generation.index.get_unindexed_count();
             let recalls = [statistics.measured_recall, index.measured_recall];
             statistics.measured_recall = recalls.into_iter().flatten().reduce(f32::min);
+            statistics.graph_search_count += index.graph_search_count;
+            statistics.scan_count += index.scan_count;
             statistics.index_bytes += index.memory_bytes;
         }
         statistics
