@@ -13,9 +13,14 @@ const MAX_TIMELY_DELAY: Duration = Duration::from_millis(15);
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 /// A longer time without such a query ends an overload.
 const MAX_OVERLOAD_GAP: Duration = Duration::from_secs(1);
+/// Queries count as late for this long after a wait of over [`MAX_TIMELY_DELAY`].
+const LATENESS_LIFETIME: Duration = Duration::from_millis(500);
 
 static LATE_QUERY_COUNT: AtomicU64 = AtomicU64::new(0);
-/// When the last query of an overload, and the first, started. Both count from [`EPOCH`].
+/// Counts from [`EPOCH`].
+static LATENESS_EXPIRY_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
+/// When the last query of an overload, and the first, started. Both count from [`EPOCH`], and are 0
+/// until then.
 static LAST_LATE_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
 static OVERLOAD_START_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -39,6 +44,8 @@ pub fn has_query_backlog() -> bool {
 pub fn report_query_delay(delay: Duration) {
     if delay > MAX_TIMELY_DELAY {
         LATE_QUERY_COUNT.fetch_add(1, Relaxed);
+        let expiry_time = EPOCH.elapsed() + LATENESS_LIFETIME;
+        LATENESS_EXPIRY_MICROSECONDS.store(expiry_time.as_micros() as u64, Relaxed);
     }
     if delay > MIN_OVERLOAD_DELAY {
         let now = EPOCH.elapsed().as_micros() as u64;
@@ -47,6 +54,17 @@ pub fn report_query_delay(delay: Duration) {
             OVERLOAD_START_MICROSECONDS.store(now, Relaxed);
         }
     }
+}
+
+/// Returns whether a recent wait has threatened the latency target, so that deferrable work should wait.
+pub fn are_queries_late() -> bool {
+    EPOCH.elapsed() < Duration::from_micros(LATENESS_EXPIRY_MICROSECONDS.load(Relaxed))
+}
+
+/// Returns whether a query has missed the latency target within the last `interval`.
+pub fn has_missed_latency_target(interval: Duration) -> bool {
+    let miss_time = Duration::from_micros(LAST_LATE_MICROSECONDS.load(Relaxed));
+    !miss_time.is_zero() && EPOCH.elapsed() <= miss_time + interval
 }
 
 /// The reported delays that were long enough to threaten the latency target.
@@ -60,14 +78,10 @@ pub struct LateQueries {
 
 /// Returns the late queries of this process.
 pub fn get_late_queries() -> LateQueries {
-    let get_age = |time: &AtomicU64| {
-        EPOCH
-            .elapsed()
-            .saturating_sub(Duration::from_micros(time.load(Relaxed)))
-    };
-    let is_overloaded = get_age(&LAST_LATE_MICROSECONDS) <= MAX_OVERLOAD_GAP;
+    let start_time = Duration::from_micros(OVERLOAD_START_MICROSECONDS.load(Relaxed));
+    let is_overloaded = has_missed_latency_target(MAX_OVERLOAD_GAP);
     LateQueries {
         count: LATE_QUERY_COUNT.load(Relaxed),
-        overload_duration: get_age(&OVERLOAD_START_MICROSECONDS) * is_overloaded.into(),
+        overload_duration: EPOCH.elapsed().saturating_sub(start_time) * is_overloaded.into(),
     }
 }

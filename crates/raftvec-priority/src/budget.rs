@@ -15,6 +15,8 @@ const MAX_QUOTA_FRACTION: f64 = 0.85;
 const QUOTA_BURST: Duration = Duration::from_millis(10);
 /// The backlog may be gone long before a longer sleep would end.
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(100);
+/// A thread with a deficit may use the share that its priority left unused for this long.
+const MAX_CREDIT_AGE: Duration = Duration::from_millis(100);
 
 static BUDGET: LazyLock<Mutex<Budget>> = LazyLock::new(|| {
     Mutex::new(Budget::new(
@@ -31,11 +33,13 @@ pub(crate) struct Period {
     pub start_time: Instant,
     pub end_time: Instant,
     pub cpu_time: Duration,
+    /// Whether query threads pause for the thread.
+    pub has_deficit: bool,
 }
 
 /// Charges `period`, and returns how long its thread must sleep.
 pub(crate) fn charge_period(period: Period) -> Duration {
-    let has_backlog = has_query_backlog();
+    let has_backlog = period.has_deficit || has_query_backlog();
     if !has_backlog && get_cpu_quota().is_none() {
         return Duration::ZERO;
     }
@@ -81,7 +85,8 @@ impl Budget {
         }
         let share = self.core_count * f64::from(period.priority.get_core_percent()) / 100.0;
         let share_end_time = &mut self.share_end_times[period.priority as usize];
-        let paid_time = period.start_time.max(*share_end_time) + period.cpu_time.div_f64(share);
+        let start_time = period.start_time - MAX_CREDIT_AGE * period.has_deficit.into();
+        let paid_time = start_time.max(*share_end_time) + period.cpu_time.div_f64(share);
         let limit = if has_backlog {
             now + MAX_SLEEP_DURATION
         } else {
@@ -131,6 +136,7 @@ mod tests {
                         start_time: *wake_time,
                         end_time: now,
                         cpu_time: PERIOD,
+                        has_deficit: false,
                     };
                     *wake_time =
                         now + budget.charge_period(period, has_backlog, || process_cpu_time);
@@ -151,6 +157,23 @@ mod tests {
             assert_eq!(simulate_threads(&threads, None, 0, true), [160, 20]);
         }
         assert_eq!(simulate_threads(&[Reduced; 4], None, 0, false), [400, 0]);
+    }
+
+    #[test]
+    fn thread_with_a_deficit_uses_the_unused_share_before_it_sleeps() {
+        let start_time = Instant::now();
+        let mut budget = Budget::new(1, None, start_time);
+        let is_awake = |&index: &u32| {
+            let period = Period {
+                priority: Reduced,
+                start_time: start_time + PERIOD * index,
+                end_time: start_time + PERIOD * (index + 1),
+                cpu_time: PERIOD,
+                has_deficit: true,
+            };
+            budget.charge_period(period, true, Duration::default) < STEP
+        };
+        assert_eq!((30..100).take_while(is_awake).count(), 20);
     }
 
     #[test]

@@ -3,10 +3,15 @@
 //! A nice value alone has two defects (journal 100). Linux often lets the thread run until the next
 //! timer tick while a request waits for its core. And it gets a whole core whenever the threads that
 //! serve requests share the others. Background work therefore calls [`yield_if_due`] in its loops.
+//!
+//! The threads that make queries cheaper also get their share against any number of blocking query
+//! threads, each of which takes a [`QueryPermit`] for a job.
 
 mod backlog;
 mod budget;
+mod deficit;
 mod page_faults;
+mod query_gate;
 mod schedule;
 
 use std::cell::RefCell;
@@ -15,9 +20,11 @@ use std::io;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 pub use crate::backlog::{
-    LateQueries, get_late_queries, has_query_backlog, report_query_backlog, report_query_delay,
+    LateQueries, are_queries_late, get_late_queries, has_missed_latency_target, has_query_backlog,
+    report_query_backlog, report_query_delay,
 };
 pub use crate::page_faults::PageFaultPermit;
+pub use crate::query_gate::QueryPermit;
 use crate::schedule::Schedule;
 pub use crate::schedule::get_thread_cpu_time;
 
@@ -87,6 +94,12 @@ fn set_scheduling_attributes(nice_increment: i32) -> io::Result<()> {
 #[inline]
 pub fn yield_if_due() {
     SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(Schedule::yield_if_due));
+}
+
+/// Ends the pause of query threads that the calling background thread may have caused. Call it
+/// before the thread waits for new work.
+pub fn release_reserved_core() {
+    SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(Schedule::clear_deficit));
 }
 
 #[cfg(test)]

@@ -1,9 +1,13 @@
 //! When a background thread yields, and when it charges its work to the budget.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use crate::ThreadPriority;
 use crate::budget::{Period, charge_period};
+use crate::deficit::{Deficit, Usage};
+use crate::query_gate::QUERY_GATE;
 
 /// The time between two yields while requests leave the core mostly idle.
 const MIN_YIELD_INTERVAL: Duration = Duration::from_micros(150);
@@ -19,14 +23,23 @@ pub(crate) struct Schedule {
     priority: ThreadPriority,
     next_yield_time: Instant,
     period_start: Sample,
+    /// The thread's `schedstat` file, if queries pause for its priority and the kernel has one.
+    statistics_file: Option<File>,
+    deficit: Deficit,
 }
 
 impl Schedule {
     pub fn new(priority: ThreadPriority) -> Self {
+        let statistics_file = match priority {
+            ThreadPriority::Reduced => File::open("/proc/thread-self/schedstat").ok(),
+            ThreadPriority::Low | ThreadPriority::Lowest => None,
+        };
         Self {
             priority,
             next_yield_time: Instant::now(),
-            period_start: Sample::measure(),
+            period_start: Sample::measure(statistics_file.as_ref()),
+            statistics_file,
+            deficit: Deficit::default(),
         }
     }
 
@@ -35,28 +48,57 @@ impl Schedule {
         if start_time < self.next_yield_time {
             return;
         }
-        std::thread::yield_now();
+        if !self.deficit.is_due() {
+            std::thread::yield_now();
+        }
         // A yield forfeits the rest of the time slice, so with a fixed interval a saturated core
         // would starve the thread.
         let percent = self.priority.get_core_percent().max(MIN_TIME_SLICE_PERCENT);
         let interval = start_time.elapsed() * percent / (100 - percent);
-        if start_time - self.period_start.time >= MIN_PERIOD {
+        if self.period_start.time.elapsed() >= MIN_PERIOD {
             self.end_period();
         }
+        // A reservation expires unless the next period ends soon.
+        let interval = interval * u32::from(!self.deficit.is_due());
         self.next_yield_time =
             Instant::now() + interval.clamp(MIN_YIELD_INTERVAL, MAX_YIELD_INTERVAL);
     }
 
+    pub fn clear_deficit(&mut self) {
+        if std::mem::take(&mut self.deficit).is_due() {
+            QUERY_GATE.release_core();
+        }
+    }
+
+    fn update_deficit(&mut self, usage: Usage) {
+        let was_due = self.deficit.is_due();
+        (self.deficit).record_usage(usage, self.priority.get_core_percent());
+        if self.deficit.is_due() {
+            QUERY_GATE.reserve_core();
+        } else if was_due {
+            QUERY_GATE.release_core();
+        }
+    }
+
     fn end_period(&mut self) {
-        let end = Sample::measure();
+        let end = Sample::measure(self.statistics_file.as_ref());
         let start = std::mem::replace(&mut self.period_start, end);
+        let cpu_time = end.cpu_time - start.cpu_time;
+        self.update_deficit(Usage {
+            cpu_time,
+            run_queue_time: end.run_queue_time.saturating_sub(start.run_queue_time),
+            query_cpu_time: end.query_cpu_time - start.query_cpu_time,
+        });
         let sleep_duration = charge_period(Period {
             priority: self.priority,
             start_time: start.time,
             end_time: end.time,
-            cpu_time: end.cpu_time - start.cpu_time,
+            cpu_time,
+            has_deficit: self.deficit.is_due(),
         });
         if !sleep_duration.is_zero() {
+            // The threads of its priority have had their share together.
+            self.clear_deficit();
             std::thread::sleep(sleep_duration);
             self.period_start.time += sleep_duration;
         }
@@ -67,15 +109,29 @@ impl Schedule {
 struct Sample {
     time: Instant,
     cpu_time: Duration,
+    run_queue_time: Duration,
+    query_cpu_time: Duration,
 }
 
 impl Sample {
-    fn measure() -> Self {
+    fn measure(statistics_file: Option<&File>) -> Self {
         Self {
             time: Instant::now(),
             cpu_time: get_thread_cpu_time(),
+            run_queue_time: statistics_file
+                .and_then(read_run_queue_time)
+                .unwrap_or_default(),
+            query_cpu_time: QUERY_GATE.get_cpu_time_per_core(),
         }
     }
+}
+
+/// The file has three integers, of which the second is that time in nanoseconds.
+fn read_run_queue_time(statistics_file: &File) -> Option<Duration> {
+    let mut buffer = [0; 64];
+    let length = statistics_file.read_at(&mut buffer, 0).ok()?;
+    let field = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
+    field.parse().ok().map(Duration::from_nanos)
 }
 
 /// Returns the CPU time of the calling thread. It makes a system call.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use raftvec_priority::{ThreadPriority, lower_thread_priority, yield_if_due};
+use raftvec_priority::{
+    ThreadPriority, lower_thread_priority, release_reserved_core, yield_if_due,
+};
 use raftvec_replication::{Replica, ReplicaPhase};
 use raftvec_resources::get_background_thread_count;
 use tokio_util::sync::CancellationToken;
@@ -83,6 +85,9 @@ fn maintain_indexes(cluster: &ClusterNode) -> bool {
             did_work |= replica.machine.shard.run_index_maintenance();
             yield_if_due();
         }
+    }
+    if !did_work {
+        release_reserved_core();
     }
     did_work
 }

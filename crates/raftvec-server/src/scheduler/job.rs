@@ -109,7 +109,10 @@ impl Flow {
 
     /// Returns whether a wait of this flow's jobs makes background work yield the cores.
     fn has_latency_target(self) -> bool {
-        matches!(self.work, Work::CheapRead | Work::SlowRead) && !self.is_delayed
+        matches!(
+            self.work,
+            Work::CheapRead | Work::SlowRead | Work::WaitingRead
+        ) && !self.is_delayed
     }
 }
 
@@ -153,5 +156,19 @@ impl Job {
         (self.handler)(Err(Error::overloaded(
             "too many requests of the tenant wait for a thread",
         )));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_read_of_vectors_on_disk_is_reported() {
+        let initial_count = raftvec_priority::get_late_queries().count;
+        let job = Job::new(Flow::new(1, Work::WaitingRead), drop);
+        assert!(job.flow.has_latency_target());
+        job.run(Instant::now() + Duration::from_millis(20));
+        assert!(raftvec_priority::get_late_queries().count > initial_count);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use raftvec_priority::get_thread_cpu_time;
+use raftvec_priority::{QueryPermit, get_thread_cpu_time};
 
 use super::fair_queue::{Dequeued, FairQueue};
 use super::job::{Flow, Job};
@@ -52,11 +52,13 @@ impl ThreadLane {
 
     fn run_thread(self: &Arc<Self>, mut job: Job) {
         loop {
+            let permit = QueryPermit::acquire();
             let (flow, initial_cpu_time) = (job.flow, get_thread_cpu_time());
             let start_time = Instant::now();
             let wait = start_time - job.arrival_time;
             job.run(start_time);
             let cpu_time = get_thread_cpu_time() - initial_cpu_time;
+            permit.finish_job(cpu_time);
             {
                 let mut state = self.state.lock();
                 state.queue.charge_flow(flow, cpu_time, wait);
