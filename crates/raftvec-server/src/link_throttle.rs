@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use raftvec_api::{Error, Result};
+use raftvec_priority::has_missed_latency_target;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -12,6 +13,11 @@ use crate::wait_queue::WaitQueue;
 
 /// Unlinked vector values, of one byte each in the index, that a core scans in about 1 ms.
 const UNLINKED_VALUE_LIMIT: u64 = 24 << 20;
+/// The limit is this many times lower after a query has missed the latency target. Scanning the whole
+/// limit takes several times as long as a graph search, which a busy node cannot afford.
+const OVERLOAD_LIMIT_DIVISOR: u64 = 32;
+/// For how long it is lower. A burst of writes would otherwise enlarge the backlog after each recovery.
+const OVERLOAD_LIMIT_DURATION: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DELAY: Duration = Duration::from_secs(2);
 /// After this long without a write, the next one measures the backlog anew.
@@ -46,6 +52,8 @@ pub struct LinkThrottle {
     credit: AtomicU64,
     /// The vectors of the [`AdmittedWrite`]s.
     admitted_count: AtomicU64,
+    /// Returns whether the lower limit applies.
+    is_overloaded: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Counts a write's vectors as unlinked until it is dropped. All waiting writes would otherwise be
@@ -67,6 +75,7 @@ impl Default for LinkThrottle {
             threshold: Mutex::default(),
             credit: 0.into(),
             admitted_count: 0.into(),
+            is_overloaded: Box::new(|| has_missed_latency_target(OVERLOAD_LIMIT_DURATION)),
             replica_deadline: Instant::now().into(),
             tenant_queues: Vec::from_iter(
                 (0..TENANT_QUEUE_COUNT).map(|_| WaitQueue::new(MAX_DELAY)),
@@ -97,10 +106,18 @@ impl LinkThrottle {
             return Ok(AdmittedWrite::default());
         }
         let get_unlinked_count = || get_unlinked_count() + self.admitted_count.load(Relaxed);
-        let write = if get_unlinked_count() + load.vector_count > limit / 2 {
-            self.wait_for_linking(load, limit, get_unlinked_count)
+        let get_local_limit = || match (self.is_overloaded)() {
+            true => limit / OVERLOAD_LIMIT_DIVISOR,
+            false => limit,
+        };
+        let write = if get_unlinked_count() + load.vector_count > get_local_limit() / 2 {
+            self.wait_for_linking(load, get_local_limit, get_unlinked_count)
                 .await?
         } else {
+            // If the limit falls, the backlog must shrink from its size at that time.
+            if let Ok(mut threshold) = self.threshold.try_lock() {
+                *threshold = None;
+            }
             self.count_write(load)
         };
         let is_replica_behind = || get_max_backlog_count() > limit;
@@ -148,7 +165,7 @@ impl LinkThrottle {
     async fn wait_for_linking(
         &self,
         load: VectorLoad,
-        limit: u64,
+        get_limit: impl Fn() -> u64,
         get_unlinked_count: impl Fn() -> u64,
     ) -> Result<AdmittedWrite<'_>> {
         let admission = async {
@@ -162,11 +179,11 @@ impl LinkThrottle {
                 unlinked_count,
                 used_at,
             });
-            while get_unlinked_count() > limit.max(threshold.unlinked_count) {
+            while get_unlinked_count() > get_limit().max(threshold.unlinked_count) {
                 sleep(POLL_INTERVAL).await;
             }
             threshold.unlinked_count = get_unlinked_count()
-                .min(limit.max(threshold.unlinked_count))
+                .min(get_limit().max(threshold.unlinked_count))
                 .saturating_sub(load.vector_count.div_ceil(4));
             self.count_write(load)
         };
@@ -183,6 +200,7 @@ impl LinkThrottle {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::sync::atomic::AtomicBool;
 
     use raftvec_api::ErrorCode;
 
@@ -198,7 +216,10 @@ mod tests {
     /// Writes as fast as possible for 20 s while 10,000 vectors are linked each second. Returns
     /// the vectors written and the final backlog.
     async fn simulate_writes(initial_backlog: u64) -> (u64, u64) {
-        let throttle = LinkThrottle::default();
+        simulate_throttled_writes(LinkThrottle::default(), initial_backlog).await
+    }
+
+    async fn simulate_throttled_writes(throttle: LinkThrottle, initial_backlog: u64) -> (u64, u64) {
         let start = Instant::now();
         let written_count = Cell::new(0);
         let get_backlog = || {
@@ -216,6 +237,36 @@ mod tests {
     async fn backlog_stops_at_the_limit() {
         let (_, backlog) = simulate_writes(0).await;
         assert!(backlog.abs_diff(LIMIT) <= LOAD.vector_count, "{backlog}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_stops_at_a_lower_limit_while_queries_miss_their_target() {
+        let throttle = LinkThrottle {
+            is_overloaded: Box::new(|| true),
+            ..LinkThrottle::default()
+        };
+        let (written_count, backlog) = simulate_throttled_writes(throttle, 0).await;
+        assert!(written_count >= 200_000, "written_count={written_count}");
+        assert!(backlog <= 6_144 + LOAD.vector_count, "backlog={backlog}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_overload_stops_the_growth_of_the_backlog_without_stopping_writes() {
+        static IS_OVERLOADED: AtomicBool = AtomicBool::new(false);
+        let throttle = LinkThrottle {
+            is_overloaded: Box::new(|| IS_OVERLOADED.load(Relaxed)),
+            ..LinkThrottle::default()
+        };
+        let is_admitted =
+            async |backlog| throttle.admit_write(LOAD, || backlog, || 0).await.is_ok();
+        for backlog in [10_000, 50_000] {
+            IS_OVERLOADED.store(false, Relaxed);
+            assert!(is_admitted(backlog).await);
+            IS_OVERLOADED.store(true, Relaxed);
+            assert!(is_admitted(backlog).await);
+            assert!(!is_admitted(backlog).await);
+            assert!(is_admitted(backlog - LOAD.vector_count).await);
+        }
     }
 
     #[tokio::test(start_paused = true)]
