@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -46,12 +46,14 @@ impl Default for FollowerLoad {
     }
 }
 
+/// With the time of each report, or `None` while no report is expected.
+type LoadReports = BTreeMap<NodeId, (FollowerLoad, Option<Instant>)>;
+
 pub(crate) struct Followers {
     log: Arc<RaftLog>,
     pins: Mutex<BTreeMap<NodeId, LogPin>>,
     full_disks: Mutex<BTreeSet<NodeId>>,
-    /// With the time of each report, or `None` while no report is expected.
-    loads: Mutex<BTreeMap<NodeId, (FollowerLoad, Option<Instant>)>>,
+    loads: Mutex<LoadReports>,
     first_retained_index: AtomicU64,
     /// Notified when any peer announces that its Raft has started.
     pub start_announcements: Notify,
@@ -86,6 +88,16 @@ impl Followers {
         self.log
             .inspect_membership(|stored| stored.membership().read_replicas.contains(&node_id))
             .unwrap_or(false)
+    }
+
+    /// Returns whether `node_id` is a read replica while every voter responds to `leader_id`. A future
+    /// voter starts as a read replica too, and is needed only if a voter is missing.
+    pub fn is_copy_optional(&self, node_id: NodeId, leader_id: NodeId) -> bool {
+        let voters = self.log.get_effective_members().list_voters();
+        self.is_read_replica(node_id) && {
+            let reports = self.lock_current_loads();
+            (voters.iter()).all(|voter| *voter == leader_id || reports.contains_key(voter))
+        }
     }
 
     pub fn set_pin(&self, node_id: NodeId, next_index: u64) {
@@ -169,13 +181,17 @@ impl Followers {
             .insert(node_id, (load, Some(Instant::now())));
     }
 
-    /// Returns the worst value of each field among the followers that respond.
-    pub fn get_worst_load(&self) -> FollowerLoad {
+    fn lock_current_loads(&self) -> MutexGuard<'_, LoadReports> {
         let mut reports = self.loads.lock();
         reports.retain(|_, (_, received_at)| {
             received_at.is_none_or(|time| time.elapsed() < LOAD_REPORT_TIMEOUT)
         });
         reports
+    }
+
+    /// Returns the worst value of each field among the followers that respond.
+    pub fn get_worst_load(&self) -> FollowerLoad {
+        self.lock_current_loads()
             .values()
             .fold(FollowerLoad::default(), |worst, (load, _)| FollowerLoad {
                 pending_work_count: worst.pending_work_count.max(load.pending_work_count),

@@ -9,7 +9,9 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
 use raftvec_rejoin::{IncarnationHeader, ReplicaReport};
-use raftvec_transport::{Service, TransportError, decode_message, encode_versioned_message};
+use raftvec_transport::{
+    Service, TransportError, decode_message, deserialize_or_default, encode_versioned_message,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -155,17 +157,6 @@ pub(crate) struct PollResponse {
     /// Releases before 0.3.0 neither send nor read it.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub header: Option<IncarnationHeader>,
-}
-
-/// Decodes a trailing field that an older release omits.
-pub(crate) fn deserialize_or_default<
-    'de,
-    T: Deserialize<'de> + Default,
-    D: serde::Deserializer<'de>,
->(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl HostOptions {

@@ -4,7 +4,8 @@
 //! hypervisor's. Journal 130 compares this with pausing while queries wait.
 //!
 //! Queries that are late although the donor sends next to nothing overload it by themselves, and the
-//! returning replica is what ends that. The limit is then suspended (journal 140).
+//! returning replica is what ends that. The limit is then suspended (journal 140), except for
+//! optional copies, which replace no missing voter.
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ const OVERLOAD_TEST_DURATION: Duration = Duration::from_secs(2);
 /// The time without a limit between two such tests. The transfer threads then get the share of the
 /// cores that their priority gives them.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(8);
-/// After this time without a response, the next transfer starts without a limit.
+/// After this time without a response, the next transfer starts with the initial limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const DECREASE_FACTOR: f64 = 0.7;
 /// A decrease starts from the mean rate, but from at least half of the limit or this rate, whichever
@@ -35,6 +36,8 @@ const BURST_DURATION: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct BacklogThrottle {
+    /// If set, a transfer starts at the least rate, and the limit is never suspended.
+    is_optional: bool,
     /// Responses wait one after another, so the limit applies to their sum.
     state: Mutex<Option<State>>,
 }
@@ -54,6 +57,13 @@ struct State {
 }
 
 impl BacklogThrottle {
+    pub fn new(is_optional: bool) -> Self {
+        Self {
+            is_optional,
+            ..Self::default()
+        }
+    }
+
     /// Waits until `byte_count` may be sent.
     pub async fn wait_for_admission(
         &self,
@@ -63,9 +73,10 @@ impl BacklogThrottle {
         let mut state = self.state.lock().await;
         let (now, late_queries) = (Instant::now(), get_late_queries());
         state.take_if(|state| now - state.next_send_time > IDLE_TIMEOUT);
-        let state = state.get_or_insert_with(|| State::new(now, late_queries.count));
+        let state =
+            state.get_or_insert_with(|| State::new(now, late_queries.count, self.is_optional));
         state.update_limit(now, late_queries.count);
-        if state.is_suspended(now, late_queries.overload_duration) {
+        if !self.is_optional && state.is_suspended(now, late_queries.overload_duration) {
             state.next_send_time = now;
             return;
         }
@@ -77,9 +88,13 @@ impl BacklogThrottle {
 }
 
 impl State {
-    fn new(now: Instant, late_query_count: u64) -> Self {
+    fn new(now: Instant, late_query_count: u64, is_optional: bool) -> Self {
         Self {
-            max_bytes_per_s: f64::INFINITY,
+            max_bytes_per_s: if is_optional {
+                MIN_BYTES_PER_S
+            } else {
+                f64::INFINITY
+            },
             mean_bytes_per_s: 0.0,
             timely_interval_count: 0,
             last_fast_time: None,
@@ -221,6 +236,20 @@ mod tests {
             rates.push(donor.run_transfer(response_cost).await.0.div_ceil(100));
         }
         assert_eq!(rates, [10, 10, 5, 10]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn optional_copy_keeps_the_least_rate_until_the_overload_ends() {
+        let mut donor = SimulatedDonor::new();
+        donor.throttle = BacklogThrottle::new(true);
+        donor.late_queries.overload_duration = OVERLOAD_TEST_DURATION;
+        for _ in 0..4 {
+            assert_eq!(donor.run_transfer(Duration::from_secs(1)).await.0, 10);
+        }
+        sleep(2 * IDLE_TIMEOUT).await;
+        donor.busy_end_time = Instant::now();
+        donor.run_transfer(Duration::ZERO).await;
+        assert!(donor.run_transfer(Duration::ZERO).await.0 > 900);
     }
 
     #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use crate::backlog_throttle::BacklogThrottle;
 use crate::lease::LeaseTable;
 use crate::protocol::{Offer, OfferRequest, Operation, Request, SnapshotId};
 
-/// Bounds the blocking threads that all receivers together can occupy.
+/// Bounds the blocking threads that all receivers of one [`ReadQueue`] together can occupy.
 const MAX_CONCURRENT_READS: usize = 16;
 
 /// Serves the snapshots of a node's repositories. It is the node's handler for
@@ -23,8 +23,23 @@ const MAX_CONCURRENT_READS: usize = 16;
 pub struct Donor {
     executor: BlockingExecutor,
     groups: Mutex<BTreeMap<u64, Group>>,
-    read_permits: Semaphore,
+    required_reads: ReadQueue,
+    /// Separate, so that no required copy waits behind a throttled optional one.
+    optional_reads: ReadQueue,
+}
+
+struct ReadQueue {
+    permits: Semaphore,
     throttle: BacklogThrottle,
+}
+
+impl ReadQueue {
+    fn new(is_optional: bool) -> Self {
+        Self {
+            permits: Semaphore::new(MAX_CONCURRENT_READS),
+            throttle: BacklogThrottle::new(is_optional),
+        }
+    }
 }
 
 impl Donor {
@@ -33,8 +48,8 @@ impl Donor {
         Self {
             executor,
             groups: Mutex::default(),
-            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-            throttle: BacklogThrottle::default(),
+            required_reads: ReadQueue::new(false),
+            optional_reads: ReadQueue::new(true),
         }
     }
 
@@ -53,6 +68,7 @@ impl Donor {
 
     async fn serve_read(
         &self,
+        queue: &ReadQueue,
         read: impl FnOnce() -> Result<Option<Block>, Error> + Send + 'static,
     ) -> Result<Bytes, TransportError> {
         let encode_block = || match read() {
@@ -62,9 +78,10 @@ impl Donor {
             }
             Err(error) => Err(TransportError::Rejected(error.to_string())),
         };
-        let _permit = self.read_permits.acquire().await;
+        let _permit = queue.permits.acquire().await;
         let response = self.executor.run(encode_block).await?;
-        self.throttle
+        queue
+            .throttle
             .wait_for_admission(response.len(), get_late_queries)
             .await;
         Ok(response)
@@ -88,6 +105,10 @@ impl Handler for Donor {
         if let Some(id) = request.leased_snapshot {
             group.leases.renew_lease(id);
         }
+        let queue = match request.is_optional {
+            true => &self.optional_reads,
+            false => &self.required_reads,
+        };
         match request.operation {
             Operation::Ping => Ok(encode_message(&())),
             Operation::GetOffer(request) => {
@@ -95,16 +116,20 @@ impl Handler for Donor {
                 Ok(self.executor.run(encode_offer).await)
             }
             Operation::ReadBlock { file, block_index } => {
-                self.serve_read(move || group.repository.read_block(&file, block_index))
-                    .await
+                self.serve_read(queue, move || {
+                    group.repository.read_block(&file, block_index)
+                })
+                .await
             }
             Operation::ReadBlockPart {
                 file,
                 block_index,
                 range,
             } => {
-                self.serve_read(move || group.repository.read_block_part(&file, block_index, range))
-                    .await
+                self.serve_read(queue, move || {
+                    group.repository.read_block_part(&file, block_index, range)
+                })
+                .await
             }
         }
     }

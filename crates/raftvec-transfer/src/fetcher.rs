@@ -29,6 +29,7 @@ pub struct Fetcher {
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) executor: BlockingExecutor,
     pub(crate) preloads_files: bool,
+    is_optional: bool,
     pacer: Arc<Pacer>,
 }
 
@@ -39,6 +40,7 @@ impl Fetcher {
             transport,
             executor,
             preloads_files: false,
+            is_optional: false,
             pacer: Arc::new(Pacer::new(None)),
         }
     }
@@ -53,6 +55,13 @@ impl Fetcher {
     /// then keeps them in memory for the restore, so no other state should be loaded.
     pub fn with_preloading(mut self, preloads_files: bool) -> Self {
         self.preloads_files = preloads_files;
+        self
+    }
+
+    /// Tells the donors whether the copy is for a group that lacks no voter. They then start slowly, and
+    /// keep their limit while their queries are late.
+    pub fn with_optional_copy(mut self, is_optional: bool) -> Self {
+        self.is_optional = is_optional;
         self
     }
 
@@ -170,6 +179,7 @@ impl Fetcher {
             cluster_id,
             group_id,
             leased_snapshot: None,
+            is_optional: self.is_optional,
         }
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftvec_snapshot::{Block, FileRef, Manifest};
-use raftvec_transport::{Service, Transport, TransportError, decode_message, encode_message};
+use raftvec_transport::{
+    Service, Transport, TransportError, decode_message, deserialize_or_default, encode_message,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::pacer::PeerPath;
@@ -32,6 +34,9 @@ pub(crate) struct Request {
     /// The offered snapshot whose lease this request renews.
     pub leased_snapshot: Option<SnapshotId>,
     pub operation: Operation,
+    /// See [`crate::Fetcher::with_optional_copy`]. Releases before 0.3.0 neither send nor read it.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub is_optional: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +77,7 @@ pub(crate) struct DonorClient {
     pub cluster_id: u128,
     pub group_id: u64,
     pub leased_snapshot: Option<SnapshotId>,
+    pub is_optional: bool,
 }
 
 impl DonorClient {
@@ -125,6 +131,7 @@ impl DonorClient {
             group_id: self.group_id,
             leased_snapshot: self.leased_snapshot,
             operation,
+            is_optional: self.is_optional,
         });
         let (transport, address) = (&self.transport, &self.address);
         let call = if is_ping {

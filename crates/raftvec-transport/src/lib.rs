@@ -14,7 +14,9 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 
 pub use memory::MemoryNetwork;
-pub use message::{decode_message, encode_message, encode_versioned_message};
+pub use message::{
+    decode_message, deserialize_or_default, encode_message, encode_versioned_message,
+};
 pub use tcp::{PeerServer, PeerTls, TcpConfig, TcpTransport, TlsError};
 
 /// Size limit of a request or a response.

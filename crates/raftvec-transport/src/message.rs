@@ -42,6 +42,13 @@ pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Tran
     .map_err(TransportError::Rejected)
 }
 
+/// Decodes a trailing field that an older release omits.
+pub fn deserialize_or_default<'de, T: Deserialize<'de> + Default, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

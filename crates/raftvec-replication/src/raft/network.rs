@@ -335,6 +335,8 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
                 .get_rejoin_record()
                 .read_term_starts()
                 .unwrap_or_default(),
+            is_optional: (self.network.followers)
+                .is_copy_optional(self.target, self.network.group.host.node_id),
         };
         let installation = async {
             loop {

@@ -100,9 +100,9 @@ impl LocalState {
                 "no snapshot manifest reaches the trimmed log index {purged_index}"
             ));
         }
-        let fetch = self
-            .group
-            .fetch_snapshot(repository, BTreeSet::new(), purged_index, false);
+        let fetch =
+            self.group
+                .fetch_snapshot(repository, BTreeSet::new(), purged_index, false, false);
         let Some(download) = fetch.await else {
             return Ok(None);
         };

@@ -45,7 +45,13 @@ impl LocalState {
             return Ok(());
         }
         group.enter_recovery_phase(ReplicaPhase::FetchingSnapshot);
-        let fetch = group.fetch_snapshot(&applier.repository, [donor].into(), log_id.index, false);
+        let fetch = group.fetch_snapshot(
+            &applier.repository,
+            [donor].into(),
+            log_id.index,
+            false,
+            false,
+        );
         if let Some(download) = fetch.await
             && Applier::decode_position(&download)?.last_log_id >= Some(log_id)
         {

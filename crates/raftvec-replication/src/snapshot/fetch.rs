@@ -17,6 +17,7 @@ impl Group {
         extra_donors: BTreeSet<NodeId>,
         minimum_index: u64,
         is_load_deferred: bool,
+        is_optional: bool,
     ) -> Option<Snapshot> {
         let donors = self.list_donor_addresses(extra_donors);
         // A replica with a state has no memory for a second one.
@@ -25,6 +26,7 @@ impl Group {
             .services
             .fetcher
             .clone()
+            .with_optional_copy(is_optional)
             .with_preloading(is_empty || is_load_deferred);
         let fetch =
             fetcher.fetch_snapshot(repository, &donors, minimum_index, &self.transfer_progress);

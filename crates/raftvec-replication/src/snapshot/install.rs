@@ -8,13 +8,14 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use openraft::raft::SnapshotResponse;
 use raftvec_snapshot::Snapshot;
+use raftvec_transport::deserialize_or_default;
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaPhase;
 use crate::group::wait_for_value;
 use crate::handler::Rejection;
 use crate::instance::Instance;
-use crate::protocol::{LONG_POLL_DURATION, deserialize_or_default};
+use crate::protocol::LONG_POLL_DURATION;
 use crate::raft::{Applier, LogId, RaftSnapshot, SnapshotMeta, TypeConfig, Vote};
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -28,6 +29,9 @@ pub(crate) struct SnapshotOffer {
     /// that. Releases before 0.3.0 neither send nor read them.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub term_starts: Vec<LogId>,
+    /// See [`crate::followers::Followers::is_copy_optional`]. Those releases lack it too.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub is_optional: bool,
 }
 
 impl SnapshotOffer {
@@ -144,6 +148,7 @@ impl Instance {
             donors.collect(),
             offer.get_index(),
             is_load_deferred,
+            offer.is_optional,
         );
         Ok(fetch.await.ok_or("no peer provided a snapshot")?)
     }

@@ -1,9 +1,14 @@
 //! Members that answer reads, and that no voter depends on.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
 use raftvec_replication::{NodeId, ReplicationError};
+use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, REQUEST_TIMEOUT};
@@ -71,4 +76,44 @@ async fn read_replica_and_voter_exchange_their_roles_only_on_request() {
     );
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
+}
+
+/// Records the last field of each transfer request, which is `is_optional`.
+struct RecordingDonor(Arc<dyn Handler>, Mutex<BTreeSet<bool>>);
+
+#[async_trait]
+impl Handler for RecordingDonor {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        self.1.lock().insert(request.ends_with(&[1]));
+        self.0.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_is_optional_only_for_a_new_member_while_no_voter_is_missing() {
+    let mut cluster = Cluster::start().await;
+    cluster.write_until_trimmed().await;
+    let [leader, first, second] = cluster.get_roles().await;
+    let handler = cluster.get_host(leader).get_transfer_handler();
+    let donor = Arc::new(RecordingDonor(handler, Mutex::default()));
+    (cluster.network).register_handler(&leader.to_string(), Service::Transfer, donor.clone());
+    let take_flags = || std::mem::take(&mut *donor.1.lock());
+
+    cluster.start_node(4);
+    change_members(&cluster, &[1, 2, 3], &[4]).await.unwrap();
+    cluster.assert_converged().await;
+    assert_eq!(take_flags(), [true].into());
+
+    cluster.wipe_node(first).await;
+    cluster.start_node(first);
+    cluster.assert_converged().await;
+    assert_eq!(take_flags(), [false].into());
+
+    cluster.kill_node(second).await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.start_node(5);
+    change_members(&cluster, &[leader, first, 5], &[4])
+        .await
+        .unwrap();
+    assert_eq!(take_flags(), [false].into());
 }

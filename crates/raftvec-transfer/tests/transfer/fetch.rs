@@ -204,3 +204,23 @@ async fn preloaded_files_load_once_from_memory_until_the_snapshot_is_dropped() {
     drop(snapshot);
     assert!(repository.load_file(&row_file).is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn donors_limit_only_an_optional_copy_from_its_start() {
+    for is_optional in [false, true] {
+        let (fixture, _) = Fixture::with_shard();
+        for donor in &fixture.donors {
+            donor.link.lock().time_per_block = Duration::ZERO;
+        }
+        let (fetcher, donors) = fixture.create_fetcher();
+        let start_time = tokio::time::Instant::now();
+        fetcher
+            .with_optional_copy(is_optional)
+            .fetch_snapshot(&fixture.receiver.repository, &donors, 0, &fixture.progress)
+            .await
+            .unwrap();
+        let bytes_per_s =
+            fixture.donors[0].get_sent_bytes() as f64 / start_time.elapsed().as_secs_f64();
+        assert_eq!(bytes_per_s < 20e6, is_optional, "bytes_per_s={bytes_per_s}");
+    }
+}
