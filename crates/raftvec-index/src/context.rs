@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::calibration::EARLY_START_AGES;
 use crate::config::{FileSizes, IndexConfig};
 use crate::planner::CostModel;
 use crate::write_pacer::WritePacer;
@@ -18,6 +19,9 @@ pub(crate) struct Context {
     /// A bulk linking session frees its partition after this long without a batch.
     pub bulk_idle_timeout: Duration,
     pub write_pacer: Mutex<WritePacer>,
+    /// The age at which a repeated calibration starts. It is random, so that it differs between replicas.
+    pub calibration_start_age: f32,
+    pub are_queries_late: fn() -> bool,
     pub next_table_id: AtomicU64,
     /// Sum of the tenants' unlinked rows.
     pub unlinked_count: AtomicU64,
@@ -44,6 +48,8 @@ impl Context {
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),
             write_pacer: Mutex::default(),
+            calibration_start_age: rand::random_range(EARLY_START_AGES),
+            are_queries_late: raftvec_priority::are_queries_late,
             next_table_id: AtomicU64::new(0),
             unlinked_count: AtomicU64::new(0),
             uncalibrated_count: AtomicU64::new(0),

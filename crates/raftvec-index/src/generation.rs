@@ -329,6 +329,15 @@ impl GenerationIndex {
         self.get_unlinked_count() + self.context.overdue_count.load(Ordering::Relaxed)
     }
 
+    /// Returns whether maintenance has yet to copy a loaded table from its files, in time proportional
+    /// to the number of tenants.
+    pub fn is_in_files(&self) -> bool {
+        self.tenants.load().values().any(|tenant| {
+            (tenant.get_tables().iter())
+                .any(|table| table.state.pin_search_state().in_place_view.is_some())
+        })
+    }
+
     /// Returns the number of the tenant's rows that were loaded or appended, and not removed.
     pub fn get_row_count(&self, tenant: u32) -> u64 {
         self.get_tenant(tenant)

@@ -20,6 +20,8 @@ use crate::slot_set::SlotSet;
 
 /// A sweep starts when one slot in this many is dead.
 pub(crate) const SLOTS_PER_DEAD_SLOT: usize = 40;
+/// A longer link queue takes precedence over a calibration that can wait.
+const MAX_TIMELY_QUEUE_LENGTH: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct TableState {
@@ -55,6 +57,8 @@ pub(crate) struct TableState {
     pub calibrations: Arc<Calibrations>,
     /// Set from when a bulk load makes a calibration due until a full one finishes.
     pub has_uncalibrated_load: bool,
+    /// Set from when a repeated calibration runs despite a link backlog until that backlog ends.
+    pub has_delayed_linking: bool,
 }
 
 impl TableState {
@@ -80,6 +84,10 @@ impl TableState {
 
     pub fn get_unlinked_count(&self) -> usize {
         self.link_queue.len() + self.linking_slots.len()
+    }
+
+    pub fn has_link_backlog(&self) -> bool {
+        self.link_queue.len() > MAX_TIMELY_QUEUE_LENGTH
     }
 
     /// Returns the approximate number of live nodes in the graph.

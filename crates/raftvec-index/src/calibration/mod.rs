@@ -14,6 +14,8 @@ mod merged_fit;
 mod recall_curve;
 mod released_profiles;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT};
@@ -48,7 +50,9 @@ const SCANS_PER_MEASUREMENT: u64 = 20_000;
 /// A smaller table counts as having this many nodes, because its measurement is mostly searches.
 const MIN_SCAN_COST: u64 = 20_000;
 /// A measurement is repeated once the changes since reach this fraction of its node count.
-const MAX_AGE: f32 = 0.5;
+pub(crate) const MAX_AGE: f32 = 0.5;
+/// Outside a bulk load, each replica starts its calibration at an age in this range.
+pub(crate) const EARLY_START_AGES: Range<f32> = 0.35..MAX_AGE;
 /// Recent rows are measured whenever the changes reach this fraction of the nodes, and this count.
 const MAX_RECENT_AGE: f32 = 0.04;
 const MIN_RECENT_CHANGE_COUNT: u64 = 1000;
@@ -124,6 +128,11 @@ impl GraphVersion {
     /// Returns the changes up to `change_count` as a fraction of the nodes.
     pub fn get_age(self, change_count: u64) -> f32 {
         change_count.saturating_sub(self.change_count) as f32 / self.node_count.max(1) as f32
+    }
+
+    fn needs_check(self, change_count: u64, max_age: f32) -> bool {
+        self.get_age(change_count) >= max_age
+            && change_count.saturating_sub(self.change_count) >= MIN_RECENT_CHANGE_COUNT
     }
 }
 
@@ -327,7 +336,7 @@ impl Calibrations {
             .is_some_and(|probes| probes.is_provisional)
     }
 
-    fn has_reached_age(&self, age: f32, change_count: u64) -> bool {
+    pub fn has_reached_age(&self, age: f32, change_count: u64) -> bool {
         let probes = self.probes.as_ref();
         probes.is_none_or(|probes| probes.version.get_age(change_count) >= age)
     }
@@ -361,6 +370,11 @@ impl Calibrations {
         Some(self.unusual_rows.map_or(version, |result| result.version))
     }
 
+    pub fn is_recent_row_check_due(&self, change_count: u64) -> bool {
+        let version = self.get_checked_version();
+        version.is_some_and(|version| version.needs_check(change_count, MAX_RECENT_AGE))
+    }
+
     /// Returns the source that needs a new measurement, if any.
     pub fn find_due_source(&self, change_count: u64, workload: &Workload) -> Option<QuerySource> {
         let is_old = |version: GraphVersion| version.get_age(change_count) >= MAX_AGE;
@@ -373,14 +387,13 @@ impl Calibrations {
         };
         // Nothing needs to be checked while searches scan.
         probes.profiles[SAMPLED_K_INDEX]?;
-        let has_reached = |version: GraphVersion, max_age| {
-            version.get_age(change_count) >= max_age
-                && change_count.saturating_sub(version.change_count) >= MIN_RECENT_CHANGE_COUNT
-        };
-        if has_reached(self.get_checked_version()?, MAX_RECENT_AGE) {
+        if self.is_recent_row_check_due(change_count) {
             return Some(QuerySource::RecentRows);
         }
-        if has_reached(self.get_screened_version()?, MAX_SCREENING_AGE) {
+        if self
+            .get_screened_version()?
+            .needs_check(change_count, MAX_SCREENING_AGE)
+        {
             return Some(QuerySource::UnusualRows);
         }
         let scan_count = workload.get_serving_cost() / probes.version.node_count.max(MIN_SCAN_COST);

@@ -5,6 +5,8 @@ use crate::table::Table;
 
 /// A table is being loaded while more than one slot in this many is queued.
 const SLOTS_PER_LOADING_ROW: usize = 16;
+/// The same number if a calibration may have caused the backlog.
+const SLOTS_PER_DELAYED_LOADING_ROW: usize = 4;
 /// A larger table gets provisional calibrations even if it has had no query. Otherwise its first
 /// queries would scan, and overload the cores that the calibration needs.
 const MAX_DEFERRED_SLOT_COUNT: usize = 1 << 19;
@@ -26,8 +28,14 @@ impl LoadStatus {
             .retain_active_session(table.as_linked_table());
         let mut state = table.state.lock();
         let (slot_count, queued_count) = (state.slot_count as usize, state.link_queue.len());
-        let is_loading =
-            queued_count > slot_count / SLOTS_PER_LOADING_ROW || (has_session && queued_count > 0);
+        if state.has_delayed_linking && !state.has_link_backlog() {
+            state.has_delayed_linking = false;
+        }
+        let is_loading = if state.has_delayed_linking {
+            queued_count > slot_count / SLOTS_PER_DELAYED_LOADING_ROW
+        } else {
+            queued_count > slot_count / SLOTS_PER_LOADING_ROW || (has_session && queued_count > 0)
+        };
         if !is_loading {
             return Self::default();
         }

@@ -85,7 +85,9 @@ impl Measurement {
         let state = table.state.lock();
         let follows_load = state.has_uncalibrated_load || state.calibrations.is_provisional();
         let has_many_deferred_rows = state.uncovered.is_calibration_due(state.get_node_count());
-        let source = if (follows_load && !is_loading) || has_many_deferred_rows {
+        let is_old = (state.calibrations)
+            .has_reached_age(table.context.calibration_start_age, state.change_count);
+        let source = if ((follows_load || is_old) && !is_loading) || has_many_deferred_rows {
             QuerySource::Probes
         } else {
             state
@@ -108,6 +110,18 @@ impl Measurement {
             job.norm_limit = find_norm_limit(table.context.config.metric, &table.slots, slots);
         }
         Some(job)
+    }
+
+    /// Returns the measurement of the newest rows that runs beside a paced calibration.
+    pub fn start_recent_row_check_if_due(table: &Table) -> Option<Self> {
+        let state = table.state.lock();
+        let is_due = state
+            .calibrations
+            .is_recent_row_check_due(state.change_count);
+        if !is_due || state.is_calibration_urgent() {
+            return None;
+        }
+        Self::new(table, &state, QuerySource::RecentRows, false)
     }
 
     /// Returns the job that ends the scans of the unscreened rows. The caller must not pace it.
@@ -167,16 +181,31 @@ impl Measurement {
 
     /// A large table's measurement would take a core for many seconds, which a node at peak load or
     /// after a restart cannot spare. It is therefore paced at first, unless queries are slow without it.
+    /// A calibration that can wait also yields to linking, and stays paced while queries are late.
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
-        let state = table.state.lock();
+        let mut state = table.state.lock();
         let is_urgent = state.is_calibration_urgent();
-        let is_unpaced = state.append_count >= self.unpaced_append_count
-            || state
-                .uncovered
-                .is_calibration_overdue(state.get_node_count());
+        let has_excess_deferred_rows = state
+            .uncovered
+            .is_calibration_overdue(state.get_node_count());
+        let is_repeated_calibration = self.is_calibration()
+            && !self.is_loading
+            && !state.has_uncalibrated_load
+            && state.calibrations.get_probe_calibration().is_some();
+        let can_wait = is_repeated_calibration && !is_urgent && !has_excess_deferred_rows;
+        if is_repeated_calibration && state.has_link_backlog() {
+            if can_wait {
+                return Step::Done(Progress::Blocked);
+            }
+            state.has_delayed_linking = true;
+        }
+        let stays_paced = can_wait && (table.context.are_queries_late)();
+        let is_unpaced = (state.append_count >= self.unpaced_append_count && !stays_paced)
+            || has_excess_deferred_rows;
         // Missing profiles make queries slower, so their cost must not delay the calibration.
-        let is_overdue =
-            state.calibrations.is_overdue(state.change_count) || state.calibrations.lacks_profiles;
+        let is_overdue = (state.calibrations.is_overdue(state.change_count) && !stays_paced)
+            || state.calibrations.is_provisional()
+            || state.calibrations.lacks_profiles;
         drop(state);
         if is_urgent {
             return self.take_next_step(table, rows);
@@ -197,7 +226,7 @@ impl Measurement {
     }
 
     /// The other measurements are short, and recall may depend on them.
-    fn is_calibration(&self) -> bool {
+    pub fn is_calibration(&self) -> bool {
         matches!(self.series, Series::Probes(_))
     }
 

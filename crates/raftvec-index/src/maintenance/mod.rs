@@ -203,6 +203,8 @@ struct SerialJobs {
     /// Separate from `measurement`, because searches would scan all rows that are linked during a
     /// paced calibration.
     screening: Option<Box<Measurement>>,
+    /// Runs while `measurement` is a calibration. Margins grow while the newest rows are unmeasured.
+    recent_row_check: Option<Box<Measurement>>,
 }
 
 impl SerialJobs {
@@ -225,6 +227,16 @@ impl SerialJobs {
             progress = progress.max(run_job(
                 &mut self.measurement,
                 || Measurement::start_if_due(table, load.is_loading),
+                |job| job.run_step(table, rows).extract_task(&mut task),
+            ));
+        }
+        // Its result would refer to the margins that a finished calibration has replaced.
+        if !(self.measurement.as_ref()).is_some_and(|job| job.is_calibration()) {
+            self.recent_row_check = None;
+        } else if task.is_none() {
+            progress = progress.max(run_job(
+                &mut self.recent_row_check,
+                || Measurement::start_recent_row_check_if_due(table),
                 |job| job.run_step(table, rows).extract_task(&mut task),
             ));
         }

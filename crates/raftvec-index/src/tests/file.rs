@@ -175,3 +175,14 @@ fn corrupted_file_is_refused_or_usable_without_a_panic() {
         }
     }
 }
+
+#[test]
+fn loaded_index_is_in_its_files_until_maintenance_has_copied_them() {
+    let vectors = Generator::new(16, 1).sample_clustered(500);
+    let fixture = Fixture::build(Metric::Euclidean, vectors);
+    assert!(!fixture.index.is_in_files());
+    let loaded = fixture.reload();
+    assert!(loaded.index.is_in_files());
+    loaded.finish_maintenance();
+    assert!(!loaded.index.is_in_files());
+}

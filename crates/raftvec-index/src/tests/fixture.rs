@@ -1,5 +1,6 @@
 //! An index together with the rows that it is derived from.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rand::prelude::*;
 
 use super::store::MemoryStore;
+use crate::calibration::MAX_AGE;
 use crate::config::FileSizes;
 use crate::context::Context;
 use crate::graph::Edge;
@@ -20,6 +22,13 @@ pub const TENANT: u32 = 7;
 pub const POSITION: u64 = 42;
 pub const MIN_RECALL: f64 = 0.95;
 pub const METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::Euclidean];
+
+thread_local! {
+    /// For the indexes that this thread creates.
+    pub static CALIBRATION_START_AGE: Cell<f32> = const { Cell::new(MAX_AGE) };
+    /// For the maintenance that this thread runs.
+    pub static ARE_QUERIES_LATE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Indexed by row. Dead rows are `None`.
 #[derive(Clone, Default)]
@@ -91,6 +100,8 @@ pub fn create_index(config: IndexConfig) -> GenerationIndex {
         cost_model,
         file_sizes,
         bulk_idle_timeout: std::time::Duration::MAX,
+        calibration_start_age: CALIBRATION_START_AGE.get(),
+        are_queries_late: || ARE_QUERIES_LATE.get(),
         ..Context::new(config)
     })
 }

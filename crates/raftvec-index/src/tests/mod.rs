@@ -4,6 +4,7 @@
 
 mod beam;
 mod calibration;
+mod calibration_scheduling;
 mod churn;
 mod concurrency;
 mod coverage;
