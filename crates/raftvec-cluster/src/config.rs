@@ -90,6 +90,12 @@ pub trait ShardMachine: StateMachine {
     /// It is called on async threads.
     fn describe_contents(&self) -> raftvec_api::ReplicaStatus;
 
+    /// Returns whether reads are slow until a restored state has been loaded into memory. The replica
+    /// serves meanwhile, but its node is not ready.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
     /// Returns the size of the data that must be in memory, which excludes caches.
     fn measure_resident_bytes(&self) -> u64;
 

@@ -138,8 +138,12 @@ impl<S: ShardMachine> LocalView<S> {
                 .any(|collection| collection.is_creating)
     }
 
-    /// Returns whether every replica that the topology lists on this node serves or `is_exempt`.
-    pub fn are_shards_serving(&self, is_exempt: impl Fn(&Replica) -> bool) -> bool {
+    /// Returns whether every replica that the topology lists on this node `is_exempt`, or serves
+    /// and is not cold.
+    pub fn are_shards_serving(&self, is_exempt: impl Fn(&Replica) -> bool) -> bool
+    where
+        S: ShardMachine,
+    {
         self.freshness >= Freshness::MembershipVerified
             && self
                 .collections
@@ -148,7 +152,7 @@ impl<S: ShardMachine> LocalView<S> {
                 .flat_map(|collection| collection.shards.values())
                 .all(|hosted| {
                     hosted.is_incoming
-                        || hosted.shard.replica.is_serving()
+                        || (hosted.shard.replica.is_serving() && !hosted.shard.machine.is_cold())
                         || is_exempt(&hosted.shard.replica)
                 })
     }

@@ -1,6 +1,8 @@
 //! Connects a shard's store to the replication and cluster layers.
 
 use std::panic::resume_unwind;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +40,8 @@ pub struct ShardMachine {
     pub read_usage: ReadUsage,
     pub read_latency: LatencyCounts,
     pub write_latency: LatencyCounts,
+    /// Set from a restore until the index, and the vectors that fit, are in memory.
+    pub is_cold: AtomicBool,
 }
 
 impl ShardMachine {
@@ -55,6 +59,7 @@ impl ShardMachine {
             read_usage: ReadUsage::default(),
             read_latency: LatencyCounts::default(),
             write_latency: LatencyCounts::default(),
+            is_cold: false.into(),
         }
     }
 }
@@ -95,7 +100,9 @@ impl StateMachine for ShardMachine {
         repository: &Repository,
         manifest: &Manifest,
     ) -> raftvec_snapshot::Result<()> {
-        self.shard.restore(repository, manifest)
+        let result = self.shard.restore(repository, manifest);
+        self.is_cold.store(true, Relaxed);
+        result
     }
 
     fn reset(&self) {
@@ -155,6 +162,10 @@ fn convert_usage(usage: Usage) -> ReadTotals {
 }
 
 impl raftvec_cluster::ShardMachine for ShardMachine {
+    fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+
     fn measure_resident_bytes(&self) -> u64 {
         let statistics = self.shard.get_statistics();
         statistics

@@ -1,9 +1,10 @@
 //! Keeps as many original vectors in memory as the node's memory budget allows.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{Builder, sleep};
 use std::time::Duration;
 
-use raftvec_priority::{ThreadPriority, lower_thread_priority};
+use raftvec_priority::{ThreadPriority, lower_thread_priority, release_reserved_core};
 use raftvec_resources::get_memory_budget;
 use tokio_util::sync::CancellationToken;
 
@@ -36,6 +37,7 @@ pub fn start_vector_cache(cluster: &ClusterNode, stop: &CancellationToken) -> st
             lower_thread_priority(ThreadPriority::Reduced);
             while !stop.is_cancelled() {
                 if !load_vectors(&cluster) {
+                    release_reserved_core();
                     sleep(CHECK_INTERVAL);
                 }
             }
@@ -78,5 +80,12 @@ fn load_vectors(cluster: &ClusterNode) -> bool {
     // A recovering replica needs the disk and the cores more.
     let mut shards = cluster.list_replicas();
     shards.retain(|shard| shard.replica.is_serving());
-    (shards.iter()).any(|shard| shard.machine.shard.cache_vectors(&mut available_bytes))
+    shards.iter().any(|shard| {
+        let machine = &shard.machine;
+        let did_work = machine.shard.cache_vectors(&mut available_bytes);
+        if !did_work && machine.is_cold.load(Relaxed) && !machine.shard.is_index_in_files() {
+            machine.is_cold.store(false, Relaxed);
+        }
+        did_work
+    })
 }

@@ -256,8 +256,8 @@ def run_generator(port, core, settings, rates, is_stopped, result_sender):
     vectors = [encode_vector(v) for v in generate_vectors(4000, settings["dimension"], 1)]
     write_vectors = generate_encoded_vectors(settings["dimension"])
     query_bodies = [f'{{"query":{vector},"limit":{settings["k"]}}}'.encode() for vector in vectors]
-    query_head = f"POST {COLLECTION_PATH}/points/query HTTP/1.1\r\nhost: a\r\n".encode()
-    write_head = f"PUT {COLLECTION_PATH}/points?wait=true HTTP/1.1\r\nhost: a\r\n".encode()
+    query_head = f"POST {COLLECTION_PATH}/points/query HTTP/1.1\r\nhost: 127.0.0.1\r\n".encode()
+    write_head = f"PUT {COLLECTION_PATH}/points?wait=true HTTP/1.1\r\nhost: 127.0.0.1\r\n".encode()
     poller, sockets, idle, pending = select.epoll(), {}, [], {}
     records, errors, write_statuses, token_header = [], collections.Counter(), [], b""
     rates[3] = 1

@@ -10,6 +10,7 @@ use raftvec_transport::{decode_message, encode_message};
 #[derive(Default)]
 pub struct ListMachine {
     pub read_totals: Mutex<ReadTotals>,
+    pub is_cold: Mutex<bool>,
     /// Makes the next command fail.
     pub next_error_kind: Mutex<Option<ApplyErrorKind>>,
     /// Pairs of log index and value.
@@ -96,6 +97,10 @@ impl StateMachine for ListMachine {
 }
 
 impl ShardMachine for ListMachine {
+    fn is_cold(&self) -> bool {
+        *self.is_cold.lock()
+    }
+
     fn measure_resident_bytes(&self) -> u64 {
         0
     }

@@ -172,3 +172,16 @@ async fn override_restores_the_catalog_from_the_copy_on_another_node() {
         [collection]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_with_a_cold_replica_serves_but_is_not_ready() {
+    let (cluster, _) = TestCluster::start_with_collection(3, 2).await;
+    cluster.wait_until_healthy().await;
+    let process = cluster.get_process(0);
+    let shard = &process.list_replicas()[1];
+    for is_cold in [true, false] {
+        *shard.machine.is_cold.lock() = is_cold;
+        assert!(shard.replica.is_serving());
+        assert_eq!([process.is_ready(), process.is_recovered()], [!is_cold; 2]);
+    }
+}

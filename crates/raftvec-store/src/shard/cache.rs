@@ -34,6 +34,12 @@ impl Shard {
             })
     }
 
+    /// Returns whether searches still read an index from its loaded files, which is slower.
+    pub fn is_index_in_files(&self) -> bool {
+        let view = self.published_view.load();
+        (view.generations.iter()).any(|generation| generation.index.is_in_files())
+    }
+
     /// Loads one segment of a generation whose remaining vectors fit into `available_bytes`, and
     /// subtracts their size. Returns whether there was any work.
     ///

@@ -133,6 +133,25 @@ async fn node_holds_more_vectors_than_its_memory_and_restarts() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarted_node_is_ready_only_with_its_vectors_in_memory() -> Result<()> {
+    const VECTOR_MIB: u64 = 160;
+    let options = ClusterOptions {
+        arguments: vec!["--memory-limit-mib=2048".to_owned()],
+        ..ClusterOptions::new(BINARY, 1)
+    };
+    let (mut cluster, ..) = start_cluster(options, false, VECTOR_MIB).await?;
+    let (client, node) = (cluster.connect()?, &mut cluster.nodes[0]);
+    client
+        .save_snapshots(&node.grpc_address.to_string())
+        .await?;
+    node.restart()?;
+    node.wait_until_ready().await?;
+    let resident_mib = node.get_memory_usage()?.resident_bytes >> 20;
+    assert!(resident_mib >= VECTOR_MIB, "resident_mib={resident_mib}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_vectors_of_a_running_node_change_no_answer_and_are_repaired() -> Result<()> {
     let (mut cluster, session, item_count) =
         start_cluster(ClusterOptions::new(BINARY, 3), true, 20).await?;
