@@ -3,8 +3,8 @@
 Usage: python periodic_calibration_refuses_queries.py BINARY FIRST_PORT [--control]
 
 Three nodes with one core each get 30% of their query capacity, and replacements at a constant rate.
-A calibration is due when the added and deleted rows reach half of the graph, that is, after
-ROW_COUNT / 4 replacements. --control sends the same rates, and stops before that count.
+A calibration starts when the added and deleted rows reach 35 to 50% of the graph, that is, after
+0.175 to 0.25 times ROW_COUNT replacements. --control sends the same rates, and stops before that count.
 """
 
 import sys
