@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use raftvec_history::Rule;
 use rand::prelude::*;
 use serde::Serialize;
 
@@ -169,6 +170,13 @@ pub enum Step {
     AwaitService {
         /// Whether to run `cluster recover` for as long as a group waits.
         may_use_command: bool,
+    },
+    /// Repeats the preceding steps until the history has a violation, for a test of a deliberate bug.
+    RepeatUntilViolation {
+        /// The number of steps to repeat.
+        step_count: usize,
+        /// The rule that must be broken, or `None` for any.
+        rule: Option<Rule>,
     },
 }
 

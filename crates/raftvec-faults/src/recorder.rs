@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use raftvec_history::{Event, HistoryWriter, Interval, Rule, Timestamp, Violation};
+use raftvec_history::{Event, HistoryWriter, Interval, Rule, Timestamp, Violation, read_history};
 
 pub struct Recorder {
     path: PathBuf,
@@ -66,6 +66,15 @@ impl Recorder {
             time: self.get_time(),
             message,
         }));
+    }
+
+    /// Returns the events so far. It reads a copy, so that the clients can append meanwhile.
+    pub fn read_events(&self) -> io::Result<Vec<Event>> {
+        let copy_path = self.get_path("partial-history.jsonl");
+        let guard = self.writer.lock();
+        std::fs::copy(&self.path, &copy_path)?;
+        drop(guard);
+        read_history(&copy_path)
     }
 
     /// Returns the path of the history if it has every event.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use raftvec_history::{Event, Rule, Timestamp};
 
@@ -10,6 +10,9 @@ use crate::health::wait_until_serving;
 use crate::recorder::Recorder;
 use crate::workload::{Endpoints, Workload, WorkloadOptions};
 use crate::{Activity, Coverage, Fault, FaultCluster, FaultClusterConfig, FaultKind, Report, Step};
+
+/// [`Step::RepeatUntilViolation`] ends a plan that has run for this long.
+const VIOLATION_TIMEOUT: Duration = Duration::from_mins(5);
 
 /// Starts a local cluster, runs `plan` under the workload, and checks the history. A hang or a
 /// crash ends the plan early, and is a violation in the report.
@@ -69,7 +72,8 @@ struct Run {
 
 impl Run {
     async fn execute_plan(&mut self, plan: &[Step]) -> anyhow::Result<()> {
-        for &step in plan {
+        let (start_time, mut step_index) = (Instant::now(), 0);
+        while let Some(&step) = plan.get(step_index) {
             self.cluster.check_processes()?;
             self.cluster.recorder.record_note(format!("{step:?}"));
             match step {
@@ -90,7 +94,18 @@ impl Run {
                     wait_until_serving(self.cluster.get_client(), may_use_command).await?;
                 }
                 Step::AwaitRecovery => drop(self.cluster.wait_for_recovery().await?),
+                Step::RepeatUntilViolation { step_count, rule } => {
+                    if !self.workload.has_violation(rule).await? {
+                        anyhow::ensure!(
+                            start_time.elapsed() < VIOLATION_TIMEOUT,
+                            "no violation of rule={rule:?} occurred in {VIOLATION_TIMEOUT:?}"
+                        );
+                        step_index -= step_count;
+                        continue;
+                    }
+                }
             }
+            step_index += 1;
         }
         self.workload.finish().await
     }

@@ -12,6 +12,7 @@ mod protocol;
 mod read_replicas;
 mod reader;
 mod tenants;
+mod violations;
 mod writer;
 
 use std::sync::Arc;

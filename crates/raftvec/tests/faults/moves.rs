@@ -14,7 +14,8 @@ use crate::fixture::Fixture;
 
 const WAIT: Step = Wait(Duration::from_secs(2));
 
-async fn run_moves(mutation: &str, plan: &[Step]) -> Report {
+/// The fixture keeps the history if a later assertion fails.
+async fn run_moves(mutation: &str, plan: &[Step]) -> (Fixture, Report) {
     let mut fixture = Fixture::create(4).await;
     fixture.config.environment = vec![("RAFTVEC_MUTATION".to_owned(), mutation.to_owned())];
     let options = WorkloadOptions {
@@ -23,7 +24,7 @@ async fn run_moves(mutation: &str, plan: &[Step]) -> Report {
     };
     let report = run_plan(&fixture.config, options, plan).await.unwrap();
     assert_eq!(report.valid, mutation.is_empty(), "{report}");
-    report
+    (fixture, report)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -45,7 +46,7 @@ async fn moves_break_no_promise_under_faults() {
         ],
         [Inject(restart), Heal(restart), AwaitRecovery, WAIT, WAIT],
     ];
-    let report = run_moves("", plan.as_flattened()).await;
+    let (_fixture, report) = run_moves("", plan.as_flattened()).await;
     assert!(
         report.verdict.statistics.counts["tenant_moves"] > 0,
         "{report}"
@@ -124,19 +125,48 @@ async fn lagging_replica_of_an_earlier_shard_never_shows_a_deleted_item() {
 }
 
 #[cfg(debug_assertions)]
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "each bug needs a race, so this takes a minute and depends on timing"]
-async fn workload_catches_deliberate_bugs_in_moves() {
-    let isolations = (0..4).map(|node_index| Fault::new(FaultKind::Isolate, node_index));
-    let rounds =
-        isolations.map(|fault| [Inject(fault), WAIT, WAIT, WAIT, Heal(fault), AwaitRecovery]);
-    let plan = Vec::from_iter(rounds.flatten());
-    for mutation in ["SkipFinalCopy", "OmitMoveDependencies"] {
-        let report = run_moves(mutation, &plan).await;
+mod mutations {
+    use raftvec_history::Rule;
+
+    use super::*;
+
+    /// Repeats `steps` until `rule` is broken, and requires a violation with `expected_text`.
+    async fn assert_caught(
+        mutation: &str,
+        steps: &[Step],
+        rule: Option<Rule>,
+        expected_text: &str,
+    ) {
+        let step_count = steps.len();
+        let plan = [steps, &[Step::RepeatUntilViolation { step_count, rule }]].concat();
+        let (_fixture, report) = run_moves(mutation, &plan).await;
         let mut violations = report.verdict.violations.iter();
         assert!(
-            violations.any(|violation| violation.message.contains("moving tenant")),
+            violations.any(|violation| violation.message.contains(expected_text)),
             "{report}"
         );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn skipped_final_copy_is_caught() {
+        assert_caught("SkipFinalCopy", &[WAIT], None, "moving tenant").await;
+    }
+
+    /// Only the dependencies tell a router that an added shard has tenants.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn change_that_misses_an_added_shard_is_caught() {
+        let rule = Some(Rule::Durability);
+        assert_caught("OmitMoveDependencies", &[WAIT], rule, "a shard missed").await;
+    }
+
+    /// `lagging_replica_of_an_earlier_shard_never_shows_a_deleted_item` forces this race.
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "the workload needs minutes to cause this race"]
+    async fn stale_read_without_move_dependencies_is_caught() {
+        let isolations = (0..4).map(|node_index| Fault::new(FaultKind::Isolate, node_index));
+        let rounds =
+            isolations.map(|fault| [Inject(fault), WAIT, WAIT, WAIT, Heal(fault), AwaitRecovery]);
+        let (steps, rule) = (Vec::from_iter(rounds.flatten()), Some(Rule::SessionOrder));
+        assert_caught("OmitMoveDependencies", &steps, rule, "moving tenant").await;
     }
 }

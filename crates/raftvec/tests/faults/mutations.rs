@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftvec_faults::Step::{AwaitRecovery, Begin, Heal, Inject, Wait};
+use raftvec_faults::Step::{AwaitRecovery, Begin, Heal, Inject, RepeatUntilViolation, Wait};
 use raftvec_faults::{Activity, Fault, FaultKind, Step, WorkloadOptions, run_plan};
 use raftvec_history::Rule;
 use raftvec_mutation::Mutation;
@@ -10,6 +10,18 @@ use raftvec_mutation::Mutation;
 use crate::fixture::Fixture;
 
 const RUN_WORKLOAD: Step = Wait(Duration::from_secs(3));
+
+fn repeat_until_broken(step_count: usize, rule: Rule) -> Step {
+    RepeatUntilViolation {
+        step_count,
+        rule: Some(rule),
+    }
+}
+
+/// Returns a plan without faults. The machine's load decides when the bug is first triggered.
+fn build_plan_until_broken(rule: Rule) -> [Step; 2] {
+    [RUN_WORKLOAD, repeat_until_broken(1, rule)]
+}
 
 async fn assert_mutation_breaks(mutation: &str, rule: Rule, plan: &[Step]) {
     assert_workload_catches(1.into(), mutation, rule, plan).await;
@@ -37,23 +49,26 @@ async fn ignored_session_token_is_caught() {
         RUN_WORKLOAD,
         Inject(isolation),
         RUN_WORKLOAD,
+        repeat_until_broken(1, Rule::SessionOrder),
         Heal(isolation),
     ];
     assert_mutation_breaks("IgnoreSessionToken", Rule::SessionOrder, &plan).await;
 }
 
-/// The node restarts from a snapshot while it is isolated, so it cannot catch up.
+/// The node restarts from a snapshot while no call reaches it, so it cannot catch up. Its own calls
+/// must pass, since it serves no client until it has verified that it was not removed.
 #[tokio::test(flavor = "multi_thread")]
 async fn serving_before_catch_up_is_caught() {
-    let [isolation, kill] = [FaultKind::Isolate, FaultKind::Kill].map(|kind| Fault::new(kind, 0));
+    let [lag, kill] = [FaultKind::BlockInbound, FaultKind::Kill].map(|kind| Fault::new(kind, 0));
     let plan = [
         Begin(Activity::Trim, 0),
         Inject(kill),
         RUN_WORKLOAD,
-        Inject(isolation),
+        Inject(lag),
         Heal(kill),
         RUN_WORKLOAD,
-        Heal(isolation),
+        repeat_until_broken(1, Rule::CatchUp),
+        Heal(lag),
         AwaitRecovery,
     ];
     assert_mutation_breaks("ServeBeforeCatchUp", Rule::CatchUp, &plan).await;
@@ -61,7 +76,8 @@ async fn serving_before_catch_up_is_caught() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn skipped_deduplication_is_caught() {
-    assert_mutation_breaks("SkipDeduplication", Rule::AtMostOnce, &[RUN_WORKLOAD]).await;
+    let plan = build_plan_until_broken(Rule::AtMostOnce);
+    assert_mutation_breaks("SkipDeduplication", Rule::AtMostOnce, &plan).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -76,7 +92,8 @@ async fn backup_of_shards_at_different_times_is_caught() {
         backup_mutation: Some(Mutation::CaptureShardsSeparately),
         ..1.into()
     };
-    assert_workload_catches(options, "", Rule::BackupInstant, &[RUN_WORKLOAD]).await;
+    let plan = build_plan_until_broken(Rule::BackupInstant);
+    assert_workload_catches(options, "", Rule::BackupInstant, &plan).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -85,13 +102,8 @@ async fn retry_that_applies_again_after_a_declaration_is_caught() {
         has_declarations: true,
         ..1.into()
     };
-    assert_workload_catches(
-        options,
-        "SkipPreviousLayout",
-        Rule::AtMostOnce,
-        &[RUN_WORKLOAD],
-    )
-    .await;
+    let plan = build_plan_until_broken(Rule::AtMostOnce);
+    assert_workload_catches(options, "SkipPreviousLayout", Rule::AtMostOnce, &plan).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -100,13 +112,8 @@ async fn vector_update_that_keeps_stale_vectors_is_caught() {
         has_edits: true,
         ..1.into()
     };
-    assert_workload_catches(
-        options,
-        "KeepStaleVectors",
-        Rule::Durability,
-        &[RUN_WORKLOAD],
-    )
-    .await;
+    let plan = build_plan_until_broken(Rule::Durability);
+    assert_workload_catches(options, "KeepStaleVectors", Rule::Durability, &plan).await;
 }
 
 /// Each node is isolated in turn, since any of them may have the read replicas.
@@ -125,6 +132,7 @@ async fn read_replica_that_skips_the_read_index_is_caught() {
             Heal(isolation),
         ]);
     }
+    plan.push(repeat_until_broken(plan.len(), Rule::Linearizability));
     assert_workload_catches(
         options,
         "SkipReadIndexOnReadReplica",
