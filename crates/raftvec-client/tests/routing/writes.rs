@@ -432,4 +432,5 @@ async fn refused_write_waits_for_a_hedge_that_takes_seconds() {
     };
     let (result, ()) = tokio::join!(delete_item(&session), slow_down_followers);
     assert_eq!(result, Err(ErrorCode::MemoryFull));
+    assert!(cluster.writes.lock().len() > 1, "no hedge was sent");
 }

@@ -11,7 +11,9 @@ use crate::releases::{RELEASE_0_1, RELEASE_0_2, Release, find_release_binary};
 use crate::snapshots::{CATALOG_GROUP_ID, list_group_directories};
 use crate::upgrade::check_equal_digests;
 use crate::versioned_writes::{WriteEffects, send_versioned_writes};
-use crate::writer::{MANUAL_SNAPSHOTS_ARGUMENT, SHARD_COUNT, build_generation, build_spec};
+use crate::writer::{
+    MANUAL_SNAPSHOTS_ARGUMENT, SHARD_COUNT, build_generation, build_spec, delete_spanning_tenant,
+};
 use crate::{BINARY, COLLECTION, TIMEOUT, open_session};
 
 #[tokio::test]
@@ -42,6 +44,8 @@ async fn check_replay(release: Release) -> Result<()> {
     let session = open_session(&cluster)?;
     let change = Kind::Add(build_generation("v2"));
     session.change_generation(change).await?;
+    // The archive of release 0.2.0 has this only in snapshots, since a purge follows it.
+    delete_spanning_tenant(&session).await?;
     assert_eq!(
         send_versioned_writes(&session, release.cluster_version, 0).await?,
         WriteEffects::from_cluster_version(release.cluster_version)

@@ -70,10 +70,7 @@ async fn write_collection(cluster: &LocalCluster) -> Result<()> {
     session.change_generation(Kind::Rename("v1".into())).await?;
     load_tenants(&session).await?;
     version_2::load_moved_tenants(cluster).await?;
-    let deleted = session.with_tenant("deleted");
-    deleted.declare_tenant(2_000_000).await?;
-    deleted.upsert(build_items(0..5, 0, &["v1"])).await?;
-    deleted.delete_tenant().await?;
+    delete_spanning_tenant(&session).await?;
     version_2::wait_until_purged(cluster).await?;
 
     // The second snapshot has delta files, and lets the log be trimmed to the first.
@@ -89,6 +86,15 @@ async fn write_collection(cluster: &LocalCluster) -> Result<()> {
     version_2::move_tenant(cluster, SPLIT_TENANT, &[0, 1]).await?;
     send_every_operation(&session, 2).await?;
     send_versioned_writes(&session, cluster_version, 2).await?;
+    Ok(())
+}
+
+/// Declares, fills and deletes a tenant with several shards.
+pub async fn delete_spanning_tenant(session: &Session) -> Result<()> {
+    let session = session.with_tenant("deleted");
+    session.declare_tenant(2_000_000).await?;
+    session.upsert(build_items(0..5, 0, &["v1"])).await?;
+    session.delete_tenant().await?;
     Ok(())
 }
 

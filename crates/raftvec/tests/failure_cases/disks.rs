@@ -1,5 +1,6 @@
 //! Full and stalled disks.
 
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -18,7 +19,12 @@ async fn start_on_volumes(capacity_bytes: u64) -> Result<Option<(Vec<Volume>, Fi
         .iter_mut()
         .map(|node| Volume::mount(node, capacity_bytes));
     let Some(volumes) = volumes.collect::<Result<Option<_>>>()? else {
-        eprintln!("skipped: this system does not allow mounts in user namespaces");
+        // The test runner would discard the output of `eprintln!`, since the test passes.
+        writeln!(
+            std::io::stderr(),
+            "SKIPPED {}: this system does not allow mounts in user namespaces",
+            std::thread::current().name().unwrap_or_default()
+        )?;
         return Ok(None);
     };
     Ok(Some((volumes, Fixture::start_cluster(cluster).await?)))

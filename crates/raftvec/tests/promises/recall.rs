@@ -115,21 +115,24 @@ impl Dataset {
             );
         }
     }
+
+    async fn assert_wrong_model_fails(&self, session: &Session) {
+        for (generation, model) in [(0, 1), (1, 0)] {
+            let recall = self.measure_recall(session, generation, model).await;
+            assert!(
+                recall < 0.05,
+                "model {model} has recall {recall} in generation index {generation}"
+            );
+        }
+    }
 }
 
+/// At this size, scans may answer every query. The next test repeats the checks with graphs.
 #[tokio::test]
 async fn wrong_model_gives_near_zero_recall_and_each_generation_is_unaffected_by_the_other() {
     let (fixture, dataset) = Dataset::load_into_new_cluster(5_000).await;
     dataset.assert_recall(&fixture.session).await;
-    for (generation, model) in [(0, 1), (1, 0)] {
-        let recall = dataset
-            .measure_recall(&fixture.session, generation, model)
-            .await;
-        assert!(
-            recall < 0.05,
-            "model {model} has recall {recall} in generation index {generation}"
-        );
-    }
+    dataset.assert_wrong_model_fails(&fixture.session).await;
 }
 
 #[tokio::test]
@@ -141,13 +144,17 @@ async fn recovered_replicas_load_the_graph_and_keep_recall() {
         let check_linked = || async {
             let status = fixture.get_replica_status(node_index).await;
             ensure!(
-                status.item_count == ITEM_COUNT && status.unlinked_count == 0,
+                status.item_count == ITEM_COUNT
+                    && status.unlinked_count == 0
+                    && status.measured_recall.is_some(),
                 "{status:?}"
             );
             Ok(())
         };
         wait_until(5 * TIMEOUT, check_linked).await.unwrap();
     }
+    dataset.assert_recall(&fixture.session).await;
+    dataset.assert_wrong_model_fails(&fixture.session).await;
     fixture.trim_logs().await;
     dataset
         .upsert_passages(&fixture.session, 0..REPLACED_COUNT, 1)
