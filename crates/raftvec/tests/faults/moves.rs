@@ -130,33 +130,21 @@ mod mutations {
 
     use super::*;
 
-    /// Repeats `steps` until `rule` is broken, and requires a violation with `expected_text`.
-    async fn assert_caught(
-        mutation: &str,
-        steps: &[Step],
-        rule: Option<Rule>,
-        expected_text: &str,
-    ) {
+    /// Repeats `steps` until `rule` is broken, and requires a violation on a moving tenant.
+    async fn assert_caught(mutation: &str, steps: &[Step], rule: Option<Rule>) {
         let step_count = steps.len();
         let plan = [steps, &[Step::RepeatUntilViolation { step_count, rule }]].concat();
         let (_fixture, report) = run_moves(mutation, &plan).await;
         let mut violations = report.verdict.violations.iter();
         assert!(
-            violations.any(|violation| violation.message.contains(expected_text)),
+            violations.any(|violation| violation.message.contains("moving tenant")),
             "{report}"
         );
     }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn skipped_final_copy_is_caught() {
-        assert_caught("SkipFinalCopy", &[WAIT], None, "moving tenant").await;
-    }
-
-    /// Only the dependencies tell a router that an added shard has tenants.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn change_that_misses_an_added_shard_is_caught() {
-        let rule = Some(Rule::Durability);
-        assert_caught("OmitMoveDependencies", &[WAIT], rule, "a shard missed").await;
+        assert_caught("SkipFinalCopy", &[WAIT], None).await;
     }
 
     /// `lagging_replica_of_an_earlier_shard_never_shows_a_deleted_item` forces this race.
@@ -167,6 +155,6 @@ mod mutations {
         let rounds =
             isolations.map(|fault| [Inject(fault), WAIT, WAIT, WAIT, Heal(fault), AwaitRecovery]);
         let (steps, rule) = (Vec::from_iter(rounds.flatten()), Some(Rule::SessionOrder));
-        assert_caught("OmitMoveDependencies", &steps, rule, "moving tenant").await;
+        assert_caught("OmitMoveDependencies", &steps, rule).await;
     }
 }

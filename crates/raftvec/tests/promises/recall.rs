@@ -127,7 +127,7 @@ impl Dataset {
     }
 }
 
-/// At this size, scans may answer every query. The next test repeats the checks with graphs.
+/// At this size, scans may answer every query. The next test repeats the checks on calibrated graphs.
 #[tokio::test]
 async fn wrong_model_gives_near_zero_recall_and_each_generation_is_unaffected_by_the_other() {
     let (fixture, dataset) = Dataset::load_into_new_cluster(5_000).await;
