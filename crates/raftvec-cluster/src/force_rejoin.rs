@@ -8,7 +8,7 @@ use futures::future::join_all;
 use raftvec_api::{
     CLUSTER_VERSION_3, Error, ForceRejoinRequest, ForceRejoinResponse, NodeStatus, Result,
 };
-use raftvec_replication::{AddressResolver, GroupId, NodeId};
+use raftvec_replication::{AddressResolver, GroupId, NodeId, OverridePlacement};
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogState, Group};
 use crate::member::Member;
@@ -172,6 +172,11 @@ impl<S: ShardMachine> Member<S> {
                 && let Some(replica) = self.host.get_replica(group.id)
             {
                 replica.add_replica_holders(group.list_members());
+                replica.set_override_placement(OverridePlacement {
+                    voters: group.get_voter_set(),
+                    node_ids: state.nodes.keys().copied().collect(),
+                    next_node_id: state.next_node_id,
+                });
                 replica_count += u32::from(replica.force_rejoin());
             }
         }

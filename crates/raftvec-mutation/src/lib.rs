@@ -32,6 +32,12 @@ pub enum Mutation {
     CountDemotedVoter,
     /// A replica whose poll may have skipped a voter serves without a new entry.
     OmitBarrierEntry,
+    /// A rebooted replica whose disk names no other voter resumes without a verified placement.
+    TrustOldPlacement,
+    /// A machine that returns with its marker votes although another has replaced it.
+    OmitIncarnationCheck,
+    /// The polls of a catch-up after the override need no reply.
+    KeepOverrideInEffect,
     /// A restarted replica answers reads before it has caught up.
     ServeBeforeCatchUp,
     /// A read does not wait for its session token's position.

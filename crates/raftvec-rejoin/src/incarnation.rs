@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use raftvec_mutation::{Mutation, is_enabled};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -44,18 +45,26 @@ impl Incarnations {
         self.own = clock_ns.max(self.own + 1 + clock_ns % MAX_INCARNATION_STEP);
     }
 
+    /// Returns the greatest known incarnation of `peer`, or 0.
+    pub fn get_peer(&self, peer: NodeId) -> u64 {
+        self.peers.get(&peer).copied().unwrap_or(0)
+    }
+
     /// Returns the header of a message to `peer`.
     pub fn create_header(&self, peer: NodeId) -> IncarnationHeader {
         IncarnationHeader {
             sender: self.own,
-            receiver: self.peers.get(&peer).copied().unwrap_or(0),
+            receiver: self.get_peer(peer),
         }
     }
 
     /// Records the header of a message from `peer`. A replaced receiver gets a new incarnation, and
     /// must rejoin before it sends or answers another request of Raft.
     pub fn merge_header(&mut self, peer: NodeId, header: IncarnationHeader) -> IncarnationCheck {
-        let known_sender = self.create_header(peer).receiver;
+        if is_enabled(Mutation::OmitIncarnationCheck) {
+            return IncarnationCheck::default();
+        }
+        let known_sender = self.get_peer(peer);
         let check = IncarnationCheck {
             is_sender_new: header.sender > known_sender,
             is_sender_replaced: header.sender < known_sender,

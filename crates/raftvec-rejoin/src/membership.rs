@@ -18,11 +18,11 @@ pub struct Membership<L> {
     /// Members that do not vote and are never polled. One becomes a voter only after a committed
     /// configuration has made it a learner.
     pub read_replicas: BTreeSet<NodeId>,
-    /// The voter that no quorum counts.
+    /// The voter that polls may skip.
     pub demotion: Option<Demotion>,
 }
 
-/// Excludes one voter from every quorum, without changing the size of a quorum. It cannot
+/// Keeps one voter from leading, and among three voters excludes it from every quorum. It cannot
 /// then hold the only intact copy of a committed entry, so polls need not wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Demotion {
@@ -30,7 +30,7 @@ pub struct Demotion {
     pub node_id: NodeId,
     /// The group's demotion epoch in the catalog. A greater epoch revokes this demotion.
     pub epoch: u64,
-    /// The voter is still not counted, but polls need it again. The demotion is removed only after
+    /// The voter is still demoted, but polls need it again. The demotion is removed only after
     /// this has been committed, so that no poll skips a voter that some leader counts.
     pub is_ending: bool,
 }
@@ -91,7 +91,16 @@ impl<L> Membership<L> {
     /// `target` for a vote or an acknowledgement. Raft counts every response.
     pub fn may_count(&self, source: NodeId, target: NodeId, known_epoch: u64) -> bool {
         self.get_active_demotion(known_epoch)
-            .is_none_or(|demotion| ![source, target].contains(&demotion.node_id))
+            .is_none_or(|demotion| {
+                demotion.node_id != source
+                    && (demotion.node_id != target || self.may_count_demoted_voter())
+            })
+    }
+
+    /// Returns whether every quorum has two voters beside the demoted one. A poll that skips the
+    /// demoted voter needs both of them, and one of them is intact.
+    pub(crate) fn may_count_demoted_voter(&self) -> bool {
+        self.voter_sets.iter().all(|voters| voters.len() >= 5)
     }
 
     /// Returns whether a poll can succeed without a voter that quorums count. That voter may hold

@@ -5,6 +5,7 @@
 //! before it replies. The second round finds the entry on the follower.
 
 mod data_loss;
+mod obsolete_voters;
 mod operator_commands;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,8 @@ pub(crate) struct Poll<'a, L> {
     pub has_lost_log: bool,
     /// The group's demotion epoch, as read from the catalog during the second round.
     pub demotion_epoch: Option<u64>,
+    /// Nodes that were proven to have no replica when the override was applied.
+    pub former_holders: &'a BTreeSet<NodeId>,
 }
 
 impl<L: Clone + Ord> Poll<'_, L> {
@@ -63,9 +66,11 @@ impl<L: Clone + Ord> Poll<'_, L> {
             OverrideState::Absent if self.has_vouched_majority() => {}
             OverrideState::Absent => self.check_evidence(&members)?,
             OverrideState::Requested => self.check_override_quorum()?,
+            OverrideState::Applied(_) if is_enabled(Mutation::KeepOverrideInEffect) => {}
             OverrideState::Applied(responders) => self.check_override_responders(responders)?,
         }
         if self.is_forced() {
+            self.check_obsolete_log()?;
             self.check_non_voter_logs(result.floor.as_ref())?;
         }
         if self
@@ -98,7 +103,9 @@ impl<L: Clone + Ord> Poll<'_, L> {
         let is_voter = [members, &self.config.known_voters]
             .iter()
             .any(|node_ids| node_ids.contains(&self.config.node_id));
-        if members.len() == 1 && is_voter && self.config.is_single_voter_unverified {
+        let is_unverified =
+            self.config.is_single_voter_unverified && !is_enabled(Mutation::TrustOldPlacement);
+        if members.len() == 1 && is_voter && is_unverified {
             return Err(WaitReason::UnverifiedSingleVoter);
         }
         Ok(())
@@ -180,12 +187,17 @@ impl<L: Clone + Ord> Poll<'_, L> {
         required
     }
 
-    /// Returns the voter that no leader or candidate has counted under `membership`.
+    /// Returns the voter that has not led under `membership`, and has no committed entry alone.
     fn get_skippable_voter(&self, membership: &Membership<L>) -> Option<NodeId> {
         let demotion = membership.demotion?;
         let is_unrevoked = Some(demotion.epoch) == self.demotion_epoch
             || is_enabled(Mutation::SkipDemotedVoterWithoutCatalog);
-        (is_unrevoked && !demotion.is_ending).then_some(demotion.node_id)
+        let damaged = self.list_damaged_voters();
+        let is_unknown =
+            |node_id: &NodeId| *node_id == demotion.node_id || damaged.contains(node_id);
+        let may_hold_only_copy = membership.may_count_demoted_voter()
+            && (membership.voter_sets.iter()).any(|voters| is_majority(voters, is_unknown));
+        (is_unrevoked && !demotion.is_ending && !may_hold_only_copy).then_some(demotion.node_id)
     }
 
     /// Returns whether knowing the demotion epoch could reduce the required replies.

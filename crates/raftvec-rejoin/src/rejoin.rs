@@ -29,6 +29,8 @@ pub struct RejoinConfig {
     pub is_single_voter_unverified: bool,
     /// Nodes that have a replica, whether they vote or not. Only the override polls them.
     pub replica_holders: BTreeSet<NodeId>,
+    /// The voters in the placement that the last override was given with, or none.
+    pub override_voters: BTreeSet<NodeId>,
     /// A leader that has tried to send entries. It is polled if no voter of the placement has a log.
     pub contacting_leader: Option<NodeId>,
 }
@@ -64,6 +66,9 @@ pub enum WaitReason<L> {
     UnverifiedSingleVoter,
     /// Under the override, this non-voter has the greatest log id. The caller copies its state.
     NonVoterLog(NodeId, L),
+    /// Under the override, the local log is the greatest, and its voters can never form a quorum
+    /// again. The caller appends a configuration of these voters.
+    ObsoleteVoters(BTreeSet<NodeId>),
 }
 
 impl<L: fmt::Debug> WaitReason<L> {
@@ -91,6 +96,9 @@ impl<L: fmt::Debug> WaitReason<L> {
                 "waiting for a snapshot at log id {log_id:?} from nodes {}",
                 format_nodes(&[*node_id].into())
             ),
+            Self::ObsoleteVoters(node_ids) => {
+                format!("making nodes {} the voters", format_nodes(node_ids))
+            }
             Self::Floor(log_id) => {
                 format!("waiting for the durable log to reach log id {log_id:?}")
             }
@@ -123,6 +131,7 @@ pub struct Rejoin<L> {
     stored_floor: Option<L>,
     has_lost_log: bool,
     demotion_epoch: Option<u64>,
+    former_holders: BTreeSet<NodeId>,
 }
 
 impl<L: Clone + Ord> Rejoin<L> {
@@ -144,6 +153,7 @@ impl<L: Clone + Ord> Rejoin<L> {
             stored_floor: None,
             has_lost_log: false,
             demotion_epoch: None,
+            former_holders: BTreeSet::new(),
         }
     }
 
@@ -198,6 +208,21 @@ impl<L: Clone + Ord> Rejoin<L> {
         self.demotion_epoch = Some(epoch);
     }
 
+    /// Returns the nodes that may have left the group, if the current round decides an override.
+    pub fn list_possible_former_holders(
+        &self,
+        local: &ReplicaReport<L>,
+    ) -> Option<BTreeSet<NodeId>> {
+        let voters = &self.config.override_voters;
+        (self.override_state == OverrideState::Requested && !voters.is_empty())
+            .then(|| &self.get_poll_targets(local) - voters)
+    }
+
+    /// Records those of [`Self::list_possible_former_holders`] that are proven to have no replica.
+    pub fn set_former_holders(&mut self, node_ids: BTreeSet<NodeId>) {
+        self.former_holders = node_ids;
+    }
+
     fn create_poll<'a>(
         &'a self,
         local: &'a ReplicaReport<L>,
@@ -211,6 +236,7 @@ impl<L: Clone + Ord> Rejoin<L> {
             stored_floor: self.stored_floor.as_ref(),
             has_lost_log: self.has_lost_log,
             demotion_epoch: self.demotion_epoch,
+            former_holders: &self.former_holders,
         }
     }
 
@@ -222,7 +248,11 @@ impl<L: Clone + Ord> Rejoin<L> {
     /// Returns the nodes to poll in the next round.
     pub fn get_poll_targets(&self, local: &ReplicaReport<L>) -> BTreeSet<NodeId> {
         let reports = self.previous_round.values().chain([local]);
-        let holders = self.config.replica_holders.iter().copied();
+        let config = &self.config;
+        let holders = config
+            .replica_holders
+            .union(&config.override_voters)
+            .copied();
         let has_no_history = self.get_wait_reason() == Some(WaitReason::NoHistory);
         reports
             .clone()
@@ -264,7 +294,8 @@ impl<L: Clone + Ord> Rejoin<L> {
             .keys()
             .any(|node_id| !self.previous_round.contains_key(node_id));
         if self.override_state == OverrideState::Requested {
-            if matches!(outcome, Ok(_) | Err(WaitReason::NonVoterLog(..))) {
+            use WaitReason::{NonVoterLog, ObsoleteVoters};
+            if matches!(outcome, Ok(_) | Err(NonVoterLog(..) | ObsoleteVoters(_))) {
                 self.override_state = OverrideState::Applied(poll.list_responders());
             } else if !has_new_responder {
                 self.override_state = OverrideState::Absent;
@@ -354,6 +385,17 @@ impl<L: Clone + Ord> Rejoin<L> {
     /// If that poll fails, the override expires.
     pub fn force(&mut self) {
         self.override_state = OverrideState::Requested;
+        self.former_holders.clear();
+    }
+
+    /// Returns whether another override would keep and give up the same replicas as the one in
+    /// effect, given the `replies` of a round that waited for every target.
+    pub fn is_override_redundant(
+        &self,
+        local: &ReplicaReport<L>,
+        replies: &BTreeMap<NodeId, ReplicaReport<L>>,
+    ) -> bool {
+        self.create_poll(local, [replies; 2]).has_same_responders()
     }
 
     /// Returns whether the override is in effect.

@@ -3,7 +3,8 @@
 //! A demotion ends when the voter answers again. That takes a quorum of the other voters. If they
 //! cannot form one, the catalog revokes the demotion, and any majority is a quorum again. A replica
 //! therefore reads the catalog before it relies on a demotion. The catalog's own group has no such
-//! arbiter, so it demotes later.
+//! arbiter, so it demotes later. With five voters the demoted one only does not lead, so it can be
+//! part of the quorum that ends its demotion.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

@@ -17,7 +17,7 @@ use crate::instance::Instance;
 use crate::quiescence::Activity;
 use crate::raft::{LogId, RaftLog, Vote};
 use crate::read_gate::ReadGate;
-use crate::recovery::{RecoveryTimeline, RejoinRecord};
+use crate::recovery::{OverridePlacement, RecoveryTimeline, RejoinRecord};
 use crate::stall::StallDetector;
 use crate::{GroupId, HostOptions, NodeId, ReplicaPhase, Seed, StateMachine};
 
@@ -79,6 +79,7 @@ pub(crate) struct Group {
     pub is_rejoin_forced: AtomicBool,
     /// The nodes that the override polls in addition to the voters.
     pub replica_holders: Mutex<BTreeSet<NodeId>>,
+    pub override_placement: Mutex<OverridePlacement>,
     /// The last leader that sent a request while Raft was stopped.
     pub contacting_leader: Mutex<Option<NodeId>>,
     /// Set when a peer knows a later incarnation of this replica, until the next rejoin begins.
@@ -128,6 +129,7 @@ impl Group {
             reported_commit: watch::Sender::new(None),
             is_rejoin_forced: AtomicBool::new(false),
             replica_holders: Mutex::default(),
+            override_placement: Mutex::default(),
             contacting_leader: Mutex::default(),
             is_replaced: watch::Sender::new(false),
             are_disks_vouched_for: AtomicBool::new(false),

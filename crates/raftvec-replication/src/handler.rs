@@ -16,14 +16,13 @@ use crate::protocol::{
     AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
 };
 use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
-use crate::{ClusterId, NodeId, ReplicaPhase};
+use crate::{HostOptions, NodeId, ReplicaPhase};
 
 /// An error whose message is returned to the peer.
 pub(crate) type Rejection = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct RaftHandler {
-    pub cluster_id: ClusterId,
-    pub node_id: NodeId,
+    pub options: Arc<HostOptions>,
     pub groups: GroupTable,
     pub node_watch: Arc<NodeWatch>,
 }
@@ -46,10 +45,11 @@ impl RaftHandler {
             request,
             header,
         } = envelope;
-        if (cluster_id, target) != (self.cluster_id, self.node_id) {
+        let options = &self.options;
+        if (cluster_id, target) != (options.cluster_id, options.node_id) {
             return Err(format!(
                 "request for cluster_id={cluster_id} node_id={target} reached cluster_id={} node_id={}",
-                self.cluster_id, self.node_id
+                options.cluster_id, options.node_id
             )
             .into());
         }
@@ -60,9 +60,8 @@ impl RaftHandler {
         match request {
             Request::Poll => {
                 let group = get_group()?;
-                if group.merge_header(source, header)?.is_sender_new {
-                    group.sync_incarnations().await;
-                }
+                group.merge_header(source, header)?;
+                group.sync_incarnation(source).await;
                 Ok(encode_message(&group.answer_poll(source)?))
             }
             Request::DurablePoll => {
@@ -88,18 +87,17 @@ impl RaftHandler {
             Request::WatchNode(known) => {
                 Ok(encode_message(&self.node_watch.answer_poll(known).await))
             }
+            Request::HasReplica => {
+                let (executor, options) = (options.executor, options.clone());
+                let stored_ids = executor.run(move || options.list_stored_groups()).await;
+                let has_replica = stored_ids.contains(&group_id) || get_group().is_ok();
+                Ok(encode_message(&has_replica))
+            }
         }
     }
 }
 
 impl Group {
-    /// The wait is bounded, because a full or stalled disk must not keep the peers from rejoining.
-    async fn sync_incarnations(&self) {
-        if let Some(log) = self.log.load_full() {
-            _ = tokio::time::timeout(self.host.config.election_timeout, log.sync()).await;
-        }
-    }
-
     fn answer_poll(&self, source: NodeId) -> Result<PollResponse, Rejection> {
         let log = self
             .log

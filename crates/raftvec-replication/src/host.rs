@@ -75,6 +75,15 @@ impl HostOptions {
         )
     }
 
+    /// This call blocks.
+    pub(crate) fn list_stored_groups(&self) -> Vec<GroupId> {
+        // A damaged log leaves directories of groups that it no longer lists.
+        let names = self.file_system.list_directory(&self.snapshot_directory);
+        let parse_name = |name: String| name.strip_prefix("group-")?.parse().ok();
+        let directory_ids = names.into_iter().flatten().filter_map(parse_name);
+        directory_ids.chain(self.log_store.list_groups()).collect()
+    }
+
     pub(crate) fn open_log(&self, group_id: GroupId) -> Result<GroupLog, LogError> {
         self.log_store.open_group(GroupIdentity {
             cluster_id: self.cluster_id.as_u128(),
@@ -118,8 +127,7 @@ impl ReplicaHost {
     /// Returns the handler for [`raftvec_transport::Service::Raft`].
     pub fn get_raft_handler(&self) -> Arc<dyn Handler> {
         Arc::new(RaftHandler {
-            cluster_id: self.options.cluster_id,
-            node_id: self.options.node_id,
+            options: self.options.clone(),
             groups: self.groups.clone(),
             node_watch: self.services.node_watch.clone(),
         })
@@ -206,14 +214,7 @@ impl ReplicaHost {
 
     /// Lists the groups that have a log or a snapshot directory. This call blocks.
     pub fn list_stored_groups(&self) -> Vec<GroupId> {
-        let options = &self.options;
-        // A damaged log leaves directories of groups that it no longer lists.
-        let names = (options.file_system).list_directory(&options.snapshot_directory);
-        let parse_name = |name: String| name.strip_prefix("group-")?.parse().ok();
-        let directory_ids = names.into_iter().flatten().filter_map(parse_name);
-        directory_ids
-            .chain(options.log_store.list_groups())
-            .collect()
+        self.options.list_stored_groups()
     }
 
     /// Returns whether the log's files may still hold entries that a purge or a deletion removed.

@@ -46,7 +46,10 @@ impl Instance {
             let message = format!("transfer targets {candidates:?} include no other voter");
             return Err(ReplicationError::InvalidArgument(message));
         }
-        voters.retain(|&voter| self.group.may_count(&self.log, voter));
+        let membership = self.log.get_summary().get_effective_membership();
+        if let Some(demotion) = self.group.get_active_demotion(&membership) {
+            voters.remove(&demotion.node_id);
+        }
         let responses = self.group.poll_peers(voters);
         let mut serving = responses
             .filter(|(_, response)| std::future::ready(response.phase == ReplicaPhase::Serving));

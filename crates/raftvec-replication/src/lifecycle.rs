@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftvec_snapshot::Repository;
@@ -66,6 +67,7 @@ impl Supervisor {
                 group.stop_token.run_until_cancelled(delay).await;
             }
         }
+        group.log.store(None);
         group.services.donor.remove_repository(group.group_id);
         group.enter_recovery_phase(ReplicaPhase::Stopped);
     }
@@ -141,7 +143,14 @@ impl Supervisor {
             _ = instance.raft.shutdown().await;
         }
         group.wait_for_blocking_work().await;
-        if let Some(log) = group.log.swap(None) {
+        // The peers have the same override, and would give up a replica that answered no poll.
+        let is_caused_by_override = group.is_rejoin_forced.load(Ordering::Relaxed)
+            || group.reported_commit.borrow().is_some();
+        let log = match is_caused_by_override && !is_stopping {
+            true => group.log.load_full(),
+            false => group.log.swap(None),
+        };
+        if let Some(log) = log {
             self.corrupt_index = log.get_corrupt_index();
             // The instance may have confirmed the disk concurrently with the first revocation.
             if *group.is_replaced.borrow() {

@@ -48,6 +48,9 @@ pub(crate) enum Request {
     /// A long poll that is for no group. The response is the node's [`Generation`]. Since cluster
     /// version 2.
     WatchNode(Option<Generation>),
+    /// The response is a `bool`: whether the node has the group open or stored. Releases before
+    /// 0.3.0 reject it.
+    HasReplica,
 }
 
 /// A request that requires Raft to be running.

@@ -340,7 +340,10 @@ impl Instance {
         vote: Vote,
     ) -> Result<Option<LogId>, Rejection> {
         let leader = self.group.host.node_id;
-        if vote.leader_id.voted_for != leader || !self.is_leading_with(vote) {
+        if vote.leader_id.voted_for != leader
+            || !self.is_leading_with(vote)
+            || !self.group.may_count(&self.log, follower)
+        {
             return Ok(None);
         }
         let log_id = self.raft.with_raft_state(move |state| {

@@ -12,8 +12,8 @@ use crate::followers::FollowerLoad;
 use crate::group::{Group, Placement};
 use crate::instance::Instance;
 use crate::{
-    GroupId, NodeId, ProposeError, ReadConsistency, ReadError, ReadPermit, ReplicaStatus,
-    ReplicationError, Seed, SnapshotReservation,
+    GroupId, NodeId, OverridePlacement, ProposeError, ReadConsistency, ReadError, ReadPermit,
+    ReplicaStatus, ReplicationError, Seed, SnapshotReservation,
 };
 
 /// This node's member of one Raft group. Clones share their state.
@@ -236,6 +236,12 @@ impl Replica {
     /// Names nodes that have a replica, so that [`Self::force_rejoin`] keeps what they hold.
     pub fn add_replica_holders(&self, node_ids: impl IntoIterator<Item = NodeId>) {
         self.group.replica_holders.lock().extend(node_ids);
+    }
+
+    /// Lets [`Self::force_rejoin`] make the voters of `placement` the group's voters, if those of the
+    /// greatest log have left the group.
+    pub fn set_override_placement(&self, placement: OverridePlacement) {
+        *self.group.override_placement.lock() = placement;
     }
 
     /// The operator override: continues the recovery with the peers that answer. Acknowledged

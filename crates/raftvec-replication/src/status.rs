@@ -59,7 +59,7 @@ pub struct ReplicaStatus {
     pub learners: BTreeSet<NodeId>,
     /// The other members that do not vote. A new voter is one of them while it catches up.
     pub read_replicas: BTreeSet<NodeId>,
-    /// The voter that no quorum counts, because it did not answer.
+    /// The voter that polls may skip, because it did not answer.
     pub demoted_voter: Option<NodeId>,
     /// Whether the replica has neither served nor made progress for several seconds.
     pub is_stalled: bool,

@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use crate::read_replicas::{get_placement, set_replica_counts};
 use crate::test_cluster::{TestCluster, create_spec};
-use crate::test_node::DiskImage;
+use crate::test_node::{DiskImage, TestNode};
 
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 
@@ -245,5 +245,33 @@ async fn majority_of_empty_disks_without_markers_waits_for_the_override() {
             force_rejoin(&cluster, name).await.unwrap();
         }
         cluster.wait_until_healthy().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_resumes_a_log_whose_voters_have_left_the_shard() {
+    for new_voter_count in [1, 2] {
+        let mut cluster = TestCluster::start_initialized(4).await;
+        let collection = cluster.create_collection("items", 1, 4).await;
+        sleep(SETTLING_TIME).await;
+        let old_disks = Vec::from_iter(cluster.nodes.iter().map(TestNode::copy_disk));
+        set_replica_counts(&cluster, new_voter_count, 0).await;
+        sleep(SETTLING_TIME).await;
+        let voters = convert_to_indexes(&get_placement(&cluster).node_ids);
+        cluster.kill_nodes(voters.clone()).await;
+        for (index, disk) in old_disks.into_iter().enumerate() {
+            if voters.contains(&index) {
+                cluster.nodes[index].restart_with_disk(disk).await;
+            }
+        }
+        sleep(SETTLING_TIME).await;
+        assert!(!cluster.try_write(&collection, 0).await);
+        for collection_name in ["", "items"] {
+            force_rejoin(&cluster, collection_name).await.unwrap();
+            sleep(SETTLING_TIME).await;
+        }
+        cluster.write_to_all_shards(&collection).await;
+        cluster.wait_until_healthy().await;
+        assert_eq!(cluster.check_reads(&collection, 0).await, voters.len());
     }
 }

@@ -185,3 +185,16 @@ async fn node_with_a_cold_replica_serves_but_is_not_ready() {
         assert_eq!([process.is_ready(), process.is_recovered()], [!is_cold; 2]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn catalog_of_five_voters_recovers_when_a_demoted_voter_restores_the_majority() {
+    let mut cluster = TestCluster::start_initialized(5).await;
+    cluster.kill_nodes([4]).await;
+    // The voter is demoted after 15 s, and would be removed after 20 s.
+    sleep(Duration::from_secs(18)).await;
+    cluster.kill_nodes([2, 3]).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.nodes[4].start();
+    let is_recovered = async || cluster.count_serving_catalog_replicas() == 3;
+    cluster.wait_until("the catalog serves", is_recovered).await;
+}

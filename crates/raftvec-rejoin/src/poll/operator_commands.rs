@@ -32,9 +32,12 @@ impl<L: Clone + Ord> Poll<'_, L> {
         self.check_replies(&self.rounds[1].keys().copied().collect())?;
         let responders =
             Vec::from_iter(self.rounds[1].keys().copied().chain([self.config.node_id]));
+        if self.find_obsolete_log().is_some() {
+            return Ok(());
+        }
         let mut memberships = self.iter_live_memberships();
         if memberships.any(|membership| membership.has_quorum(&responders)) {
-            return Ok(());
+            return self.check_quorum_intersection();
         }
         self.check_replies(&self.get_members())
     }
@@ -51,6 +54,13 @@ impl<L: Clone + Ord> Poll<'_, L> {
             return Ok(());
         }
         Err(WaitReason::MajorityLostData(damaged.into_keys().collect()))
+    }
+
+    /// Returns whether exactly the override's responders replied, and none has lost data since.
+    pub fn has_same_responders(&self) -> bool {
+        matches!(self.override_state, OverrideState::Applied(responders)
+            if self.list_responders().keys().eq(responders.keys())
+                && self.check_override_responders(responders).is_ok())
     }
 
     /// Fails on a voter if a replica that cannot campaign has a log beyond `floor`. A leader would

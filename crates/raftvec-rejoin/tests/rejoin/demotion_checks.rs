@@ -1,11 +1,13 @@
 //! Model checks of demotions, their end, and their revocation by the catalog.
 
-use raftvec_rejoin::{Membership, NodeId};
+use raftvec_rejoin::{DiskState, Membership, NodeId};
 
 use crate::model::{
     Event, NO_COMMITTED_ENTRY_LOST, Scenario, Weakening, create_demotion_stage, create_stage,
 };
-use crate::model_checks::{assert_properties_hold, assert_property_fails, assert_violation_found};
+use crate::model_checks::{
+    assert_properties_hold, assert_property_fails, assert_safety_holds, assert_violation_found,
+};
 use crate::scenarios::{create_static_scenario, list_stage_actions};
 
 /// Lists the stages in which `node_id` is demoted and then counted again.
@@ -179,6 +181,74 @@ fn ending_a_demotion_in_one_step_loses_an_entry() {
     assert_property_fails(scenario, NO_COMMITTED_ENTRY_LOST);
 }
 
+/// Leader 0 has demoted node 4, which its quorums still count.
+fn create_five_voter_scenario() -> Scenario {
+    let scenario = Scenario {
+        stages: list_demotion_stages(&[0, 1, 2, 3, 4], 4),
+        has_atomic_polls: true,
+        ..create_demotion_scenario()
+    };
+    commit_stages(scenario, 1, &[1, 2, 3])
+}
+
+#[test]
+fn demoted_one_of_five_voters_stands_in_without_a_revocation() {
+    assert_properties_hold(Scenario {
+        lost_nodes: vec![0, 1],
+        max_rollbacks: 0,
+        max_proposals: 1,
+        ..create_five_voter_scenario()
+    });
+}
+
+/// Nodes 0, 1 and 4 commit an entry, and node 0 or 1 forgets it. No poll reaches node 4.
+#[test]
+fn entry_that_the_demoted_voter_has_acknowledged_survives_a_rollback() {
+    for (rollback_node, candidate_node) in [(0, 0), (0, 2), (1, 1), (1, 2), (1, 4)] {
+        let mut scenario = create_five_voter_scenario();
+        let replicate = |peer| (0, Event::Replicate { peer, length: 3 });
+        let rollback = Event::RollBack {
+            length: 1,
+            disk_state: DiskState::Unconfirmed,
+        };
+        scenario.prefix.extend([
+            (0, Event::Propose { stage: 1 }),
+            (0, Event::SyncLog),
+            replicate(1),
+            replicate(4),
+            (rollback_node, rollback),
+        ]);
+        assert_properties_hold(Scenario {
+            candidate_node: Some(candidate_node),
+            unpolled_nodes: vec![4],
+            ..scenario
+        });
+    }
+}
+
+/// Nodes 0, 1 and 4 commit an entry. Then nodes 0 and 1 lose their disks, and no poll reaches node 4.
+#[test]
+fn two_empty_disks_beside_a_demoted_voter_lose_no_entry() {
+    let mut scenario = create_five_voter_scenario();
+    let rollback = Event::RollBack {
+        length: 0,
+        disk_state: DiskState::Unconfirmed,
+    };
+    let replicate = |peer| (0, Event::Replicate { peer, length: 3 });
+    scenario.prefix.extend([
+        (0, Event::Propose { stage: 1 }),
+        (0, Event::SyncLog),
+        replicate(1),
+        replicate(4),
+        (0, rollback),
+        (1, rollback),
+    ]);
+    assert_safety_holds(Scenario {
+        unpolled_nodes: vec![4],
+        ..scenario
+    });
+}
+
 mod large {
     use super::*;
 
@@ -260,5 +330,38 @@ mod large {
             ..create_demotion_scenario()
         };
         assert_properties_hold(commit_stages(scenario, 1, &[1, 2, 3]));
+    }
+
+    #[test]
+    #[ignore = "large state space"]
+    fn rule_holds_with_five_voters_that_count_the_demoted_one() {
+        for (rollback_node, candidate_node) in [(0, 2), (1, 2), (1, 4), (1, 1), (4, 2)] {
+            assert_properties_hold(Scenario {
+                rollback_node: Some(rollback_node),
+                candidate_node: Some(candidate_node),
+                unpolled_nodes: vec![4],
+                ..create_five_voter_scenario()
+            });
+        }
+    }
+
+    /// The leader's entry is not synced, node 1 has acknowledged it, and the polls are not atomic.
+    #[test]
+    #[ignore = "large state space"]
+    fn rule_holds_with_five_voters_while_the_leader_has_unsynced_entries() {
+        let mut scenario = create_five_voter_scenario();
+        let replicate = |peer| (0, Event::Replicate { peer, length: 3 });
+        let rollback = Event::RollBack {
+            length: 2,
+            disk_state: DiskState::Unconfirmed,
+        };
+        let propose = (0, Event::Propose { stage: 1 });
+        (scenario.prefix).extend([propose, replicate(1), (1, rollback)]);
+        assert_properties_hold(Scenario {
+            has_atomic_polls: false,
+            candidate_node: Some(3),
+            unpolled_nodes: vec![4],
+            ..scenario
+        });
     }
 }

@@ -6,5 +6,6 @@ mod encoding;
 mod model;
 mod model_checks;
 mod operator_checks;
+mod override_checks;
 mod quorum_checks;
 mod scenarios;

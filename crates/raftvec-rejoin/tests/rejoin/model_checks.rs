@@ -26,6 +26,14 @@ pub fn assert_properties_hold(scenario: Scenario) {
     checker.assert_properties();
 }
 
+/// For scenarios beyond the fault model, in which the group may wait for an operator.
+pub fn assert_safety_holds(scenario: Scenario) {
+    let checker = create_checker(scenario).spawn_dfs().join();
+    println!("state_count={}", checker.unique_state_count());
+    checker.assert_no_discovery(ONE_LEADER_PER_TERM);
+    checker.assert_no_discovery(NO_COMMITTED_ENTRY_LOST);
+}
+
 /// Searches breadth first, which gives a short counterexample.
 pub fn assert_violation_found(scenario: Scenario, weakening: Weakening, property: &'static str) {
     let weakened = Scenario {

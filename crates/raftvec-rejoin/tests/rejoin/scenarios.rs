@@ -28,6 +28,7 @@ pub fn create_static_scenario() -> Scenario {
         has_machine_return: false,
         has_placement_read: false,
         has_concurrent_disk_loss: false,
+        max_overrides: 0,
         weakening: None,
     }
 }

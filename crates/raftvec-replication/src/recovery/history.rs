@@ -27,6 +27,13 @@ pub(super) fn get_override_term(term: u64, unix_time: Duration) -> u64 {
     clock_epoch.max(get_override_epoch(term) + 1) * TERMS_PER_OVERRIDE_EPOCH
 }
 
+/// Returns the term of a configuration that the override appends to an entry of `last_term`. No leader
+/// reaches the upper half of an epoch, so the log id identifies the preceding entries. A term of the
+/// new epoch would let a replica that appends late outrank a leader that has been elected meanwhile.
+pub(super) fn get_reconfiguration_term(last_term: u64) -> u64 {
+    last_term | (TERMS_PER_OVERRIDE_EPOCH / 2)
+}
+
 impl Group {
     pub fn get_override_epoch(&self) -> u64 {
         let vote = self.log.load().as_ref().and_then(|log| log.get_vote());

@@ -21,12 +21,16 @@ const MAX_TERM_START_COUNT: usize = 8;
 pub(crate) struct RejoinRecord {
     store: GroupLog,
     incarnations: Mutex<Incarnations>,
+    /// The last value of `incarnations` whose sync has been awaited.
+    synced_incarnations: Mutex<Incarnations>,
 }
 
 impl RejoinRecord {
     pub fn load(store: GroupLog) -> Result<Self, Failure> {
+        let incarnations: Incarnations = read_value(&store, INCARNATIONS_KEY)?;
         Ok(Self {
-            incarnations: Mutex::new(read_value(&store, INCARNATIONS_KEY)?),
+            synced_incarnations: Mutex::new(incarnations.clone()),
+            incarnations: Mutex::new(incarnations),
             store,
         })
     }
@@ -86,6 +90,19 @@ impl Group {
     /// Requires that the log has been opened.
     pub fn get_rejoin_record(&self) -> &RejoinRecord {
         self.rejoin_record.get().expect("the log has been opened")
+    }
+
+    /// Makes the known incarnation of `peer` durable, whichever message has brought it. The wait is
+    /// bounded and not repeated, because a full or stalled disk must not keep the peer from rejoining.
+    pub async fn sync_incarnation(&self, peer: NodeId) {
+        let (Some(log), Some(record)) = (self.log.load_full(), self.rejoin_record.get()) else {
+            return;
+        };
+        let incarnations = record.incarnations.lock().clone();
+        if incarnations.get_peer(peer) > record.synced_incarnations.lock().get_peer(peer) {
+            _ = tokio::time::timeout(self.host.config.election_timeout, log.sync()).await;
+            *record.synced_incarnations.lock() = incarnations;
+        }
     }
 
     pub fn create_header(&self, peer: NodeId) -> Option<IncarnationHeader> {

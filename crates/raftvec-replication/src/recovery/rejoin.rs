@@ -53,8 +53,14 @@ pub(crate) async fn wait_for_rejoin_start(
             Step::PollAgain => {}
             Step::Wait => {
                 let wait_reason = rejoin.lock().get_wait_reason();
-                if let Some(WaitReason::NonVoterLog(donor, position)) = wait_reason {
-                    local_state.copy_peer_state(donor, position).await?;
+                match wait_reason {
+                    Some(WaitReason::NonVoterLog(donor, position)) => {
+                        local_state.copy_peer_state(donor, position).await?
+                    }
+                    Some(WaitReason::ObsoleteVoters(voters)) => {
+                        local_state.replace_obsolete_voters(voters).await?
+                    }
+                    _ => {}
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -95,6 +101,7 @@ fn create_config(group: &Group) -> RejoinConfig {
         is_single_voter_unverified: !is_one_of_several_voters
             && arbiter.is_some_and(|arbiter| !arbiter.is_verified_single_voter(group.group_id)),
         replica_holders: group.replica_holders.lock().clone(),
+        override_voters: group.override_placement.lock().voters.clone(),
         contacting_leader: *group.contacting_leader.lock(),
         known_voters,
         may_initialize: may_initialize || group.seed.lock().is_some(),
@@ -116,6 +123,7 @@ async fn run_poll_round(
     let mut responses = group.poll_peers(targets);
     let mut reports = BTreeMap::new();
     let mut epoch_read = pin!(read_demotion_epoch(group, log, rejoin).fuse());
+    let mut holder_check = pin!(check_former_holders(group, log, rejoin).fuse());
     loop {
         tokio::select! {
             biased;
@@ -123,6 +131,7 @@ async fn run_poll_round(
                 reports.insert(node_id, response.report);
             }
             () = &mut epoch_read, if !epoch_read.is_terminated() => {}
+            () = &mut holder_check, if !holder_check.is_terminated() => {}
             else => break,
         }
         if rejoin
@@ -156,6 +165,15 @@ async fn read_demotion_epoch(group: &Group, log: &RaftLog, rejoin: &SharedRejoin
     match group.read_demotion_epoch().await {
         Some(epoch) => rejoin.lock().set_demotion_epoch(epoch),
         None => tokio::time::sleep(CATALOG_RETRY_DELAY).await,
+    }
+}
+
+async fn check_former_holders(group: &Group, log: &RaftLog, rejoin: &SharedRejoin) {
+    let local = group.create_report(log);
+    let node_ids = rejoin.lock().list_possible_former_holders(&local);
+    if let Some(node_ids) = node_ids {
+        let former_holders = group.find_former_holders(node_ids).await;
+        rejoin.lock().set_former_holders(former_holders);
     }
 }
 
@@ -262,12 +280,28 @@ impl Instance {
             )
             .await;
             // The term can be raised only while Raft is stopped.
-            if self.group.is_rejoin_forced.load(Ordering::Relaxed) {
+            let is_forced = &self.group.is_rejoin_forced;
+            if is_forced.swap(false, Ordering::Relaxed) && !self.is_override_redundant().await {
+                is_forced.store(true, Ordering::Relaxed);
                 return Err(Failure::Recoverable(
                     "the operator override requires a new term".to_owned(),
                 ));
             }
         }
         Ok(())
+    }
+
+    /// A redundant override must not raise the term, which would depose the leader.
+    async fn is_override_redundant(&self) -> bool {
+        let (group, rejoin) = (&self.group, &self.rejoin);
+        if !rejoin.lock().is_forced() {
+            return false;
+        }
+        rejoin.lock().set_config(create_config(group));
+        let local = group.create_report(&self.log);
+        let responses = group.poll_peers(rejoin.lock().get_poll_targets(&local));
+        let replies = responses.map(|(node_id, response)| (node_id, response.report));
+        let replies = replies.collect().await;
+        rejoin.lock().is_override_redundant(&local, &replies)
     }
 }

@@ -100,9 +100,10 @@ impl LocalState {
                 "no snapshot manifest reaches the trimmed log index {purged_index}"
             ));
         }
-        let fetch =
-            self.group
-                .fetch_snapshot(repository, BTreeSet::new(), purged_index, false, false);
+        let donors = self.group.list_reachable_peers().await;
+        let fetch = self
+            .group
+            .fetch_snapshot(repository, donors, purged_index, false, false);
         let Some(download) = fetch.await else {
             return Ok(None);
         };

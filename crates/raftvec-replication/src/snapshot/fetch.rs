@@ -2,24 +2,25 @@
 
 use std::collections::BTreeSet;
 
+use futures::StreamExt;
 use raftvec_snapshot::{FileRef, Repository, Snapshot};
 
 use crate::NodeId;
 use crate::group::Group;
 
 impl Group {
-    /// Downloads a snapshot at or after `minimum_index` from the known peers and `extra_donors`.
+    /// Downloads a snapshot at or after `minimum_index` from `donors`.
     /// After a failure, the next call resumes the download. `is_load_deferred` says that no local
     /// snapshot is loaded until it ends.
     pub async fn fetch_snapshot(
         &self,
         repository: &Repository,
-        extra_donors: BTreeSet<NodeId>,
+        donors: BTreeSet<NodeId>,
         minimum_index: u64,
         is_load_deferred: bool,
         is_optional: bool,
     ) -> Option<Snapshot> {
-        let donors = self.list_donor_addresses(extra_donors);
+        let donors = self.list_donor_addresses(donors);
         // A replica with a state has no memory for a second one.
         let is_empty = self.gate.get_applied_index() == 0 && repository.list_snapshots().is_empty();
         let fetcher = self
@@ -38,7 +39,7 @@ impl Group {
 
     /// Downloads `files`, and returns whether all of them arrived.
     pub async fn fetch_files(&self, repository: &Repository, files: &[FileRef]) -> bool {
-        let donors = self.list_donor_addresses(BTreeSet::new());
+        let donors = self.list_donor_addresses(self.list_reachable_peers().await);
         let fetch =
             self.services
                 .fetcher
@@ -49,9 +50,15 @@ impl Group {
             .is_ok()
     }
 
+    /// Returns the donors for a repair. A download that no donor can complete would wait for a silent
+    /// peer several times, and a repair tries several such downloads before it asks for a snapshot.
+    pub async fn list_reachable_peers(&self) -> BTreeSet<NodeId> {
+        let responses = self.poll_peers(self.list_peers());
+        responses.map(|(node_id, _)| node_id).collect().await
+    }
+
     fn list_donor_addresses(&self, mut donors: BTreeSet<NodeId>) -> Vec<String> {
         donors.remove(&self.host.node_id);
-        donors.extend(self.list_peers());
         let resolver = &self.host.address_resolver;
         donors
             .into_iter()

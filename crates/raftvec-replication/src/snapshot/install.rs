@@ -142,7 +142,8 @@ impl Instance {
             .meta
             .last_membership
             .voter_ids()
-            .chain([offer.vote.leader_id.voted_for]);
+            .chain([offer.vote.leader_id.voted_for])
+            .chain(self.group.list_peers());
         let fetch = self.group.fetch_snapshot(
             &self.applier.repository,
             donors.collect(),

@@ -273,3 +273,46 @@ async fn each_deliberate_bug_fails_a_check_that_passes_without_it() {
         assert_eq!(is_detected, cfg!(debug_assertions), "{mutation:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn demoted_one_of_five_voters_restores_the_majority_without_an_arbiter() {
+    for failed_offsets in [[0, 2], [2, 3]] {
+        let mut cluster = Cluster::start_with(5, ReplicationConfig::default()).await;
+        let leader = cluster.wait_for_leader().await;
+        let get_voter = |offset| (leader - 1 + offset) % 5 + 1;
+        let demoted = get_voter(4);
+        cluster.kill_node(demoted).await;
+        cluster.write_commands(1).await;
+        let is_demoted = || cluster.get_status(leader).demoted_voter == Some(demoted);
+        cluster.wait_until("the voter is demoted", is_demoted).await;
+        cluster.write_commands(1).await;
+        for offset in failed_offsets {
+            cluster.kill_node(get_voter(offset)).await;
+        }
+        sleep(SETTLING_TIME).await;
+        cluster.start_node(demoted);
+        cluster.write_commands(1).await;
+        cluster.assert_converged().await;
+    }
+}
+
+/// A group in which a voter serves is not reported as an outage.
+#[tokio::test(start_paused = true)]
+async fn demoted_voter_does_not_serve_while_the_leader_cannot_commit() {
+    let mut cluster = Cluster::start().await;
+    let [leader, failed, demoted] = cluster.get_roles().await;
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+    cluster.nodes[&failed].log_disk.set_max_fsync_ms(1 << 30);
+    cluster.isolate_node(demoted);
+    let is_demoted = || cluster.get_status(leader).demoted_voter == Some(demoted);
+    cluster.wait_until("the voter is demoted", is_demoted).await;
+    cluster.kill_node(failed).await;
+    cluster.network.unblock_links();
+    let is_blocked = || cluster.get_status(leader).is_blocked_by_rejoin_rule;
+    cluster.wait_until("the replica stalls", is_blocked).await;
+    assert!(!cluster.get_replica(demoted).is_serving());
+    assert!(cluster.get_replica(leader).vouch_for_disks());
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}

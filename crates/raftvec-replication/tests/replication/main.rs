@@ -8,6 +8,7 @@ mod failover;
 mod forced_rejoin;
 mod membership;
 mod mutations;
+mod obsolete_voters;
 mod operator_commands;
 mod quiescence;
 mod quorum_reads;

@@ -7,7 +7,7 @@ use raftvec_replication::{NodeId, ReplicationConfig, ReplicationError};
 use crate::cluster::{Cluster, GROUP_ID, REQUEST_TIMEOUT};
 
 /// Repeats the change on each leader, as the catalog's reconciler does.
-async fn change_voters(cluster: &mut Cluster, voters: BTreeSet<NodeId>) {
+pub async fn change_voters(cluster: &mut Cluster, voters: BTreeSet<NodeId>) {
     let mut errors = Vec::new();
     loop {
         let leader = cluster.get_replica(cluster.wait_for_leader().await);

@@ -166,3 +166,90 @@ async fn change_to_voters_without_a_running_majority_is_refused() {
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_override_neither_restarts_the_catch_up_nor_prevents_an_election() {
+    for interval_ms in [5, 30, 100, 250] {
+        let mut cluster = Cluster::start().await;
+        cluster.write_commands(10).await;
+        cluster.assert_converged().await;
+        cluster.kill_node(1).await;
+        for node_id in [2, 3] {
+            cluster.wipe_node(node_id).await;
+        }
+        (1..=3).for_each(|node_id| cluster.start_node(node_id));
+        for node_id in [2, 3] {
+            set_catch_up_blocked(&cluster, node_id, true);
+        }
+        sleep(SETTLING_TIME).await;
+        let repeat_override = async || {
+            for _ in 0..SETTLING_TIME.as_millis() as u64 / interval_ms {
+                (1..=3).for_each(|node_id| _ = cluster.get_replica(node_id).force_rejoin());
+                sleep(Duration::from_millis(interval_ms)).await;
+            }
+        };
+        let list_epochs = || [2, 3].map(|id| cluster.get_replica(id).get_override_epoch());
+        repeat_override().await;
+        let epochs = list_epochs();
+        repeat_override().await;
+        assert_eq!(list_epochs(), epochs, "interval_ms={interval_ms}");
+
+        for node_id in [2, 3] {
+            set_catch_up_blocked(&cluster, node_id, false);
+        }
+        repeat_override().await;
+        let is_serving = |node_id| cluster.get_replica(node_id).is_serving();
+        assert!((1..=3).all(is_serving), "interval_ms={interval_ms}");
+        cluster.assert_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_override_gives_up_a_replica_that_was_lost_during_the_catch_up() {
+    let mut cluster = Cluster::start().await;
+    let [leader, wiped, lagging] = leave_writes_only_on_leader(&mut cluster).await;
+    set_catch_up_blocked(&cluster, wiped, true);
+    cluster.start_node(wiped);
+    sleep(SETTLING_TIME).await;
+    assert!(cluster.get_replica(wiped).force_rejoin());
+    sleep(SETTLING_TIME).await;
+    cluster.kill_node(leader).await;
+    set_catch_up_blocked(&cluster, wiped, false);
+    cluster.start_node(lagging);
+    sleep(SETTLING_TIME).await;
+
+    assert!(cluster.get_replica(wiped).force_rejoin());
+    cluster.acknowledged.clear();
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}
+
+/// The peers poll under the same command, and give up a replica that does not answer.
+#[tokio::test(start_paused = true)]
+async fn replica_answers_polls_while_the_override_restarts_it() {
+    let mut cluster = Cluster::start().await;
+    let [leader, restored, wiped] = cluster.get_roles().await;
+    let old_disk = cluster.copy_disk(restored);
+    cluster.write_commands(10).await;
+    cluster.assert_converged().await;
+    cluster.kill_node(restored).await;
+    cluster.restore_disk(restored, old_disk);
+    set_catch_up_blocked(&cluster, restored, true);
+    cluster.start_node(restored);
+    sleep(SETTLING_TIME).await;
+    cluster.kill_node(leader).await;
+    cluster.wipe_node(wiped).await;
+    cluster.start_node(wiped);
+    sleep(SETTLING_TIME).await;
+
+    assert!(cluster.get_replica(restored).force_rejoin());
+    let is_restarting = || cluster.get_status(restored).phase == ReplicaPhase::LoadingSnapshot;
+    cluster
+        .wait_until("the replica restarts", is_restarting)
+        .await;
+    assert!(cluster.get_replica(wiped).force_rejoin());
+    cluster.acknowledged.clear();
+    set_catch_up_blocked(&cluster, restored, false);
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}

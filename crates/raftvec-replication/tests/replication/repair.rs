@@ -330,3 +330,34 @@ async fn damaged_index_is_replaced_by_a_peer_index_but_never_awaited() {
         assert_eq!(*cluster.nodes[&1].state.index.lock(), expected_index);
     }
 }
+
+/// A donor that never responds, and records whether it was asked.
+#[derive(Default)]
+struct SilentDonor(AtomicBool);
+
+#[async_trait::async_trait]
+impl Handler for SilentDonor {
+    async fn handle(&self, _request: Bytes) -> Result<Bytes, TransportError> {
+        self.0.store(true, Ordering::Relaxed);
+        std::future::pending().await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_does_not_wait_for_a_donor_that_answers_no_poll() {
+    let mut cluster = start_with_snapshots(3).await;
+    let [leader, damaged, lost] = cluster.get_roles().await;
+    for node_id in [lost, damaged] {
+        cluster.kill_node(node_id).await;
+    }
+    let donor = Arc::new(SilentDonor::default());
+    let network = &cluster.network;
+    network.register_handler(&lost.to_string(), Service::Transfer, donor.clone());
+    for node_id in [leader, damaged] {
+        cluster.corrupt_data_file(node_id, 0..10);
+    }
+    cluster.start_node(damaged);
+    cluster.assert_converged().await;
+    assert!(cluster.get_status(damaged).repair_count > 0);
+    assert!(!donor.0.load(Ordering::Relaxed));
+}

@@ -1,7 +1,6 @@
 //! `force-rejoin` shortens a log, and affects only the writes in the lost entries.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::ensure;
 use raftvec_api::*;
@@ -10,9 +9,6 @@ use raftvec_harness::wait_until;
 
 use crate::fixture::*;
 
-/// Each override restarts the replicas that are catching up, so quick retries prevent an election.
-const OVERRIDE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-
 /// Continues from node 0, which is stopped, while the other two nodes lose their disks.
 async fn override_from_first_node(fixture: &mut Fixture, shard_count: usize) {
     for node in &mut fixture.cluster.nodes[1..] {
@@ -20,11 +16,6 @@ async fn override_from_first_node(fixture: &mut Fixture, shard_count: usize) {
         node.wipe_disk().unwrap();
     }
     fixture.cluster.start_nodes().unwrap();
-    let check_no_outage = || async {
-        let status = fixture.cluster.connect()?.get_cluster_status().await?;
-        ensure!(status.outages.is_empty(), "{:?}", status.outages);
-        Ok(())
-    };
     let force_rejoin = || async {
         // An override has no effect on a replica that has not finished its first poll.
         for node in &fixture.cluster.nodes[1..] {
@@ -46,7 +37,9 @@ async fn override_from_first_node(fixture: &mut Fixture, shard_count: usize) {
             };
             fixture.cluster.connect()?.force_rejoin(request).await?;
         }
-        wait_until(OVERRIDE_RETRY_INTERVAL, check_no_outage).await
+        let status = fixture.cluster.connect()?.get_cluster_status().await?;
+        ensure!(status.outages.is_empty(), "{:?}", status.outages);
+        Ok(())
     };
     wait_until(TIMEOUT, force_rejoin).await.unwrap();
     fixture.cluster.wait_until_ready().await.unwrap();

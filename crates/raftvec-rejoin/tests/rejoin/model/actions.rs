@@ -3,6 +3,7 @@
 use raftvec_rejoin::DiskState;
 
 use super::node::{Entry, Role};
+use super::overrides::TERMS_PER_EPOCH;
 use super::state::GroupState;
 use super::{Scenario, Weakening};
 
@@ -45,6 +46,12 @@ pub enum Event {
     Force {
         silent_peer: usize,
     },
+    /// The override at any moment. It gives up the committed entries that no responder has synced.
+    Override {
+        silent_peer: usize,
+    },
+    /// Appends the placement's voters to an obsolete log.
+    ReplaceVoters,
     ReadPlacement,
     /// Undoes the rollback, together with the marker.
     ReturnMachine,
@@ -90,6 +97,15 @@ impl GroupState {
                     actions.push((node_index, event));
                 }
             };
+            if node.has_obsolete_voters {
+                add_event(Event::ReplaceVoters);
+                add_event(Event::KillProcess);
+                continue;
+            }
+            if node.recovery.is_some() && self.override_count < scenario.max_overrides {
+                (0..self.nodes.len())
+                    .for_each(|silent_peer| add_event(Event::Override { silent_peer }));
+            }
             match node.role {
                 Role::Leader { .. } => {
                     self.list_leader_events(scenario, node_index, &mut add_event)
@@ -99,7 +115,7 @@ impl GroupState {
                     .for_each(|peer| add_event(Event::RequestVote { peer })),
                 Role::Follower | Role::Stopped => {}
             }
-            if node.term < scenario.max_term
+            if node.term % TERMS_PER_EPOCH < scenario.max_term
                 && scenario
                     .candidate_node
                     .is_none_or(|index| index == node_index)

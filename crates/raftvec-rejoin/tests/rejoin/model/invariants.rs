@@ -11,7 +11,7 @@ const MAX_RECOVERY_REPLIES: usize = 4 * MAX_NODES;
 
 impl GroupState {
     pub fn has_one_leader_per_term(&self) -> bool {
-        self.election_counts.iter().all(|&count| count <= 1)
+        !self.has_term_with_two_leaders
     }
 
     pub fn leaders_have_committed_entries(&self) -> bool {

@@ -9,6 +9,7 @@
 mod actions;
 mod invariants;
 mod node;
+mod overrides;
 mod scenario;
 mod state;
 
@@ -51,7 +52,9 @@ impl Model for Scenario {
                 state.leaders_have_committed_entries()
             }),
             Property::<Self>::always(LEADER_IS_ELECTABLE, |scenario, state| {
-                state.has_damaged_majority(scenario) || state.is_leader_electable(scenario)
+                state.has_damaged_majority(scenario)
+                    || state.is_leader_electable(scenario)
+                    || state.is_leader_electable_after_override(scenario)
             }),
         ]
     }

@@ -69,6 +69,8 @@ pub struct Node {
     pub has_lost_log: bool,
     /// Whether Raft has not started since a rollback, in scenarios with the operator's statement.
     pub is_restored: bool,
+    /// Whether the last poll asked for a configuration that has not been appended yet.
+    pub has_obsolete_voters: bool,
     pub incarnations: Incarnations,
     pub replaced_machine: Option<Arc<Node>>,
     /// Absent once the rejoin logic has confirmed the replica.
@@ -101,6 +103,7 @@ impl Node {
             stored_floor: None,
             has_lost_log: false,
             is_restored: false,
+            has_obsolete_voters: false,
             incarnations: Incarnations::default(),
             replaced_machine: None,
             recovery: None,
@@ -158,6 +161,7 @@ impl Node {
     /// Even `kill -9` loses unsynced entries, since they may not have been written yet.
     pub fn restart_process(&mut self, scenario: &Scenario, node_index: usize) {
         self.truncate_log(self.get_synced_log().len());
+        self.has_obsolete_voters = false;
         if scenario.is_weakened(Weakening::InitializeWithoutPoll) && self.log.is_empty() {
             *self = Self::new(true);
         }

@@ -39,6 +39,12 @@ pub enum Weakening {
     /// An empty disk without a marker does not count as a data loss.
     TrustEmptyDisk,
     OmitLostLogFlag,
+    /// The override keeps the term that its poll found.
+    OmitOverrideEpoch,
+    /// The override does not compare the log's voters with those of the placement.
+    OmitOverridePlacement,
+    /// The configuration that replaces obsolete voters has a term of the new override epoch.
+    ReplaceVotersInNewEpoch,
 }
 
 #[derive(Clone, Debug)]
@@ -88,6 +94,9 @@ pub struct Scenario {
     pub has_placement_read: bool,
     /// Whether each rollback empties a disk, and any number of disks may be damaged at once.
     pub has_concurrent_disk_loss: bool,
+    /// How often a replica gets the override. The placement then has the voters of the last stage,
+    /// and any other node that is lost has deleted its replica.
+    pub max_overrides: u8,
     pub weakening: Option<Weakening>,
 }
 
@@ -194,9 +203,21 @@ impl Scenario {
 
     /// A replica keeps the placement of its creation, and must discover later configurations.
     pub fn create_rejoin_config(&self, node_index: usize, placement_stage: u8) -> RejoinConfig {
+        let placement_stage = match self.max_overrides {
+            0 => placement_stage,
+            _ => self.stages.len() as u8 - 1,
+        };
+        let known_voters = self.stages[usize::from(placement_stage)].voter_sets[0].clone();
+        let has_override_voters =
+            self.max_overrides > 0 && !self.is_weakened(Weakening::OmitOverridePlacement);
         RejoinConfig {
             node_id: node_index as NodeId,
-            known_voters: self.stages[usize::from(placement_stage)].voter_sets[0].clone(),
+            override_voters: known_voters
+                .iter()
+                .copied()
+                .filter(|_| has_override_voters)
+                .collect(),
+            known_voters,
             may_initialize: self.is_bootstrap,
             is_being_created: self.is_weakened(Weakening::TrustEmptyDisk),
             may_skip_members: self.may_skip_members,

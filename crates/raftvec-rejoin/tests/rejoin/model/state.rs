@@ -16,8 +16,12 @@ pub struct GroupState {
     pub delayed_append: Option<(usize, u8, Log)>,
     /// Every entry ever committed, with the term in which it was.
     pub committed: Log<(Entry, u8)>,
-    /// The number of elections won in each term.
-    pub election_counts: [u8; 4],
+    /// One bit for each term in which an election was won.
+    pub won_terms: u128,
+    pub has_term_with_two_leaders: bool,
+    /// The last override epoch that any node has started. It stands for the clock.
+    pub override_epoch: u8,
+    pub override_count: u8,
     pub damaged_node: Option<usize>,
     /// The catalog's demotion epoch.
     pub epoch: u8,
@@ -58,7 +62,10 @@ impl GroupState {
                 let votes = std::array::from_fn(|index| index == node_index);
                 node.save_vote(node.term + 1, Role::Candidate { votes });
             }
-            Event::RequestVote { peer } => self.request_vote(node_index, peer),
+            Event::RequestVote { peer } => {
+                self.request_vote(node_index, peer);
+                self.adopt_override_epoch(node_index, peer);
+            }
             Event::Propose { stage } => {
                 node.log.push(Entry {
                     term: node.term,
@@ -103,6 +110,10 @@ impl GroupState {
                 node.force_rejoin();
                 self.poll_twice(scenario, node_index, silent_peer);
             }
+            Event::Override { silent_peer } => {
+                self.apply_override(scenario, node_index, silent_peer)
+            }
+            Event::ReplaceVoters => self.replace_voters(scenario, node_index),
             Event::Vouch { silent_peer } => {
                 let config = scenario.create_rejoin_config(node_index, 0);
                 let mut vouched_config = config.clone();
@@ -170,7 +181,7 @@ impl GroupState {
                 || applied.any(|entry| entry.rollback_count == self.rollback_count))
     }
 
-    fn count_committed(&self, node_index: usize) -> usize {
+    pub fn count_committed(&self, node_index: usize) -> usize {
         let pairs = self.nodes[node_index].log.iter().zip(&self.committed);
         pairs
             .take_while(|(entry, committed)| **entry == committed.0)
@@ -238,10 +249,14 @@ impl GroupState {
         !check.is_sender_replaced && !check.is_receiver_replaced
     }
 
-    fn poll_twice(&mut self, scenario: &Scenario, node_index: usize, silent_peer: usize) {
+    pub fn poll_twice(&mut self, scenario: &Scenario, node_index: usize, silent_peer: usize) {
+        let was_stopped = self.nodes[node_index].role == Role::Stopped;
         for _ in 0..2 {
             self.nodes[node_index].read_demotion_epoch(scenario, self.epoch);
             self.poll_round(scenario, node_index, silent_peer);
+        }
+        if was_stopped && scenario.max_overrides > 0 {
+            self.finish_forced_poll(scenario, node_index);
         }
         self.nodes[node_index].finish_empty_round(scenario);
     }
@@ -292,7 +307,8 @@ impl GroupState {
             node.role = Role::Leader {
                 matched_lengths: [0; MAX_NODES],
             };
-            self.election_counts[usize::from(node.term)] += 1;
+            self.has_term_with_two_leaders |= self.won_terms & (1 << node.term) != 0;
+            self.won_terms |= 1 << node.term;
         }
         let Role::Leader {
             mut matched_lengths,
