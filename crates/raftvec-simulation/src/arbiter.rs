@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use raftvec_replication::{DemotionArbiter, GroupId};
+use raftvec_replication::{DemotionArbiter, GroupId, NodeId};
 use tokio::time::sleep;
 
 use crate::cluster::Environment;
@@ -12,6 +12,7 @@ use crate::placement::SharedPlacement;
 const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) struct SimulatedArbiter {
+    pub node_id: NodeId,
     pub environment: Environment,
     pub local_placement: SharedPlacement,
 }
@@ -22,9 +23,10 @@ impl DemotionArbiter for SimulatedArbiter {
         self.environment.has_arbiter
     }
 
-    /// The voters that a node is started with are current.
     fn is_verified_single_voter(&self, _: GroupId) -> bool {
-        true
+        let placement = self.local_placement.lock();
+        let voter_sets = [&placement.voters, &placement.target_voters];
+        placement.is_verified && voter_sets.contains(&&[self.node_id].into())
     }
 
     fn get_known_epoch(&self, _group_id: GroupId) -> u64 {

@@ -76,11 +76,10 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// Returns whether a disk may have damage that its replica has not found yet.
-    pub fn has_latent_damage(&self) -> bool {
-        self.damaged_disk
-            .as_ref()
-            .is_some_and(|disk| disk.is_latent)
+    /// Returns the node whose disk may have damage that its replica has not found yet.
+    pub fn get_corrupt_node(&self) -> Option<NodeId> {
+        let disk = self.damaged_disk.as_ref().filter(|disk| disk.is_latent)?;
+        Some(disk.node_index as NodeId + 1)
     }
 
     /// Allows damage to one disk at a time, in a group that has a majority without it.

@@ -75,6 +75,8 @@ pub(crate) struct History {
     observed_lengths: BTreeMap<u64, usize>,
     /// By time of acknowledgement, the length of `applied_entries`.
     acknowledgements: BTreeMap<u64, usize>,
+    /// By time of each override, the number of entries that it must keep.
+    retained_lengths: BTreeMap<u64, usize>,
     violation: Option<Violation>,
     event_counts: BTreeMap<&'static str, u64>,
     trace: DefaultHasher,
@@ -110,8 +112,51 @@ impl History {
             .map(|(_, &length)| length)
     }
 
-    /// Checks an entry that a replica applied or restored, directly after entry `index - 1`.
+    pub fn get_length(&self) -> usize {
+        self.applied_entries.len()
+    }
+
+    /// Records an override, which may lose the entries from `retained_length` on.
+    pub fn accept_loss(&mut self, retained_length: usize) {
+        let retained_length = retained_length.min(self.get_length());
+        let has_loss = retained_length < self.get_length();
+        self.count_events("overrides_that_may_lose_entries", has_loss.into());
+        self.applied_entries.truncate(retained_length);
+        self.write_indexes
+            .retain(|_, index| *index < retained_length);
+        for length in self.observed_lengths.values_mut() {
+            *length = retained_length.min(*length);
+        }
+        self.retained_lengths.insert(self.time_ms, retained_length);
+    }
+
+    /// Returns how many of the first `length` entries the overrides since `time_ms` had to keep.
+    pub fn get_retained_length(&self, length: usize, time_ms: u64) -> usize {
+        let retained_lengths = self.retained_lengths.range(time_ms..);
+        retained_lengths.fold(length, |length, (_, &retained)| length.min(retained))
+    }
+
+    /// Checks an entry that a replica applied or restored, directly after entry `index - 1`. A replica
+    /// that an override gave up may replay lost entries, so those are left to [`Self::check_state`].
     pub fn check_entry(&mut self, node_id: NodeId, index: usize, write_id: WriteId) {
+        if index < self.get_retained_length(usize::MAX, 0) {
+            self.compare_entry(node_id, index, write_id);
+        }
+    }
+
+    /// Checks the entries of a replica that answers a client, as far as [`Self::check_entry`] has not.
+    pub fn check_state(&mut self, node_id: NodeId, entries: &[WriteId]) {
+        let mut start_index = self.get_retained_length(entries.len(), 0);
+        let common_range = start_index..entries.len().min(self.get_length());
+        if self.applied_entries.get(common_range.clone()) == entries.get(common_range.clone()) {
+            start_index = start_index.max(common_range.end);
+        }
+        for (index, &write_id) in entries.iter().enumerate().skip(start_index) {
+            self.compare_entry(node_id, index, write_id);
+        }
+    }
+
+    fn compare_entry(&mut self, node_id: NodeId, index: usize, write_id: WriteId) {
         if let Some(&expected) = self.applied_entries.get(index) {
             if expected != write_id {
                 let description = format!(

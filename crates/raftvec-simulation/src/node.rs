@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use raftvec_log::{LogDiskImage, SimulatedLogDisk};
-use raftvec_replication::{NodeId, ReplicaStatus};
+use raftvec_replication::{NodeId, Replica, ReplicaStatus};
 use raftvec_snapshot::{CrashMode, SimulatedFileSystem};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::cluster::Environment;
 use crate::network::Request;
-use crate::placement::SharedPlacement;
+use crate::placement::{Placement, SharedPlacement};
 use crate::plan::choose_value;
 use crate::process::{GROUP_ID, OpenReplica, Process};
 use crate::{CrashKind, Damage, Storage};
@@ -19,18 +19,24 @@ use crate::{CrashKind, Damage, Storage};
 const PLACEMENT_UPDATE_INTERVAL_MS: u64 = 50;
 const NORMAL_FSYNC_MS: u64 = 6;
 const SLOW_FSYNC_MS: u64 = 400;
+pub(crate) const WHOLE_DISK: &[Storage] = &[Storage::Log, Storage::Snapshots];
 
 #[derive(Clone)]
 struct DiskImage {
     log: LogDiskImage,
     file_system: Arc<SimulatedFileSystem>,
+    consistent_length: usize,
 }
+
+/// A stopped machine's disks, with its markers.
+pub(crate) struct Machine(SimulatedLogDisk, Arc<SimulatedFileSystem>);
 
 impl DiskImage {
     fn create_empty(seed: u64) -> Self {
         Self {
             log: LogDiskImage::default(),
             file_system: SimulatedFileSystem::new(seed),
+            consistent_length: 0,
         }
     }
 }
@@ -41,6 +47,8 @@ pub(crate) struct Node {
     log_disk: SimulatedLogDisk,
     file_system: Arc<SimulatedFileSystem>,
     backup: DiskImage,
+    /// The log's entries below this index are those of the history.
+    consistent_length: usize,
     /// The node's copy of the catalog's placement.
     local_placement: SharedPlacement,
     placement_update_time_ms: u64,
@@ -65,6 +73,7 @@ impl Node {
             log_disk: SimulatedLogDisk::new(rng.random()),
             file_system: SimulatedFileSystem::new(rng.random()),
             backup: DiskImage::create_empty(rng.random()),
+            consistent_length: 0,
             process: None,
             resume_time_ms: 0,
             has_power: true,
@@ -82,7 +91,10 @@ impl Node {
         let _span = tracing::error_span!("node", id = self.id, time_ms = start_ms).entered();
         self.has_power = true;
         if start_ms >= self.placement_update_time_ms {
-            *self.local_placement.lock() = self.environment.placement.lock().clone();
+            let mut placement = self.environment.placement.lock().clone();
+            let mut local_placement = self.local_placement.lock();
+            placement.is_verified = local_placement.is_verified || !placement.is_catalog_down;
+            *local_placement = placement;
             self.placement_update_time_ms = start_ms + PLACEMENT_UPDATE_INTERVAL_MS;
         }
         let process = self.process.get_or_insert_with(|| {
@@ -96,6 +108,9 @@ impl Node {
             )
         });
         process.run_interval(start_ms, end_ms);
+        if self.access_replica(Replica::is_serving) == Some(true) {
+            self.consistent_length = self.environment.history.lock().get_length();
+        }
         if self.log_disk.is_halted() || self.file_system.is_halted() {
             let kind = self.halt_crash_kind;
             tracing::info!(?kind, "crash at a storage operation");
@@ -131,10 +146,31 @@ impl Node {
         }
     }
 
-    pub fn get_status(&self) -> Option<ReplicaStatus> {
+    pub fn access_replica<T>(&self, access: impl FnOnce(&Replica) -> T) -> Option<T> {
         let process = self.process.as_ref()?;
         let _context = process.runtime.enter();
-        Some(process.get_replica()?.replica.get_status())
+        Some(access(&process.get_replica()?.replica))
+    }
+
+    pub fn get_status(&self) -> Option<ReplicaStatus> {
+        self.access_replica(Replica::get_status)
+    }
+
+    /// Returns a lower bound on the entries of the history that the running replica holds.
+    pub fn get_held_length(&self) -> usize {
+        let log_length = self.get_status().map(|status| status.last_log_index + 1);
+        self.consistent_length.min(log_length.unwrap_or(0) as usize)
+    }
+
+    /// Records that an override may have lost the entries from `retained_length` on.
+    pub fn accept_loss(&mut self, retained_length: usize) {
+        self.consistent_length = self.consistent_length.min(retained_length);
+    }
+
+    pub fn check_state(&self) {
+        if let Some(open_replica) = self.process.as_ref().and_then(Process::get_replica) {
+            open_replica.state_machine.check_state();
+        }
     }
 
     pub fn get_applied_length(&self) -> usize {
@@ -144,6 +180,11 @@ impl Node {
 
     pub fn freeze_placement_until(&mut self, time_ms: u64) {
         self.placement_update_time_ms = time_ms;
+    }
+
+    /// Replaces the copy of the placement, as restoring the data directory does.
+    pub fn restore_placement(&mut self, placement: Placement) {
+        *self.local_placement.lock() = placement;
     }
 
     pub fn suspend_until(&mut self, time_ms: u64) {
@@ -173,6 +214,7 @@ impl Node {
         });
         self.has_power = matches!(kind, CrashKind::Kill | CrashKind::LogFsyncFailure);
         self.process = None;
+        self.local_placement.lock().is_verified = false;
         self.environment.network.lock().reset_connections(self.id);
     }
 
@@ -193,6 +235,7 @@ impl Node {
         self.backup = DiskImage {
             log: self.log_disk.copy_image(),
             file_system: self.file_system.copy_disk(),
+            consistent_length: self.consistent_length,
         };
         self.backup.file_system.set_capacity(u64::MAX);
     }
@@ -220,9 +263,37 @@ impl Node {
         }
     }
 
+    /// Restores the whole backup. Only [`CrashKind::Kill`] keeps the markers that reveal it.
+    pub fn roll_back_disk(&mut self, crash_kind: CrashKind) {
+        self.crash_process(crash_kind);
+        self.restore_image(&self.backup.clone(), WHOLE_DISK);
+    }
+
+    /// Stops the machine, and gives the node's id to another with an empty disk or a copy.
+    pub fn replace_machine(&mut self, is_empty: bool) -> Machine {
+        self.crash_process(CrashKind::Kill);
+        let log_disk = self.log_disk.copy_with_markers(self.rng.random());
+        let machine = Machine(log_disk, self.file_system.copy_disk());
+        self.crash_process(CrashKind::PowerLoss);
+        if is_empty {
+            self.damage_disk(Damage::Wipe(WHOLE_DISK));
+        }
+        machine
+    }
+
+    pub fn return_machine(&mut self, machine: Machine) {
+        self.crash_process(CrashKind::Kill);
+        Machine(self.log_disk, self.file_system) = machine;
+    }
+
     fn restore_disk(&mut self, image: &DiskImage, parts: &[Storage]) {
         let crash_kind = choose_value(&mut self.rng, &[CrashKind::Kill, CrashKind::PowerLoss]);
         self.crash_process(crash_kind);
+        self.restore_image(image, parts);
+    }
+
+    fn restore_image(&mut self, image: &DiskImage, parts: &[Storage]) {
+        self.consistent_length = image.consistent_length;
         for part in parts {
             match part {
                 Storage::Log => self.log_disk.restore_image(image.log.clone()),

@@ -20,6 +20,8 @@ pub(crate) struct Placement {
     pub target_read_replicas: BTreeSet<NodeId>,
     pub demotion_epoch: u64,
     pub is_catalog_down: bool,
+    /// In a node's copy, whether the catalog has confirmed a copy since the process started.
+    pub is_verified: bool,
     /// Clients send no requests while the group is being created.
     pub is_being_created: bool,
     /// The first voters that have never served. The real catalog activates a collection only once
@@ -39,6 +41,7 @@ impl Placement {
             target_read_replicas: BTreeSet::new(),
             demotion_epoch: 0,
             is_catalog_down: false,
+            is_verified: false,
             is_being_created: true,
             min_voter_count: voter_count,
         }

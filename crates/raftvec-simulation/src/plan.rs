@@ -124,6 +124,8 @@ pub struct Plan {
     pub cluster_version: u32,
     /// Whether nodes are lost for good once the group has recovered from `faults`.
     pub has_node_loss: bool,
+    /// Whether the run ends with a restored disk, a replaced machine or an operator's command.
+    pub has_incident: bool,
     /// The faults, ordered by time.
     pub faults: Vec<ScheduledFault>,
 }
@@ -171,6 +173,7 @@ impl Plan {
             blocking_delay_ms: choose_value(rng, &[0, 2, 20]),
             cluster_version: MAX_CLUSTER_VERSION,
             has_node_loss: true,
+            has_incident: true,
             faults,
         };
         add_outages(&mut plan, rng);

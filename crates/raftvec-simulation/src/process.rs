@@ -28,6 +28,7 @@ pub(crate) struct OpenReplica {
     pub state_machine: Arc<RecordingStateMachine>,
     /// The number of entries that clients had observed when the replica was opened.
     pub observed_length_at_open: usize,
+    pub open_time_ms: u64,
 }
 
 pub(crate) struct Process {
@@ -61,6 +62,7 @@ impl Process {
             }),
             address_resolver: Arc::new(|node_id: NodeId| Some(node_id.to_string())),
             demotion_arbiter: Some(Arc::new(SimulatedArbiter {
+                node_id,
                 environment: environment.clone(),
                 local_placement: local_placement.clone(),
             })),
@@ -172,7 +174,8 @@ impl Reconciler {
     fn open_replica(&self, placement: &Placement) -> Replica {
         let mut open_replica = self.open_replica.lock();
         let open_replica = open_replica.get_or_insert_with(|| {
-            let history = &self.environment.history;
+            let (history, open_time_ms) =
+                (&self.environment.history, self.environment.get_time_ms());
             let state_machine = Arc::new(RecordingStateMachine::new(self.node_id, history.clone()));
             let replica = self.host.open_replica(
                 GROUP_ID,
@@ -183,6 +186,7 @@ impl Reconciler {
             OpenReplica {
                 replica,
                 state_machine,
+                open_time_ms,
                 observed_length_at_open: history.lock().get_observed_length(u64::MAX),
             }
         });
@@ -192,8 +196,13 @@ impl Reconciler {
     /// On the leader, completes the group's creation or its membership change.
     async fn advance_placement(&self, replica: &Replica) {
         let placement = self.environment.placement.lock().clone();
-        // A delayed change can remove a read replica. The real planner corrects that too.
-        if (placement.is_stable() && replica.get_status().read_replicas == placement.read_replicas)
+        // A delayed change can remove a read replica, and an override can restore former voters. The
+        // real planner corrects both too.
+        let has_placed_members = || {
+            let status = replica.get_status();
+            status.read_replicas == placement.read_replicas && status.voters == placement.voters
+        };
+        if (placement.is_stable() && has_placed_members())
             || replica.get_leader() != Some(self.node_id)
             || !replica.is_serving()
         {

@@ -4,21 +4,21 @@ use std::ops::Range;
 use std::thread;
 
 use parking_lot::Mutex;
+use raftvec_replication::NodeId;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, is_healthy};
 use crate::faults::FaultInjector;
 use crate::history::SharedHistory;
 use crate::node::Node;
+use crate::operator::Operator;
 use crate::panics::{start_recording_panics, take_panic_message};
 use crate::{CrashKind, Plan, Report, ViolationKind};
 
 /// The simulated time within which the group must recover once the faults have ended.
 const LIVENESS_TIMEOUT_MS: u64 = 30_000;
 
-/// A poll that was lost during the faults can cause a demotion up to this much later.
-const LATE_DEMOTION_MS: u64 = 1_500;
 /// The time in which the voters' disks record that a demotion is committed.
 const COMMIT_SYNC_MS: u64 = 100;
 
@@ -51,25 +51,54 @@ fn run_phases(plan: &Plan, history: &SharedHistory) -> Option<()> {
     let mut run = Run {
         cluster: Cluster::new(plan, history.clone()),
         injector: FaultInjector::new(plan),
+        operator: Operator::Absent,
     };
     run.wait_for_recovery(plan.fault_phase_ms)?;
-    if plan.has_node_loss && plan.voter_count >= 3 && !run.injector.has_latent_damage() {
+    if plan.has_node_loss && plan.voter_count >= 3 {
         run.lose_nodes()?;
+    }
+    if plan.has_incident {
+        run.run_incident()?;
     }
     Some(())
 }
 
 /// Its methods return `None` after a violation.
-struct Run<'a> {
-    cluster: Cluster,
-    injector: FaultInjector<'a>,
+pub(crate) struct Run<'a> {
+    pub cluster: Cluster,
+    pub injector: FaultInjector<'a>,
+    pub operator: Operator,
 }
 
 impl Run<'_> {
-    fn run_until(&mut self, start_ms: u64, condition: impl Fn(&Cluster) -> bool) -> Option<()> {
+    pub fn get_time_ms(&self) -> u64 {
+        self.cluster.environment.get_time_ms()
+    }
+
+    pub fn list_shuffled_voters(&mut self) -> Vec<NodeId> {
+        let placement = self.cluster.environment.placement.lock();
+        let mut voters = Vec::from_iter(placement.voters.iter().copied());
+        voters.shuffle(&mut self.cluster.rng);
+        voters
+    }
+
+    pub fn stop_nodes(&mut self, node_ids: &[NodeId], kind: CrashKind) {
+        for &node_id in node_ids {
+            self.cluster.get_node(node_id).lose(kind);
+        }
+    }
+
+    pub fn start_nodes(&mut self, node_ids: &[NodeId]) {
+        for &node_id in node_ids {
+            self.cluster.get_node(node_id).suspend_until(0);
+        }
+    }
+
+    pub fn run_until(&mut self, start_ms: u64, condition: impl Fn(&Cluster) -> bool) -> Option<()> {
         let history = self.cluster.environment.history.clone();
         loop {
             self.injector.update_faults(&mut self.cluster);
+            self.operator.issue_due_commands(&mut self.cluster);
             self.cluster.run_tick();
             if let Some(message) = take_panic_message() {
                 history
@@ -93,45 +122,56 @@ impl Run<'_> {
 
     /// Every replica that is not lost must apply a write that was acknowledged after `start_ms`,
     /// and so everything before it.
-    fn wait_for_recovery(&mut self, start_ms: u64) -> Option<()> {
+    pub fn wait_for_recovery(&mut self, start_ms: u64) -> Option<()> {
         self.run_until(start_ms, |cluster| {
             let history = &cluster.environment.history;
             let required_length = history.lock().get_length_acknowledged_after(start_ms);
             required_length.is_some_and(|length| cluster.has_converged(length))
-        })
+        })?;
+        let nodes = self.cluster.nodes.iter();
+        nodes
+            .filter(|node| is_healthy(node))
+            .for_each(Node::check_state);
+        (!self.cluster.environment.history.lock().has_violation()).then_some(())
+    }
+
+    pub fn wait_for_new_write(&mut self) -> Option<()> {
+        self.wait_for_recovery(self.get_time_ms())
     }
 
     /// Loses a voter and the read replicas for good. Then the other voters lose power, or else the
-    /// catalog must let the voter stand in for another that is lost. No operator helps.
+    /// voter must stand in for another that is lost. An operator helps only after a corruption, or
+    /// with a demotion that no catalog can revoke.
     fn lose_nodes(&mut self) -> Option<()> {
         self.cluster
             .nodes
             .iter()
             .for_each(Node::cancel_scheduled_crash);
+        let corrupt_node = self.injector.get_corrupt_node();
+        self.operator = Operator::WatchStatus { corrupt_node };
         let environment = self.cluster.environment.clone();
-        self.wait_for_recovery(environment.get_time_ms() + LATE_DEMOTION_MS)?;
-        let placement = environment.placement.lock().clone();
-        let mut voters = Vec::from_iter(placement.voters);
-        voters.shuffle(&mut self.cluster.rng);
+        let read_replicas = Vec::from_iter(environment.placement.lock().read_replicas.clone());
+        let voters = self.list_shuffled_voters();
         let (&lost_voter, survivors) = voters.split_first()?;
-        let is_substitution = environment.has_arbiter && self.cluster.rng.random();
-        for &node_id in &placement.read_replicas {
-            self.cluster.get_node(node_id).lose(CrashKind::PowerLoss);
-        }
-        self.cluster.get_node(lost_voter).lose(CrashKind::Kill);
-        if voters.len() % 2 == 1 {
-            self.run_until(environment.get_time_ms(), |cluster| {
-                let mut statuses = cluster.nodes.iter().filter_map(Node::get_status);
-                statuses.any(|status| status.demoted_voter == Some(lost_voter))
-            })?;
-        }
-        self.wait_for_recovery(environment.get_time_ms())?;
-        self.wait_for_recovery(environment.get_time_ms() + COMMIT_SYNC_MS)?;
-        let event = if is_substitution {
-            for &node_id in &survivors[..(voters.len() - 1) / 2] {
-                self.cluster.get_node(node_id).lose(CrashKind::PowerLoss);
+        self.stop_nodes(&read_replicas, CrashKind::PowerLoss);
+        self.stop_nodes(&[lost_voter], CrashKind::Kill);
+        let is_demoted = |cluster: &Cluster| {
+            let mut statuses = cluster.nodes.iter().filter_map(Node::get_status);
+            voters.len().is_multiple_of(2)
+                || statuses.any(|status| status.demoted_voter == Some(lost_voter))
+        };
+        // The first demotion may be one that was ending when the voter was lost.
+        loop {
+            self.run_until(self.get_time_ms(), is_demoted)?;
+            self.wait_for_new_write()?;
+            self.wait_for_recovery(self.get_time_ms() + COMMIT_SYNC_MS)?;
+            if is_demoted(&self.cluster) {
+                break;
             }
-            self.cluster.get_node(lost_voter).suspend_until(0);
+        }
+        let event = if self.cluster.rng.random() {
+            self.stop_nodes(&survivors[..(voters.len() - 1) / 2], CrashKind::PowerLoss);
+            self.start_nodes(&[lost_voter]);
             "substitutions_for_lost_voters"
         } else {
             for &node_id in survivors {
@@ -141,6 +181,6 @@ impl Run<'_> {
             "power_losses_with_a_lost_voter"
         };
         environment.history.lock().count_events(event, 1);
-        self.wait_for_recovery(environment.get_time_ms())
+        self.wait_for_new_write()
     }
 }

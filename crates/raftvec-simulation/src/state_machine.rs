@@ -34,6 +34,13 @@ impl RecordingStateMachine {
     pub fn get_length(&self) -> usize {
         self.entries.lock().len()
     }
+
+    /// Checks the state from which the replica answers a client, and returns its length.
+    pub fn check_state(&self) -> usize {
+        let entries = self.entries.lock();
+        self.history.lock().check_state(self.node_id, &entries);
+        entries.len()
+    }
 }
 
 impl StateMachine for RecordingStateMachine {

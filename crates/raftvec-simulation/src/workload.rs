@@ -51,6 +51,9 @@ impl Workload {
                 .replica
                 .propose(encode_number(write_id), timeout)
                 .await;
+            if result.is_ok() {
+                open_replica.state_machine.check_state();
+            }
             let mut history = history.lock();
             match result {
                 Ok(mut index) => history.record_acknowledgement(write_id, index.get_u64() as usize),
@@ -65,13 +68,15 @@ impl Workload {
     fn send_read(&mut self, node: &Node, timeout: Duration) {
         let (consistency, required_length) = self.generate_read();
         let (node_id, history) = (node.id, self.history.clone());
+        let start_ms = history.lock().time_ms;
         node.spawn_task(|open_replica| async move {
             if open_replica.replica.wait_for_read(consistency, timeout).await.is_err() {
                 return history.lock().count_events("reads_refused", 1);
             }
-            let length = open_replica.state_machine.get_length();
-            let required_length = required_length.max(open_replica.observed_length_at_open);
+            let length = open_replica.state_machine.check_state();
             let mut history = history.lock();
+            let length_at_open = history.get_retained_length(open_replica.observed_length_at_open, open_replica.open_time_ms);
+            let required_length = history.get_retained_length(required_length, start_ms).max(length_at_open);
             if length < required_length {
                 let description = format!("{consistency:?} on node_id={node_id} saw {length} entries, expected at least {required_length}");
                 history.record_violation(ViolationKind::StaleRead, description);

@@ -39,6 +39,7 @@ fn create_snapshot_plan(voter_count: usize) -> Plan {
         fault_phase_ms: get_time_ms(4),
         cluster_version: raftvec_replication::MAX_CLUSTER_VERSION,
         has_node_loss: false,
+        has_incident: false,
         faults,
     }
 }

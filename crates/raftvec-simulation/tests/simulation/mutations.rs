@@ -9,12 +9,34 @@ fn iter_random_reports() -> impl Iterator<Item = Report> {
     (0..500).map(|seed| run_plan(&Plan::generate(seed)))
 }
 
-/// `reports` is lazy, so its runs happen with the mutation enabled.
+/// Runs only the incident that ends each plan, with the given number of voters.
+fn iter_incident_reports(voter_count: usize) -> impl Iterator<Item = Report> {
+    (0..500).map(move |seed| {
+        run_plan(&Plan {
+            voter_count,
+            node_count: voter_count + 1,
+            fault_phase_ms: 0,
+            faults: Vec::new(),
+            has_node_loss: false,
+            ..Plan::generate(seed)
+        })
+    })
+}
+
+/// Also asserts that the same runs pass without `mutation`.
+fn assert_incident_catches(mutation: Mutation, expected_kind: ViolationKind, voter_count: usize) {
+    let run_index =
+        assert_mutation_is_caught(mutation, expected_kind, iter_incident_reports(voter_count));
+    let report = iter_incident_reports(voter_count).nth(run_index).unwrap();
+    assert_eq!(report.violation, None);
+}
+
+/// Returns the index of the run that caught it. `reports` is lazy, so its runs happen with the mutation enabled.
 fn assert_mutation_is_caught(
     mutation: Mutation,
     expected_kind: ViolationKind,
     mut reports: impl Iterator<Item = Report>,
-) {
+) -> usize {
     let _guard = enable_on_thread(mutation);
     let run_index = reports.position(|report| {
         report
@@ -22,10 +44,7 @@ fn assert_mutation_is_caught(
             .is_some_and(|violation| violation.kind == expected_kind)
     });
     println!("{mutation:?}: run_index={run_index:?}");
-    assert!(
-        run_index.is_some(),
-        "{mutation:?} caused no {expected_kind:?} violation"
-    );
+    run_index.unwrap_or_else(|| panic!("{mutation:?} caused no {expected_kind:?} violation"))
 }
 
 #[test]
@@ -75,4 +94,19 @@ fn serving_before_catch_up_answers_a_stale_read() {
         ViolationKind::StaleRead,
         iter_random_reports(),
     );
+}
+
+#[test]
+fn former_single_voter_that_trusts_its_placement_starts_a_second_history() {
+    assert_incident_catches(Mutation::TrustOldPlacement, ViolationKind::Divergence, 1);
+}
+
+#[test]
+fn replaced_machine_that_votes_loses_an_entry() {
+    assert_incident_catches(Mutation::OmitIncarnationCheck, ViolationKind::Divergence, 3);
+}
+
+#[test]
+fn override_that_stays_in_effect_loses_an_entry_of_a_responder() {
+    assert_incident_catches(Mutation::KeepOverrideInEffect, ViolationKind::Divergence, 3);
 }

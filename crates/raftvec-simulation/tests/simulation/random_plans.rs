@@ -18,13 +18,18 @@ fn fixed_seeds_keep_every_promise_and_reach_every_kind_of_event() {
         "demotions_revoked",
         "disks_damaged",
         "membership_changes",
+        "overrides_after_disk_losses",
+        "overrides_that_may_lose_entries",
         "power_losses_with_a_lost_voter",
         "read_replicas",
         "reads_answered",
         "reads_refused",
         "repairs",
+        "replaced_machines_returned",
         "replicas_with_trimmed_log",
         "snapshots_installed",
+        "statements_after_a_power_loss",
+        "statements_after_an_irrevocable_demotion",
         "substitutions_for_lost_voters",
         "writes_acknowledged",
         "writes_refused",
@@ -46,6 +51,14 @@ fn variants_with_an_old_disk_or_cluster_version_1_keep_every_promise() {
             assert_eq!(report.violation, None, "seed={seed}");
         },
     );
+}
+
+#[test]
+fn seeds_that_have_found_bugs_keep_every_promise() {
+    for seed in [327, 3201, 6678] {
+        let report = run_plan(&Plan::generate(seed));
+        assert_eq!(report.violation, None, "seed={seed}");
+    }
 }
 
 #[test]
