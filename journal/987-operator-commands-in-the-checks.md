@@ -21,7 +21,7 @@ are put back.
 | Check | Result |
 |---|---|
 | Simulation, seeds 0 to 8,671, on builds that precede the fixes which they led to | [985](985-repair-waited-for-a-lost-donor.md), [986](986-unsynced-incarnation.md), and one error of the harness. An earlier run found [984](984-demoted-voter-hid-an-outage.md). |
-| One override; two; two with two empty disks | 0.15 M, 0.95 M and 0.12 M states, no violation |
+| One override; two; two with two empty disks | 0.15 M, 2.5 M and 0.12 M states, no violation |
 | A former single voter; obsolete voters, replaced early and late | 0.37 M, 0.001 M and 0.04 M states, no violation |
 | Five voters that count the demoted one: a fixed rollback, with atomic and with interleaved polls | 0.008 M and 6.1 M states, no violation |
 | The same with a rollback at any moment | The first of five searches has 0.95 M states and no violation. The second was stopped. |
