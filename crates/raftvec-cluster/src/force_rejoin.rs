@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftvec_api::{
-    CLUSTER_VERSION_3, Error, ForceRejoinRequest, ForceRejoinResponse, NodeStatus, Result,
+    CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, ForceRejoinRequest, ForceRejoinResponse,
+    NodeStatus, Result,
 };
 use raftvec_replication::{AddressResolver, GroupId, NodeId, OverridePlacement};
 
-use crate::catalog::{CATALOG_GROUP_ID, CatalogState, Group};
+use crate::catalog::{CATALOG_GROUP_ID, CatalogState, CollectionRecord, Group};
 use crate::member::Member;
 use crate::protocol::{PEER_TIMEOUT, Request};
 use crate::retry::retry_until;
@@ -38,6 +39,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         let state = self.collect_newest_state().await?;
         let find_holders = || async {
             let nodes = self.get_cluster_status().await?.nodes;
+            check_node_versions(&state, &request, &nodes)?;
             find_replica_holders(&state, &request, &nodes)
         };
         let holders = retry_until(OPEN_RETRY_TIMEOUT, find_holders).await?;
@@ -103,6 +105,38 @@ fn select_groups<'a>(
     Ok(vec![(shard_index, group)])
 }
 
+/// Returns whether an override of `collection` can lose a move that only cluster version 3 recovers.
+/// A release before 0.3.0 would meanwhile serve the tenant's old rows, and acknowledge writes that the
+/// recovery deletes.
+fn defers_recovery(state: &CatalogState, collection: &CollectionRecord) -> bool {
+    state.extension.cluster_version == CLUSTER_VERSION_2 && collection.shards.len() > 1
+}
+
+fn check_node_versions(
+    state: &CatalogState,
+    request: &ForceRejoinRequest,
+    nodes: &[NodeStatus],
+) -> Result<()> {
+    let name = &request.collection;
+    if name.is_empty() || !defers_recovery(state, state.find_collection(name)?) {
+        return Ok(());
+    }
+    let old_nodes = (nodes.iter())
+        .filter(|status| status.reachable && status.max_cluster_version < CLUSTER_VERSION_3);
+    let old_names = Vec::from_iter(
+        old_nodes
+            .flat_map(|status| &status.node)
+            .map(|node| &node.name),
+    );
+    if old_names.is_empty() {
+        return Ok(());
+    }
+    Err(Error::failed_precondition(format!(
+        "the override of collection {name:?} needs release 0.3.0 on every running node; upgrade \
+         or stop nodes {old_names:?}, and repeat the command"
+    )))
+}
+
 /// Omits the groups in which no majority of the voters runs.
 fn find_replica_holders(
     state: &CatalogState,
@@ -154,14 +188,21 @@ impl<S: ShardMachine> Member<S> {
     ///
     /// Fails for the catalog if `sender_version` is below 3. Such a sender skips the lost versions in
     /// `state`, which is unsafe to install without a quorum, and an older leader would not skip them.
+    /// Nor has it called [`check_node_versions`].
     pub fn force_rejoin(
         &self,
         group_ids: &[GroupId],
         state: &CatalogState,
         sender_version: u32,
     ) -> Result<u32> {
-        if sender_version < CLUSTER_VERSION_3 && group_ids.contains(&CATALOG_GROUP_ID) {
-            let message = "refused an override of the catalog from a release before 0.3.0; \
+        let mut deferred_groups = (state.list_active_collections())
+            .filter(|collection| defers_recovery(state, collection))
+            .flat_map(|collection| &collection.shards);
+        if sender_version < CLUSTER_VERSION_3
+            && (group_ids.contains(&CATALOG_GROUP_ID)
+                || deferred_groups.any(|group| group_ids.contains(&group.id)))
+        {
+            let message = "refused an override from a release before 0.3.0; \
                            upgrade the running nodes and repeat the command";
             tracing::warn!(sender_version, "{message}");
             return Err(Error::failed_precondition(message));

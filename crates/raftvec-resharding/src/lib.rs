@@ -13,4 +13,6 @@ mod recovery;
 pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
-pub use recovery::{TenantRecovery, list_lost_declarations, plan_recoveries};
+pub use recovery::{
+    RowSource, TenantRecovery, list_lost_declarations, list_outdated_tenants, plan_recoveries,
+};

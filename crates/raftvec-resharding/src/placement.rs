@@ -32,6 +32,8 @@ enum Phase {
     Staged,
     Frozen,
     Switched,
+    /// After `force-rejoin`, the shard exchanges rows with others before it switches.
+    Recovering,
 }
 
 /// One shard's replicated state for the moves of one tenant.
@@ -77,11 +79,11 @@ pub enum Effect {
     /// Deletes the tenant's rows.
     DropRows,
     /// Deletes the hidden partition, and the rows that the layout assigns to other shards.
-    RetainRows {
-        /// The hidden partition is an unfinished copy for this layout. It replaces the remaining
-        /// rows if it has more.
-        has_partial_copy: bool,
-    },
+    RetainRows,
+    /// Deletes the rows that the step's preparation names.
+    DropSupersededRows,
+    /// Adds the step's rows to the tenant's own.
+    MergeRows,
 }
 
 /// How a request uses a tenant.
@@ -97,7 +99,13 @@ impl Placement {
     /// Returns whether `access` to all tenants of the shard must wait. A change of the schema would
     /// invalidate the comparison of schemas, and a sum could count switched rows twice.
     pub fn blocks_all_tenants(&self, access: Access) -> bool {
-        self.phase == Phase::Switched || (self.phase == Phase::Frozen && access == Access::Write)
+        matches!(self.phase, Phase::Switched | Phase::Recovering)
+            || (self.phase == Phase::Frozen && access == Access::Write)
+    }
+
+    /// Returns whether an attempt delays the tenant's writes.
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.phase, Phase::Frozen | Phase::Switched)
     }
 
     /// Lists every shard that this state refers to, possibly more than once.
@@ -123,8 +131,7 @@ impl Placement {
             }));
         }
         let is_ahead = routed_version > version && routed_version >= MIN_MOVED_LAYOUT_VERSION;
-        let is_frozen = matches!(self.phase, Phase::Frozen | Phase::Switched);
-        if is_ahead || (is_frozen && access == Access::Write) {
+        if is_ahead || self.is_recovering() || (self.is_frozen() && access == Access::Write) {
             return Some(Err(Error::unavailable("the tenant is switching shards")));
         }
         self.layout.is_some().then_some(Ok(()))
@@ -191,6 +198,9 @@ impl Placement {
         let (phase, effect) = match (kind, phase) {
             (Kind::Begin(_), _) => return self.begin_attempt(context),
             (Kind::Recover(recovery), _) => return self.apply_recovery(version, recovery, context),
+            (Kind::Import(import), _) if import.is_recovery => {
+                return self.check_recovery_import(version, context);
+            }
             (Kind::Finish(_), Some(Phase::Idle)) => return self.finish_attempt(version, context),
             (Kind::Stage(_), _) if is_new => (Phase::Staged, Effect::CreateStaging),
             (Kind::Stage(_), Some(Phase::Staged)) => (Phase::Staged, Effect::None),
@@ -203,11 +213,13 @@ impl Placement {
                 (Phase::Switched, self.switch_layout(cutover, context)?)
             }
             (Kind::Switch(_), Some(phase)) if has_switched => (phase, Effect::None),
-            (Kind::Release(release), Some(_)) if has_switched => {
+            (Kind::Release(release), Some(_)) if has_switched && !self.is_recovering() => {
                 self.add_dependencies(&release.positions, context);
                 (Phase::Idle, Effect::None)
             }
-            (Kind::Cancel(reason), _) if !has_switched && (is_new || phase.is_some()) => {
+            (Kind::Cancel(reason), _)
+                if !has_switched && !self.is_recovering() && (is_new || phase.is_some()) =>
+            {
                 self.update_move(version, context, |tenant_move| {
                     if tenant_move.state() == TenantMoveState::Copying {
                         tenant_move.set_state(TenantMoveState::Aborted);

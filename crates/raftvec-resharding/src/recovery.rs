@@ -2,19 +2,30 @@
 //!
 //! The overridden shard may have lost any suffix of its log, and with it the steps of any move. A
 //! layout that some shard has adopted is committed, so the newest one applies. Later attempts end.
+//!
+//! Invariants:
+//! - No layout of a move is undone, so the rows of a shard that has the newest one never change.
+//! - A shard deletes a row only if another has a later state of its slice, or after the row has been
+//!   copied to its shard in the newest layout.
+//! - The shards are read at different times, and several nodes may recover one tenant at once. A plan
+//!   therefore draws no conclusion from a missing step that the shard does not verify.
+
+mod row_sources;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::move_step::Kind;
 use raftvec_api::sharding::{MIN_MOVED_LAYOUT_VERSION, get_home_shard};
 use raftvec_api::{
-    Cutover, MoveRecovery, MoveStep, PartitionState, PlacementState, ShardPlacements, ShardSchema,
-    TenantLayout, TenantRecord,
+    Cutover, MoveRecovery, MoveStep, PartitionState, PlacementState, RecoveryPreparation,
+    ShardPlacements, ShardSchema, TenantLayout, TenantRecord,
 };
 
+pub use self::row_sources::RowSource;
 use crate::lost_declaration::infer_shard_indexes;
 
-/// The steps for one tenant. Each of two passes goes to the home shard, and then to the others.
+/// The steps for one tenant. If a shard of its layout lacks rows, the shards are prepared and the rows
+/// are copied. Then each of two passes goes to the home shard, and then to the others.
 pub struct TenantRecovery {
     /// The tenant's name.
     pub tenant: String,
@@ -22,7 +33,14 @@ pub struct TenantRecovery {
     pub home_shard: u32,
     /// The other shards that have or need a placement for the tenant.
     pub other_shards: Vec<u32>,
+    /// The shards whose rows may be missing from `incomplete_shards`.
+    pub row_sources: BTreeMap<u32, RowSource>,
+    /// The shards of the layout that have lost their switch, and the names of their first generations.
+    pub incomplete_shards: BTreeMap<u32, Option<String>>,
     attempt_version: u64,
+    /// An intact home shard refuses the plan if it has begun an attempt since it was read. The plan
+    /// could lack shards of that attempt.
+    home_attempt_version: u64,
     cutover: Cutover,
     schema: Option<ShardSchema>,
     /// Added shards without a schema. A layout would make them answer with their initial one.
@@ -66,6 +84,30 @@ pub fn list_lost_declarations(
     lost_tenants.map(|(tenant, _)| tenant.to_owned()).collect()
 }
 
+/// Lists the tenants of which an overridden shard has lost a layout or a declaration. A later
+/// recovery keeps whatever it stores for any other tenant.
+pub fn list_outdated_tenants(
+    shards: &[ShardPlacements],
+    initial_shard_count: u32,
+    shard_index: u32,
+) -> BTreeSet<String> {
+    let tenants = group_by_tenant(shards).into_iter();
+    let outdated_tenants = tenants.filter(|(tenant, states)| {
+        let is_home = get_home_shard(tenant, initial_shard_count) == shard_index;
+        let Some(layout) = states.find_newest_layout() else {
+            return is_home && states.lacks_declaration(shard_index);
+        };
+        states.get_layout_version(shard_index) < layout.version
+            && (is_home
+                || layout.shard_indexes.contains(&shard_index)
+                || states.was_member(shard_index)
+                || states.has_rows(shard_index, layout))
+    });
+    outdated_tenants
+        .map(|(tenant, _)| tenant.to_owned())
+        .collect()
+}
+
 /// Plans for the tenants whose moves or lost declarations involve `overridden_shards`. `shards` has
 /// every shard's state, and `initial_shard_count` is the shard count at the collection's creation.
 pub fn plan_recoveries(
@@ -73,11 +115,29 @@ pub fn plan_recoveries(
     initial_shard_count: u32,
     overridden_shards: &BTreeSet<u32>,
 ) -> Vec<TenantRecovery> {
-    let plan_tenant = |(tenant, states): (&str, TenantStates<'_>)| {
+    // This includes the shards that other nodes recover.
+    let is_overridden = |index: u32| {
+        overridden_shards.contains(&index)
+            || (shards.get(index as usize)).is_some_and(|shard| shard.is_overridden)
+    };
+    let plan_tenant = |(tenant, mut states): (&str, TenantStates<'_>)| {
         let home_shard = get_home_shard(tenant, initial_shard_count);
         let attempt_version = states.get_attempt_version();
+        let mut home_attempt_version = attempt_version;
         let mut shard_indexes = states.list_shard_indexes();
-        let mut layout = states.select_layout();
+        shard_indexes.insert(home_shard);
+        if !is_overridden(home_shard) {
+            let home = states.placements.get(&home_shard);
+            home_attempt_version = home.map_or(0, |state| state.attempt_version);
+            // A newer layout was committed after the home shard was read, which then refuses the
+            // plan. Or an override by release 0.2.0 lost it, and the older one has served since.
+            let home_version = states.get_layout_version(home_shard);
+            shard_indexes.retain(|&index| states.get_layout_version(index) <= home_version);
+            (states.placements).retain(|index, _| shard_indexes.contains(index));
+        }
+        let mut layout = states.find_newest_layout().cloned();
+        let find_schema = |&index: &u32| shards.get(index as usize)?.schema.as_ref();
+        let (mut row_sources, mut incomplete_shards) = Default::default();
         if overridden_shards.contains(&home_shard)
             && states.lacks_declaration(home_shard)
             && let Some(members) =
@@ -92,21 +152,30 @@ pub fn plan_recoveries(
             });
         } else if states.placements.is_empty() {
             return None;
+        } else if let Some(layout) = &layout {
+            let copies = row_sources::TenantCopies {
+                states: &states,
+                layout,
+                home_shard,
+                is_overridden: &is_overridden,
+            };
+            (row_sources, incomplete_shards) = copies.plan_copy(&shard_indexes, shards);
         }
-        shard_indexes.insert(home_shard);
         if shard_indexes.is_disjoint(overridden_shards) {
             return None;
         }
         shard_indexes.remove(&home_shard);
         let cutover = states.build_cutover(layout);
         let members = cutover.layout.clone().unwrap_or_default().shard_indexes;
-        let find_schema = |&index: &u32| shards.get(index as usize)?.schema.as_ref();
         let is_unused = |index: &u32| find_schema(index).is_none() && !members.contains(index);
         let schema_sources = members.iter().chain([&home_shard]);
         Some(TenantRecovery {
             tenant: tenant.to_owned(),
             home_shard,
+            row_sources,
+            incomplete_shards,
             attempt_version,
+            home_attempt_version,
             cutover,
             schema: schema_sources.filter_map(find_schema).next().cloned(),
             unused_shards: shard_indexes.iter().copied().filter(is_unused).collect(),
@@ -129,12 +198,32 @@ impl TenantRecovery {
         if self.unused_shards.contains(&shard_index) {
             cutover.layout = None;
         }
+        let mut step = self.build_step(cutover, None);
+        if shard_index == self.home_shard && positions.is_empty() {
+            step.layout_version = self.home_attempt_version;
+        }
+        step
+    }
+
+    /// Returns the step that precedes the copy on a shard, if it needs one.
+    pub fn create_preparation(&self, shard_index: u32) -> Option<MoveStep> {
+        let preparation = self.row_sources.get(&shard_index)?.preparation.clone()?;
+        Some(self.build_step(self.cutover.clone(), Some(preparation)))
+    }
+
+    /// Returns the layout that the shards adopt, unless the tenant has never moved.
+    pub fn get_layout(&self) -> Option<&TenantLayout> {
+        self.cutover.layout.as_ref()
+    }
+
+    fn build_step(&self, cutover: Cutover, preparation: Option<RecoveryPreparation>) -> MoveStep {
         MoveStep {
             layout_version: self.attempt_version,
             kind: Some(Kind::Recover(Box::new(MoveRecovery {
                 tenant: self.tenant.clone(),
                 cutover: Some(cutover),
                 schema: self.schema.clone(),
+                preparation,
             }))),
         }
     }
@@ -162,6 +251,8 @@ impl TenantStates<'_> {
                 shard_indexes.extend(&tenant_move.target_shard_indexes);
             }
         }
+        let layouts = self.placements.values().flat_map(|state| &state.layout);
+        shard_indexes.extend(layouts.flat_map(|layout| &layout.shard_indexes));
         shard_indexes
     }
 
@@ -170,26 +261,46 @@ impl TenantStates<'_> {
         versions.max().unwrap_or(0)
     }
 
-    /// Returns the newest layout. If all its sources and targets have lost their freezes, only the
-    /// sources have the rows, so the previous layout returns under a new version.
-    fn select_layout(&self) -> Option<TenantLayout> {
-        let layouts = self.placements.values().flat_map(|state| &state.layout);
-        let mut layout = layouts.max_by_key(|layout| layout.version)?.clone();
-        let has_frozen = |index: &u32| {
-            self.placements.get(index).is_some_and(|state| {
-                has_layout(state, &layout)
-                    || (state.is_frozen && state.attempt_version == layout.version)
-            })
-        };
-        if let Some(previous) = layout.previous.last()
-            && previous.shard_indexes != layout.shard_indexes
-            && !previous.shard_indexes.iter().any(has_frozen)
-            && !layout.shard_indexes.iter().any(has_frozen)
-        {
-            layout.shard_indexes.clone_from(&previous.shard_indexes);
-            layout.version = self.get_attempt_version() + 1;
+    fn find_layout(&self, shard_index: u32) -> Option<&TenantLayout> {
+        self.placements.get(&shard_index)?.layout.as_ref()
+    }
+
+    fn get_layout_version(&self, shard_index: u32) -> u64 {
+        (self.find_layout(shard_index)).map_or(0, |layout| layout.version)
+    }
+
+    /// Returns whether the shard belongs to the last layout that it knows.
+    fn was_member(&self, shard_index: u32) -> bool {
+        match self.find_layout(shard_index) {
+            Some(layout) => layout.shard_indexes.contains(&shard_index),
+            None => {
+                self.records.contains_key(&shard_index)
+                    || (self.find_unmoved_layout())
+                        .is_some_and(|layout| layout.shard_indexes.contains(&shard_index))
+            }
         }
-        Some(layout)
+    }
+
+    /// The copy for an attempt after `layout` does not count, since it is not committed.
+    fn has_rows(&self, shard_index: u32, layout: &TenantLayout) -> bool {
+        self.placements.get(&shard_index).is_some_and(|state| {
+            state.partition.iter().any(|partition| {
+                partition.item_count > 0
+                    || (partition.staged_item_count > 0 && state.attempt_version <= layout.version)
+            })
+        })
+    }
+
+    /// Returns the layout before the first move, if a shard still lists it.
+    fn find_unmoved_layout(&self) -> Option<&TenantLayout> {
+        let layouts = self.placements.values().flat_map(|state| &state.layout);
+        let mut previous_layouts = layouts.flat_map(|layout| &layout.previous);
+        previous_layouts.find(|layout| layout.version < MIN_MOVED_LAYOUT_VERSION)
+    }
+
+    fn find_newest_layout(&self) -> Option<&TenantLayout> {
+        let layouts = self.placements.values().flat_map(|state| &state.layout);
+        layouts.max_by_key(|layout| layout.version)
     }
 
     /// The activations are those of a member that has `layout`, or else of its commit, or else

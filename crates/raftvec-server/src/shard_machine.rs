@@ -21,6 +21,7 @@ use crate::edit_pressure::apply_entries;
 use crate::latency_counts::LatencyCounts;
 use crate::link_throttle::LinkThrottle;
 use crate::read_usage::{ReadUsage, Usage};
+use crate::resharding::OutdatedTenants;
 use crate::tenant_locks::TenantLocks;
 use crate::write_pause::WritePause;
 
@@ -35,6 +36,7 @@ pub struct ShardMachine {
     pub shard: Shard,
     pub announced_growth: AnnouncedGrowth,
     pub write_pause: WritePause,
+    pub outdated_tenants: parking_lot::Mutex<Option<OutdatedTenants>>,
     pub tenant_locks: TenantLocks,
     pub link_throttle: LinkThrottle,
     pub read_usage: ReadUsage,
@@ -54,6 +56,7 @@ impl ShardMachine {
             }),
             announced_growth: AnnouncedGrowth::default(),
             write_pause: WritePause::default(),
+            outdated_tenants: Default::default(),
             tenant_locks: TenantLocks::default(),
             link_throttle: LinkThrottle::default(),
             read_usage: ReadUsage::default(),

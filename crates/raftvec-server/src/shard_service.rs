@@ -8,8 +8,8 @@ use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{
     Error, ErrorCode, ReadRequest, ReadResponse, Result, SessionToken, ShardCommand,
-    ShardCommandResult, Target, WriteRequest, WriteResponse, generation_change, shard_command,
-    shard_command_result, write_request,
+    ShardCommandResult, Target, WriteRequest, WriteResponse, generation_change, read_request,
+    read_response, shard_command, shard_command_result, write_request,
 };
 use raftvec_mutation::Mutation;
 use raftvec_replication::{DEFAULT_MAX_STALENESS, ProposeError, ReadConsistency, Refusal};
@@ -19,7 +19,9 @@ use crate::deleted_writes::check_deleted_writes;
 use crate::metrics::{RequestKind, RequestMetrics};
 use crate::read_executor::{ReadExecutor, ReadyRead};
 use crate::record_quota::check_record_quota;
-use crate::resharding::{admit_move_request, wait_for_move, wait_for_override_recovery};
+use crate::resharding::{
+    admit_move_request, find_pending_override, wait_for_move, wait_for_override_recovery,
+};
 use crate::scheduler::Scheduler;
 use crate::vector_load::measure_vector_load;
 use crate::write_driver::propose_write;
@@ -98,8 +100,8 @@ impl ShardService {
         shard: Arc<ShardReplica>,
         request: WriteRequest,
     ) -> Result<WriteResponse> {
-        if !is_recovery_step(&request) {
-            wait_for_override_recovery(&shard).await?;
+        if !(request.operation.as_ref()).is_some_and(write_request::Operation::is_recovery_step) {
+            wait_for_override_recovery(&shard, get_tenant(&request.target)).await?;
         }
         if let Some(operation) = &request.operation {
             operation.check_cluster_version(get_format_version(&shard))?;
@@ -143,16 +145,21 @@ impl ShardService {
             )
             .await
             .map_err(|error| Error::unavailable(error.to_string()))?;
+        // A move cannot commit its copy, since the shard refuses the freeze.
         if !matches!(
             request.operation,
-            Some(raftvec_api::read_request::Operation::ListPlacements(_))
+            Some(
+                read_request::Operation::ListPlacements(_) | read_request::Operation::ExportRows(_)
+            )
         ) {
-            wait_for_override_recovery(&shard).await?;
+            wait_for_override_recovery(&shard, get_tenant(&request.target)).await?;
         }
         wait_for_move(|| machine.shard.is_read_delayed(&request)).await;
         let read_token = (permit.read_index > 0).then(|| {
             SessionToken::new(&shard.collection.uuid, shard.shard_index, permit.read_index)
         });
+        // The recovery may end after this, but then the placements are from after its steps.
+        let is_overridden = find_pending_override(&shard).is_some();
         let read = ReadyRead {
             shard,
             request,
@@ -161,6 +168,13 @@ impl ShardService {
             log_wait_start_time,
         };
         let mut result = self.read_executor.run_read(read).await;
+        if let Ok(ReadResponse {
+            result: Some(read_response::Result::Placements(placements)),
+            ..
+        }) = &mut result
+        {
+            placements.is_overridden = is_overridden;
+        }
         // The replica may not have applied other tenants' entries up to the read index yet.
         if let Some(read_token) = &read_token {
             result = result.map_err(|error| error.add_token(read_token));
@@ -272,17 +286,6 @@ fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsis
         }
         _ => ReadConsistency::Linearizable,
     }
-}
-
-fn is_recovery_step(request: &WriteRequest) -> bool {
-    use raftvec_api::move_step::Kind;
-    matches!(
-        request.operation,
-        Some(write_request::Operation::MoveStep(raftvec_api::MoveStep {
-            kind: Some(Kind::Recover(_) | Kind::RaiseLayoutEpoch(_)),
-            ..
-        }))
-    )
 }
 
 fn frees_space(request: &WriteRequest) -> bool {

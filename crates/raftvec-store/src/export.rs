@@ -5,6 +5,7 @@ use raftvec_api::{ExportedRows, Item, Projection, Result, RowExport};
 use raftvec_resources::Deadline;
 
 use crate::rows::Location;
+use crate::tenant::get_staging_name;
 use crate::view::View;
 
 /// Size at which a response ends. It becomes about one log entry on a target.
@@ -23,14 +24,22 @@ impl View {
             tenant_id,
             ..ExportedRows::default()
         };
+        let staging_name = get_staging_name(tenant_name);
+        let mut names = vec![tenant_name];
+        if (self.placements.get(tenant_name)).is_some_and(|known| known.is_recovering()) {
+            names.push(&staging_name);
+        }
         if export.row_keys.is_empty() {
             let mut previous_key = 0;
-            let keys = self.list_row_keys(tenant_name).into_iter();
+            let mut keys = Vec::from_iter(names.iter().flat_map(|name| self.list_row_keys(name)));
+            keys.sort_unstable();
             rows.row_key_differences = keys
+                .into_iter()
                 .map(|key| key - std::mem::replace(&mut previous_key, key))
                 .collect();
         } else {
-            rows.items = self.fetch_rows(tenant_id, &export.row_keys, deadline)?;
+            let tenant_ids = Vec::from_iter(names.iter().map(|name| self.get_tenant(name).id));
+            rows.items = self.fetch_rows(&tenant_ids, &export.row_keys, deadline)?;
         }
         Ok(rows)
     }
@@ -44,18 +53,21 @@ impl View {
                     .find_vector(&self.items, item)
                     .is_some()
         };
-        let mut keys = Vec::from_iter(self.items.scan_tenant(tenant.id).map(|item| {
+        Vec::from_iter(self.items.scan_tenant(tenant.id).map(|item| {
             let bits = (0..self.generations.len())
                 .map(|index| u64::from(has_vector(index, item)) << index);
             self.items.get_row_number(item) << GENERATION_BIT_COUNT | bits.sum::<u64>()
-        }));
-        keys.sort_unstable();
-        keys
+        }))
     }
 
     /// A row that has gained a vector is returned with it. Its next listing has another key, so it
     /// is copied again.
-    fn fetch_rows(&self, tenant_id: u32, keys: &[u64], deadline: &Deadline) -> Result<Vec<Item>> {
+    fn fetch_rows(
+        &self,
+        tenant_ids: &[u32],
+        keys: &[u64],
+        deadline: &Deadline,
+    ) -> Result<Vec<Item>> {
         let dimensions = self
             .generations
             .iter()
@@ -65,7 +77,9 @@ impl View {
         let locations: Vec<Option<Location>> = keys
             .iter()
             .map(|key| self.items.find_live_row(key >> GENERATION_BIT_COUNT))
-            .map(|item| item.filter(|&item| self.items.get_record(item).tenant_id == tenant_id))
+            .map(|item| {
+                item.filter(|&item| tenant_ids.contains(&self.items.get_record(item).tenant_id))
+            })
             .take_while(|item| {
                 let has_room = byte_count < RESPONSE_BYTES;
                 byte_count +=

@@ -14,11 +14,7 @@ impl Operation {
         if let Self::ConditionalUpsert(upsert) = self {
             upsert.mode().check_cluster_version(cluster_version)?;
         }
-        if let Self::MoveStep(MoveStep {
-            kind: Some(move_step::Kind::Recover(_) | move_step::Kind::RaiseLayoutEpoch(_)),
-            ..
-        }) = self
-        {
+        if self.is_recovery_step() {
             check_cluster_version("a recovery step", crate::CLUSTER_VERSION_3, cluster_version)?;
         }
         let require_version_3 =
@@ -57,6 +53,18 @@ impl Operation {
         match self {
             Self::UpdateVectors(update) => update.is_dry_run,
             Self::EditPayload(edit) => edit.is_dry_run,
+            _ => false,
+        }
+    }
+
+    /// Returns whether the operation is part of the recovery after `force-rejoin`.
+    pub fn is_recovery_step(&self) -> bool {
+        let Self::MoveStep(step) = self else {
+            return false;
+        };
+        match &step.kind {
+            Some(move_step::Kind::Recover(_) | move_step::Kind::RaiseLayoutEpoch(_)) => true,
+            Some(move_step::Kind::Import(import)) => import.is_recovery,
             _ => false,
         }
     }

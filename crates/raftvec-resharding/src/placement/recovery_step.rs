@@ -1,7 +1,8 @@
-//! Applies the step that [`crate::TenantRecovery`] plans.
+//! Applies the steps that [`crate::TenantRecovery`] plans.
 
 use raftvec_api::{
-    Error, MoveRecovery, Result, TenantLayout, TenantMove, TenantMoveState, require_field,
+    Error, MoveRecovery, RecoveryPreparation, Result, TenantLayout, TenantMove, TenantMoveState,
+    require_field,
 };
 
 use super::{Effect, Phase, Placement, StepContext};
@@ -13,6 +14,65 @@ impl Placement {
         begun_versions.fold(self.attempt_version, u64::max)
     }
 
+    /// Returns whether a recovery has prepared the shard, and has yet to switch it.
+    pub fn is_recovering(&self) -> bool {
+        self.phase == Phase::Recovering
+    }
+
+    fn get_layout_version(&self) -> u64 {
+        self.layout.as_ref().map_or(0, |layout| layout.version)
+    }
+
+    /// Once the shard has switched, another node has finished the copy, and clients may have
+    /// changed the rows since.
+    pub(super) fn check_recovery_import(
+        &self,
+        layout_version: u64,
+        context: &StepContext<'_>,
+    ) -> Result<Effect> {
+        if self.get_layout_version() >= layout_version {
+            return Ok(Effect::None);
+        }
+        if self.is_recovering() {
+            return Ok(Effect::MergeRows);
+        }
+        Err(Error::failed_precondition(format!(
+            "shard {} is not prepared for layout version {layout_version}",
+            context.shard_index
+        )))
+    }
+
+    /// It has an effect only once, since a repetition would delete the imported rows.
+    fn prepare_recovery(
+        &mut self,
+        attempt_version: u64,
+        expected: &RecoveryPreparation,
+        context: &StepContext<'_>,
+    ) -> Result<Effect> {
+        if self.is_recovering() {
+            return Ok(Effect::None);
+        }
+        let state = (
+            self.get_layout_version(),
+            self.get_attempt_version(),
+            self.is_frozen(),
+        );
+        let expected_state = (
+            expected.layout_version,
+            expected.attempt_version,
+            expected.is_frozen,
+        );
+        if state != expected_state {
+            return Err(Error::failed_precondition(format!(
+                "shard {} has (layout_version, attempt_version, is_frozen) {state:?}; \
+                 expected {expected_state:?}",
+                context.shard_index
+            )));
+        }
+        (self.attempt_version, self.phase) = (attempt_version, Phase::Recovering);
+        Ok(Effect::DropSupersededRows)
+    }
+
     /// Ends every attempt through `attempt_version`, and adopts the layout of `recovery`.
     pub(super) fn apply_recovery(
         &mut self,
@@ -21,14 +81,20 @@ impl Placement {
         context: &StepContext<'_>,
     ) -> Result<Effect> {
         let cutover = require_field("cutover", recovery.cutover.as_ref())?;
-        let [own_version, new_version] = [&self.layout, &cutover.layout]
-            .map(|layout| layout.as_ref().map_or(0, |layout| layout.version));
+        let own_version = self.get_layout_version();
+        let new_version = cutover.layout.as_ref().map_or(0, |layout| layout.version);
         let attempt_version = attempt_version.max(new_version);
         if self.get_attempt_version() > attempt_version || own_version > new_version {
             return Err(Error::failed_precondition(format!(
                 "shard {} has passed attempt {attempt_version} or layout version {new_version}",
                 context.shard_index
             )));
+        }
+        if let Some(preparation) = &recovery.preparation {
+            if own_version == new_version {
+                return Ok(Effect::None);
+            }
+            return self.prepare_recovery(attempt_version, preparation, context);
         }
         let mut effect = Effect::DropStaging;
         if let Some(layout) = cutover.layout.clone().filter(|_| own_version < new_version) {
@@ -59,9 +125,7 @@ impl Placement {
         let effect = match (self.attempt_version == layout.version).then_some(self.phase) {
             _ if !layout.shard_indexes.contains(&context.shard_index) => Effect::DropRows,
             Some(Phase::Frozen) => Effect::Promote,
-            phase => Effect::RetainRows {
-                has_partial_copy: phase == Some(Phase::Staged),
-            },
+            _ => Effect::RetainRows,
         };
         if let Some(retired) = context.home_layout {
             for previous in &mut layout.previous {

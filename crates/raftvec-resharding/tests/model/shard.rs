@@ -96,7 +96,9 @@ impl Shard {
             Effect::DropStaging => state.staging = None,
             Effect::Promote => state.rows = state.staging.take().unwrap_or(state.rows),
             Effect::DropRows => state.rows = Rows::default(),
-            Effect::RetainRows { .. } => unreachable!("no shard of the model loses entries"),
+            Effect::RetainRows | Effect::DropSupersededRows | Effect::MergeRows => {
+                unreachable!("no shard of the model loses entries")
+            }
         }
         self.append_state(state);
         Ok(self.describe_partition())

@@ -4,6 +4,7 @@ mod automation;
 mod override_recovery;
 mod row_copier;
 mod shards;
+mod tenant_recovery;
 #[cfg(test)]
 mod tests;
 
@@ -22,8 +23,10 @@ use raftvec_client::Client;
 use raftvec_resharding::{Action, Coordinator};
 use raftvec_resources::get_memory_budget;
 
-pub use self::override_recovery::wait_for_override_recovery;
-use self::override_recovery::{find_pending_override, run_override_recovery};
+pub use self::override_recovery::{
+    OutdatedTenants, find_pending_override, wait_for_override_recovery,
+};
+use self::override_recovery::{awaits_override_recovery, run_override_recovery};
 use self::row_copier::RowCopier;
 use self::shards::{MoveShards, RoutedShards};
 use crate::leader_tasks::list_led_shards;
@@ -117,10 +120,10 @@ async fn run_moves(cluster: ClusterNode, router: Client) {
     let mut running_keys = HashSet::new();
     let mut runs = FuturesUnordered::new();
     loop {
-        let mut homes = list_led_shards(&cluster);
-        homes.retain(|home| find_pending_override(home).is_none());
-        for home in homes {
-            for tenant_move in home.machine.shard.list_running_moves() {
+        for home in list_led_shards(&cluster) {
+            let mut moves = home.machine.shard.list_running_moves();
+            moves.retain(|known| !awaits_override_recovery(&home, &known.tenant));
+            for tenant_move in moves {
                 let key = (home.replica.get_group_id(), tenant_move.tenant.clone());
                 let may_start = running_keys.len() < MAX_RUNNING_MOVE_COUNT
                     || tenant_move.state() != TenantMoveState::Pending;
@@ -155,6 +158,7 @@ async fn run_move(cluster: ClusterNode, router: Client, home: Arc<ShardReplica>,
             .any(|shard| Arc::ptr_eq(shard, &home))
     };
     while is_leader()
+        && !awaits_override_recovery(&home, &tenant)
         && let Some(tenant_move) = home
             .machine
             .shard

@@ -16,7 +16,7 @@ use super::STEP_TIMEOUT;
 use super::shards::MoveShards;
 
 /// Rows in one request, unless their size ends it earlier.
-const BATCH_ROW_COUNT: usize = 2_048;
+pub const BATCH_ROW_COUNT: usize = 2_048;
 /// Batches of one source that are being read or written at a time.
 const CONCURRENT_BATCH_COUNT: usize = 2;
 const CONCURRENT_SOURCE_COUNT: usize = 2;
@@ -24,7 +24,7 @@ const CONCURRENT_SOURCE_COUNT: usize = 2;
 const MAX_FINAL_ROW_COUNT: usize = 1_000;
 const MAX_ROUND_COUNT: usize = 16;
 /// Applies while the tenant is not frozen. It covers an election, and a target's link backlog.
-const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+pub const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 
 type States = Vec<(u32, PartitionState)>;
@@ -190,28 +190,41 @@ impl Round<'_> {
         Ok(())
     }
 
-    /// A refusal had no effect, so the call can be repeated as a new one.
     async fn retry_overload<T, F: Future<Output = Result<T>>>(
         &self,
         call: impl Fn(Duration) -> F,
     ) -> Result<T> {
-        let deadline = Instant::now()
-            + if self.is_final {
-                STEP_TIMEOUT
-            } else {
-                COPY_TIMEOUT
-            };
-        loop {
-            match call(deadline - Instant::now()).await {
-                Err(error)
-                    if error.code() == ErrorCode::Overloaded && Instant::now() < deadline =>
-                {
-                    tokio::time::sleep(OVERLOAD_DELAY).await;
-                }
-                result => return result,
+        let timeout = if self.is_final {
+            STEP_TIMEOUT
+        } else {
+            COPY_TIMEOUT
+        };
+        retry_overload(timeout, call).await
+    }
+}
+
+/// A refusal had no effect, so the call can be repeated as a new one.
+pub async fn retry_overload<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    call: impl Fn(Duration) -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match call(deadline - Instant::now()).await {
+            Err(error) if error.code() == ErrorCode::Overloaded && Instant::now() < deadline => {
+                tokio::time::sleep(OVERLOAD_DELAY).await;
             }
+            result => return result,
         }
     }
+}
+
+/// Returns the keys that a listing has as `key_differences`.
+pub fn decode_row_keys(key_differences: &[u64]) -> impl Iterator<Item = u64> {
+    key_differences.iter().scan(0, |key, difference| {
+        *key += difference;
+        Some(*key)
+    })
 }
 
 /// Removes the `rows` whose keys a listing lacks. Returns their ids, and the keys that `rows` lacks.
@@ -219,11 +232,7 @@ fn remove_absent_rows(
     rows: &mut Vec<(u64, ItemId)>,
     key_differences: &[u64],
 ) -> (Vec<ItemId>, Vec<u64>) {
-    let keys = key_differences.iter().scan(0, |key, difference| {
-        *key += difference;
-        Some(*key)
-    });
-    let (mut keys, mut new_keys) = (keys.peekable(), Vec::new());
+    let (mut keys, mut new_keys) = (decode_row_keys(key_differences).peekable(), Vec::new());
     let absent_rows = rows.extract_if(.., |(row_key, _)| {
         new_keys.extend(std::iter::from_fn(|| keys.next_if(|key| key < row_key)));
         keys.next_if_eq(row_key).is_none()

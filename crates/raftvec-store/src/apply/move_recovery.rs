@@ -4,17 +4,19 @@ use std::collections::HashSet;
 
 use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
-    Cutover, IdHashes, MoveRecovery, PartitionState, PlacementQuery, PlacementState, Result,
-    ShardPlacements, TenantRecord, require_field,
+    Cutover, IdHashes, Item, ItemId, MoveRecovery, PartitionState, PlacementQuery, PlacementState,
+    RecoveryPreparation, Result, RowImport, ShardPlacements, TenantRecord, require_field,
 };
-use raftvec_resharding::{Access, Effect};
+use raftvec_resharding::Effect;
 
 use super::State;
+use super::items::ItemWriter;
+use crate::item::Id;
 use crate::tenant::get_staging_name;
 use crate::view::View;
 
 impl State {
-    /// Applies the `effect` of a recovery step that switches the layout.
+    /// Applies the `effect` of a recovery step that prepares the shard or switches its layout.
     pub(super) fn recover_rows(
         &mut self,
         name: &str,
@@ -27,19 +29,25 @@ impl State {
             self.remove_rows(&staging_name)?;
             return self.remove_rows(name);
         }
-        if let Effect::RetainRows { has_partial_copy } = *effect {
-            let layout = require_field("layout", cutover.layout.as_ref())?;
-            if let Some(schema) = recovery.schema.as_ref().filter(|_| !self.view.has_schema())
-                && let Err(error) = self.view.adopt_schema(schema)
-            {
-                // The schema's source may have lost entries too.
-                tracing::warn!(%error, "the shard keeps its schema");
-            }
-            self.delete_foreign_rows(name, &layout.shard_indexes)?;
-            let count_items = |name| self.view.get_tenant(name).item_count;
-            if !has_partial_copy || count_items(&staging_name) <= count_items(name) {
-                self.remove_rows(&staging_name)?;
-            }
+        let layout = require_field("layout", cutover.layout.as_ref())?;
+        let shard_index = self.view.config.shard_index;
+        let is_member = layout.shard_indexes.contains(&shard_index);
+        if is_member
+            && *effect != Effect::Promote
+            && let Some(schema) = recovery.schema.as_ref().filter(|_| !self.view.has_schema())
+            && let Err(error) = self.view.adopt_schema(schema)
+        {
+            // The schema's source may have lost entries too.
+            tracing::warn!(%error, "the shard keeps its schema");
+        }
+        if let Some(preparation) = &recovery.preparation {
+            return self.drop_superseded_rows(name, preparation, is_member);
+        }
+        if *effect == Effect::RetainRows {
+            self.delete_matching_ids(name, |id| {
+                get_item_shard(id, &layout.shard_indexes) != shard_index
+            })?;
+            self.remove_rows(&staging_name)?;
         }
         let cutover = Cutover {
             active_generations: self.view.select_activations(name, cutover),
@@ -48,15 +56,74 @@ impl State {
         self.promote_staging(name, &cutover)
     }
 
-    /// Deletes the tenant's rows that the layout `shard_indexes` assigns to other shards.
-    fn delete_foreign_rows(&mut self, name: &str, shard_indexes: &[u32]) -> Result<u64> {
+    fn drop_superseded_rows(
+        &mut self,
+        name: &str,
+        preparation: &RecoveryPreparation,
+        is_member: bool,
+    ) -> Result<()> {
+        for (name, superseded_slices) in [
+            (name, &preparation.superseded_slices),
+            (
+                &get_staging_name(name),
+                &preparation.superseded_staged_slices,
+            ),
+        ] {
+            self.delete_matching_ids(name, |id| {
+                superseded_slices.iter().any(|slices| slices.contains(id))
+            })?;
+        }
+        // This saves a second copy of the hidden partition.
+        if is_member && self.view.get_tenant(name).item_count == 0 {
+            let tenant = self.take_staged_rows(name)?;
+            self.view.tenants.insert(name, tenant);
+        }
+        Ok(())
+    }
+
+    /// Stores the items of which the shard has no later state. An override may have lost changes
+    /// of the schema, so their vectors can belong to generations that the shard lacks.
+    pub(super) fn merge_rows(&mut self, name: &str, import: &RowImport) -> Result<()> {
+        let merge_item = |writer: &mut ItemWriter<'_>, item: &Item| {
+            let view = &*writer.view;
+            let mut item = item.clone();
+            item.vectors.retain_mut(|vector| {
+                let index = view.check_written_vector(vector).ok();
+                let name = index.map(|index| view.generations[index].get_name());
+                name.inspect(|&name| name.clone_into(&mut vector.generation))
+                    .is_some()
+            });
+            // A row gains vectors without a new version.
+            let get_row_state = |row| {
+                let vectors = (view.generations.iter())
+                    .filter_map(|generation| generation.find_vector(&view.items, row));
+                (view.items.get_record(row).version, vectors.count())
+            };
+            let row = writer.find_item(Id::from_message(item.id.as_ref())?);
+            if row.map(get_row_state) >= Some((item.version, item.vectors.len())) {
+                return Ok(0);
+            }
+            writer.import_rows(&RowImport {
+                items: vec![item],
+                ..RowImport::default()
+            })
+        };
+        for item in &import.items {
+            self.write_items(name, |writer| merge_item(writer, item))?;
+        }
+        Ok(())
+    }
+
+    fn delete_matching_ids(
+        &mut self,
+        name: &str,
+        matches: impl Fn(&ItemId) -> bool,
+    ) -> Result<u64> {
         self.write_items(name, |writer| {
-            let (items, shard_index) = (&writer.view.items, writer.view.config.shard_index);
+            let items = &writer.view.items;
+            let rows = items.scan_tenant(writer.tenant.id);
             let mut locations =
-                Vec::from_iter(items.scan_tenant(writer.tenant.id).filter(|&item| {
-                    get_item_shard(&items.get_key(item).id.to_message(), shard_indexes)
-                        != shard_index
-                }));
+                Vec::from_iter(rows.filter(|&item| matches(&items.get_key(item).id.to_message())));
             locations.sort_unstable();
             writer.view.request_purge();
             Ok(writer.delete_locations(&locations))
@@ -73,13 +140,15 @@ impl View {
                 tenant: name.to_string(),
                 layout: placement.layout.clone(),
                 attempt_version: placement.get_attempt_version(),
-                is_frozen: placement.blocks_all_tenants(Access::Write),
+                is_frozen: placement.is_frozen(),
                 partition: Some(self.describe_partition_without_schema(name)),
             });
         ShardPlacements {
             tenants: tenants.collect(),
             schema: self.has_schema().then(|| self.get_schema()),
             records: self.list_tenant_records(query),
+            // Only the replica knows its term.
+            is_overridden: false,
         }
     }
 

@@ -15,7 +15,7 @@ use super::items::{ItemWriter, add_id_context};
 use crate::item::Id;
 use crate::placement::Scope;
 use crate::stored_vector::StoredVector;
-use crate::tenant::get_staging_name;
+use crate::tenant::{Tenant, get_staging_name};
 use crate::view::View;
 
 impl State {
@@ -47,6 +47,8 @@ impl State {
             (Effect::Import, Some(Kind::Import(import))) => {
                 self.write_items(&staging_name, |writer| writer.import_rows(import))?;
             }
+            (Effect::MergeRows, Some(Kind::Import(import))) => self.merge_rows(name, import)?,
+            (Effect::None, _) => {}
             (Effect::DropStaging, _) => self.remove_rows(&staging_name)?,
             (effect, Some(Kind::Recover(recovery))) => {
                 self.recover_rows(name, &effect, recovery)?
@@ -89,14 +91,20 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn promote_staging(&mut self, name: &str, cutover: &Cutover) -> Result<()> {
-        let staging_name = get_staging_name(name);
+    /// Replaces the tenant's rows with its hidden partition, if it has one, and returns the record
+    /// for the caller to store.
+    pub(super) fn take_staged_rows(&mut self, name: &str) -> Result<Tenant> {
         let mut tenant = self.view.get_tenant(name).into_owned();
-        if let Some(staged) = self.view.tenants.remove(&staging_name) {
+        if let Some(staged) = self.view.tenants.remove(&get_staging_name(name)) {
             self.remove_rows(name)?;
             (tenant.id, tenant.item_count) = (staged.id, staged.item_count);
             tenant.coverages.clone_from(&staged.coverages);
         }
+        Ok(tenant)
+    }
+
+    pub(super) fn promote_staging(&mut self, name: &str, cutover: &Cutover) -> Result<()> {
+        let mut tenant = self.take_staged_rows(name)?;
         for (generation, coverage) in self.view.generations.iter().zip(&mut tenant.coverages) {
             let name = &generation.metadata.spec.name;
             coverage.is_active = cutover.active_generations.contains(name);
@@ -168,7 +176,7 @@ impl View {
 
 impl ItemWriter<'_> {
     /// Returns the number of rows that changed.
-    fn import_rows(&mut self, import: &RowImport) -> Result<usize> {
+    pub(super) fn import_rows(&mut self, import: &RowImport) -> Result<usize> {
         let mut ids = Vec::with_capacity(import.items.len());
         for item in &import.items {
             let id = Id::from_message(item.id.as_ref())?;

@@ -7,6 +7,7 @@ mod archive;
 mod backups;
 mod checked_client;
 mod contents;
+mod lost_move_during_upgrade;
 mod override_during_upgrade;
 mod purge_after_upgrade;
 mod releases;

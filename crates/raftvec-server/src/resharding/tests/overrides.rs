@@ -1,12 +1,16 @@
 //! Stops a series of moves at each entry, rolls back logs as `force-rejoin` can, and recovers.
 
+mod sequences;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use raftvec_resharding::{TenantRecovery, list_lost_declarations, plan_recoveries};
 
 use super::*;
-use crate::resharding::override_recovery::{call_shards, recover_tenant};
+use crate::resharding::override_recovery::call_shards;
+use crate::resharding::row_copier::decode_row_keys;
+use crate::resharding::tenant_recovery::recover_tenant;
 
 fn create_upsert(id: u64) -> Operation {
     let items = vec![Item {
@@ -43,7 +47,8 @@ impl TestShards {
             Ok(read_response::Result::Placements(placements)) => placements,
             other => panic!("unexpected result {other:?}"),
         };
-        (0..SHARD_COUNT).map(read_shard).collect()
+        let shard_count = self.0.lock().shards.len() as u32;
+        (0..shard_count).map(read_shard).collect()
     }
 
     /// Routes later requests with the home shard's layout, and returns it.
@@ -71,17 +76,16 @@ impl TestShards {
         }
     }
 
-    async fn list_shard_ids(&self, shard_index: u32) -> BTreeSet<ItemId> {
+    async fn list_shard_items(&self, shard_index: u32) -> Vec<Item> {
         let rows = self.export_rows(shard_index, &[], Duration::ZERO).await;
-        let differences = rows.unwrap().row_key_differences.into_iter();
-        let keys = Vec::from_iter(differences.scan(0, |key, difference| {
-            *key += difference;
-            Some(*key)
-        }));
+        let keys = Vec::from_iter(decode_row_keys(&rows.unwrap().row_key_differences));
         let rows = self.export_rows(shard_index, &keys, Duration::ZERO).await;
-        (rows.unwrap().items.into_iter())
-            .filter_map(|item| item.id)
-            .collect()
+        rows.unwrap().items
+    }
+
+    async fn list_shard_ids(&self, shard_index: u32) -> BTreeSet<ItemId> {
+        let items = self.list_shard_items(shard_index).await;
+        items.into_iter().filter_map(|item| item.id).collect()
     }
 
     /// Returns all ids, each of which must be only on the shard that the layout assigns to it.
