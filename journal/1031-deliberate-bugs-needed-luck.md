@@ -5,7 +5,7 @@
 **Causes.**
 
 - The tests ran the workload for 3 s. `KeepStaleVectors` shows only if a vector update falls within a migration, which a
-  slow machine may not reach in that time. One of the first four runs needed a second period.
+  slow machine may not reach in that time. Two of 17 runs on a loaded machine needed a second period.
 - `serving_before_catch_up_is_caught` isolated the restarted node. Since 830921d such a node refuses every read: it gave
   no violation in 110 s. The test could pass only through a race after the isolation had ended.
 
@@ -19,3 +19,6 @@ needs no fault, and runs in CI. The stale read of `OmitMoveDependencies` took 18
 
 **Failed attempt.** That bug also makes a generation change miss an added shard. A test of that passed 5 of 5 runs, but
 one longer run showed it only four times in 194 s, so the test was removed.
+
+**Runs.** With a load average of 130 to 200, all eight tests of `mutations.rs` passed 7 of 7 runs, the two above 17 of 17,
+and the test of the final copy 19 of 19.
