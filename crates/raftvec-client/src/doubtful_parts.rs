@@ -103,6 +103,31 @@ impl Writer<'_> {
         Ok(results)
     }
 
+    /// Returns the `refusal` of the router's own checks, unless an earlier attempt passed them and
+    /// has applied. The shards receive the write id, and none of `parts`.
+    pub(crate) async fn refuse_unless_applied(
+        &self,
+        refusal: Error,
+        parts: &[(u32, Operation)],
+    ) -> Result<PartResults> {
+        let mut results = self.record_refusal(&refusal, parts).await?;
+        if (results.iter()).all(|(_, result)| result.as_ref().is_err_and(is_final_refusal)) {
+            return Err(refusal);
+        }
+        for error in results
+            .iter_mut()
+            .filter_map(|(_, result)| result.as_mut().err())
+        {
+            if is_final_refusal(error) {
+                *error = Error {
+                    token: error.token.take(),
+                    ..refusal.clone()
+                };
+            }
+        }
+        Ok(results)
+    }
+
     /// Makes the shards of `parts` refuse a retry too, although the cause of `refusal` may be gone
     /// by then. A shard on which an earlier attempt has applied returns that result.
     async fn record_refusal(
@@ -134,7 +159,7 @@ impl Writer<'_> {
             Some(error) => Err(Error {
                 token: refusal.token.clone(),
                 ..Error::unavailable(format!(
-                    "one shard refused the write ({refusal}), and another could not record that: {}",
+                    "the write was refused ({refusal}), and a shard could not record that: {}",
                     error.message
                 ))
             }),

@@ -58,10 +58,17 @@ impl Writer<'_> {
     pub async fn write_in_layout(&self, operation: &Operation) -> Result<PartResults> {
         let mut parts = self.split_operation(operation);
         if parts.len() > 1 {
-            check_preconditions(self.route, operation).await?;
-            if let Some(index) = self.find_doubtful_part(&parts).await? {
-                parts.swap(0, index);
-                return Box::pin(self.write_through_first_shard(&parts)).await;
+            let check_parts = async {
+                check_preconditions(self.route, operation).await?;
+                self.find_doubtful_part(&parts).await
+            };
+            match check_parts.await {
+                Ok(None) => {}
+                Ok(Some(index)) => {
+                    parts.swap(0, index);
+                    return Box::pin(self.write_through_first_shard(&parts)).await;
+                }
+                Err(error) => return Box::pin(self.refuse_unless_applied(error, &parts)).await,
             }
         }
         Ok(self.write_parts(&parts).await)

@@ -156,6 +156,43 @@ async fn drop_that_would_leave_an_item_without_a_vector_applies_on_no_shard() {
 }
 
 #[tokio::test]
+async fn retry_of_a_batch_gets_its_recorded_result_after_the_generations_have_changed() {
+    let fixture = start_migration().await;
+    let session = &fixture.session;
+    let upsert_batch = async |key: u8, first_id: u64| {
+        let mut items = build_items(first_id..first_id + 20, 0, &["v1"]);
+        items.extend(build_items(first_id + 20..first_id + 21, 0, &["v1", "v2"]));
+        let write_id = WriteId {
+            client_id: vec![key; 16].into(),
+            ..WriteId::default()
+        };
+        let operation = write_request::Operation::Upsert(Upsert { items });
+        let response = session.write(operation, Some(write_id)).await;
+        response.map(|response| (response.affected_count, response.item_versions))
+    };
+    let first_result = upsert_batch(1, 100).await.unwrap();
+    backfill_all_items(session).await;
+    for (key, changes, expected_code) in [
+        (2, vec![Activate("v2".into())], ErrorCode::InvalidArgument),
+        (
+            3,
+            vec![Deactivate("v2".into()), Drop("v2".into())],
+            ErrorCode::NotFound,
+        ),
+    ] {
+        for change in changes {
+            session.change_generation(change).await.unwrap();
+        }
+        let expected_items = list_items(session).await.unwrap();
+        assert_eq!(upsert_batch(1, 100).await.unwrap(), first_result);
+        for _ in 0..2 {
+            assert_error(upsert_batch(key, 200).await, expected_code);
+        }
+        assert_eq!(list_items(session).await.unwrap(), expected_items);
+    }
+}
+
+#[tokio::test]
 async fn backfill_skips_items_that_were_edited_deleted_or_recreated() {
     let fixture = start_migration().await;
     let session = &fixture.session;
