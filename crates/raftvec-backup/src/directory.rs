@@ -132,11 +132,20 @@ impl BackupDirectory {
     }
 
     /// Removes all but the newest `kept_count` backups, and the files that no backup lists.
-    pub fn remove_old_backups(&self, kept_count: NonZeroUsize) -> Result<()> {
+    ///
+    /// A damaged record does not count. Its files are unknown, so no data file is removed until
+    /// `kept_count` newer backups exist. Returns the ids of the damaged records that remain.
+    pub fn remove_old_backups(&self, kept_count: NonZeroUsize) -> Result<Vec<String>> {
         let mut old_ids = self.list_backup_ids()?;
-        let kept_ids = old_ids.split_off(old_ids.len().saturating_sub(kept_count.get()));
-        let records = kept_ids.iter().map(|id| self.read_record(id));
-        let mut records = records.collect::<Result<Vec<_>>>()?;
+        let (mut records, mut damaged_ids) = (Vec::new(), Vec::new());
+        while records.len() < kept_count.get()
+            && let Some(id) = old_ids.pop()
+        {
+            match self.read_intact_record(&id)? {
+                Some(record) => records.push(record),
+                None => damaged_ids.push(id),
+            }
+        }
         records.extend(
             self.read_renamed_records()?
                 .into_iter()
@@ -147,6 +156,9 @@ impl BackupDirectory {
             std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
         }
         OsFileSystem.sync_directory(&self.path)?;
+        if !damaged_ids.is_empty() {
+            return Ok(damaged_ids);
+        }
         for shard_index in self.parse_names(|name| name.strip_prefix(SHARD_PREFIX)?.parse().ok())? {
             let repository = self.open_shard(shard_index)?;
             let _handles: Vec<_> = records
@@ -157,22 +169,27 @@ impl BackupDirectory {
                 .collect();
             repository.collect_garbage()?;
         }
-        Ok(())
+        Ok(Vec::new())
     }
 
     /// Returns the id for a new backup of `collection`: the current time.
     pub(crate) fn create_backup_id(&self, collection: &str) -> Result<String> {
         let id = jiff::Timestamp::now().strftime(ID_FORMAT);
         let (id, path) = (id.to_string(), &self.path);
-        if let Some(newest_id) = self.list_backup_ids()?.pop() {
-            let name = self.read_record(&newest_id)?.decode_spec()?.name;
+        let ids = self.list_backup_ids()?;
+        let mut records =
+            (ids.iter().rev()).filter_map(|id| self.read_intact_record(id).transpose());
+        if let Some(record) = records.next() {
+            let name = record?.decode_spec()?.name;
             ensure!(
                 name == collection,
                 "{path:?} holds backups of collection {name:?}; use another directory for {collection:?}"
             );
+        }
+        if let Some(newest_id) = ids.last() {
             // Otherwise the new backup would count as an old one.
             ensure!(
-                id > newest_id,
+                id > *newest_id,
                 "{path:?} holds backup {newest_id}, which is later than the current time {id}"
             );
         }
@@ -222,6 +239,14 @@ impl BackupDirectory {
             is_point_in_time,
             ..record
         })
+    }
+
+    /// Returns `None` if the record is damaged. A failed read is an error.
+    fn read_intact_record(&self, id: &str) -> Result<Option<BackupRecord>> {
+        match self.read_record(id) {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged { .. })) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Returns the name of the newest backup. It fails if a renamed one cannot be ordered.

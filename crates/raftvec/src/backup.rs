@@ -61,9 +61,15 @@ pub async fn run_backup(command: BackupCommand) -> Result<()> {
         HumanBytes(report.total_bytes),
         HumanBytes(report.copied_bytes)
     ))?;
-    directory
+    let damaged_ids = directory
         .remove_old_backups(command.keep.unwrap_or(NonZeroUsize::MAX))
-        .context("the backup is complete, but obsolete files were not removed")
+        .context("the backup is complete, but obsolete files were not removed")?;
+    for id in damaged_ids {
+        eprintln!(
+            "warning: {id}.backup is damaged; obsolete data files remain until it is replaced or removed"
+        );
+    }
+    Ok(())
 }
 
 pub async fn run_restore(command: RestoreCommand) -> Result<()> {

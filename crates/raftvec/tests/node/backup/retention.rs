@@ -113,3 +113,33 @@ async fn restore_does_not_resume_another_backup_with_the_same_label() -> Result<
     assert_command_fails(&command, "has an unfinished restore").await;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_record_neither_stops_later_backups_nor_counts_as_kept() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    for item_count in [10, 500] {
+        tenant.upsert(create_items(0..item_count)).await?;
+        fixture.run_command("backup passages").await?;
+    }
+    let paths = fixture.list_files("backup");
+    flip_bit(&paths[1])?;
+    tenant.upsert(create_items(0..1_000)).await?;
+    fixture.run_command("backup --keep 2 passages").await?;
+    assert_eq!(fixture.list_files("backup")[..2], paths);
+
+    // The data files of the damaged record remain, so an intact copy of it can be restored.
+    flip_bit(&paths[1])?;
+    let id = paths[1].file_stem().unwrap().display();
+    fixture
+        .run_command(&format!("restore --collection copy --backup-id {id}"))
+        .await?;
+    let (_, items) = read_contents(&fixture.open_session("copy")?).await?;
+    assert_eq!(items.len(), 500);
+
+    flip_bit(&paths[1])?;
+    fixture.run_command("backup --keep 2 passages").await?;
+    assert!(paths.iter().all(|path| !path.exists()));
+    assert_eq!(fixture.list_files("backup").len(), 2);
+    Ok(())
+}
