@@ -56,6 +56,12 @@ pub fn adopt_snapshot(
             reason: error.to_string(),
         })?;
     }
+    for tenant in &adoption.repair.created_tenants {
+        // The last step of a deletion would mark the tenant as deleted again.
+        while state.view.get_tenant(tenant).extension.bulk_write.is_some() {
+            state.continue_bulk_write(tenant);
+        }
+    }
     repair_schema(&mut state.view, &adoption.repair);
     if adoption.keeps_write_ids {
         adopt_results(&mut state.deduplication, &config.collection_uuid, adoption);

@@ -178,7 +178,7 @@ impl State {
     }
 
     /// Does one step of the tenant's bulk write, if it has one.
-    pub(super) fn continue_bulk_write(&mut self, tenant_name: &str) {
+    pub(crate) fn continue_bulk_write(&mut self, tenant_name: &str) {
         let Some(mut write) = self
             .view
             .get_tenant(tenant_name)

@@ -384,6 +384,29 @@ fn retry_of_an_undone_tenant_deletion_applies_once_and_no_other_retry_does() {
 }
 
 #[test]
+fn undone_tenant_deletion_that_was_applying_in_steps_leaves_the_tenant_on_all_shards() {
+    let (mut shards, layout_version) = create_explicit_tenant(CLUSTER_VERSION_3);
+    shards[0].write(upsert_ids(0..33_000, &["v1"]));
+    let write_id = crate::bulk_writes::create_write_id();
+    let deletion = Write::DeleteTenant(Default::default());
+    let request = shards[0].create_request(deletion.clone(), write_id.clone());
+    let plan = shards[0].plan_write(&request, None);
+    shards[0].apply_plan(&request, &plan).unwrap();
+    assert!(shards[0].shard.has_bulk_write(TENANT));
+    for (mut restored, expected_ids) in restore_shards(&shards, true)
+        .into_iter()
+        .zip([&[2][..], &[1, 2]])
+    {
+        while restored.continue_bulk_write(TENANT) {}
+        restored.select_route(TENANT, layout_version);
+        restored.write(upsert_ids([2], &["v1"]));
+        assert_eq!(restored.list_ids(), expected_ids);
+        (restored.try_write_with_id(deletion.clone(), write_id.clone())).unwrap();
+        restored.assert_refused(upsert_ids([3], &["v1"]), ErrorCode::NotFound);
+    }
+}
+
+#[test]
 fn retry_of_a_finished_tenant_deletion_is_recognized_after_a_partial_creation() {
     let deletion = Write::DeleteTenant(Default::default());
     for format_version in [CLUSTER_VERSION_2, CLUSTER_VERSION_3] {
