@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 
 /// Chunks of this size have a region of their own.
 const MIN_UNSHARED_BYTES: usize = 4 << 20;
-const SHARED_REGION_BYTES: usize = 32 << 20;
+/// `RLIMIT_DATA` counts the unused part of a region, so a pool's regions double up to this size.
+const MAX_SHARED_REGION_BYTES: usize = 32 << 20;
 
 /// A pool per number of bytes per slot. A load writes only the narrow columns, and must not fault
 /// in the pages of the wide ones with them.
@@ -40,7 +41,13 @@ impl Pool {
     fn take_unused(&mut self, byte_count: usize) -> (Arc<MmapRaw>, usize) {
         let (region, offset) = match (self.unused.0.upgrade(), self.unused.1) {
             (Some(region), offset) if offset + byte_count <= region.len() => (region, offset),
-            _ => (map_region(SHARED_REGION_BYTES).into(), 0),
+            (previous, _) => {
+                let region_bytes = previous.map_or(MIN_UNSHARED_BYTES, |region| 2 * region.len());
+                (
+                    map_region(region_bytes.min(MAX_SHARED_REGION_BYTES)).into(),
+                    0,
+                )
+            }
         };
         self.unused = (Arc::downgrade(&region), offset + byte_count);
         (region, offset)
@@ -116,5 +123,19 @@ impl Drop for PooledChunk {
         let pool = pools.entry(self.bytes_per_slot).or_default();
         let addresses = pool.dropped.entry(self.byte_count).or_default();
         addresses.push((Arc::downgrade(&self.region), self.offset));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn regions_grow_with_the_use_of_their_pool() {
+        let mut pool = Pool::default();
+        let chunks = Vec::from_iter((0..40).map(|_| pool.take_unused(2 << 20)));
+        let first_chunks = chunks.iter().filter(|(_, offset)| *offset == 0);
+        let region_mibs = Vec::from_iter(first_chunks.map(|(region, _)| region.len() >> 20));
+        assert_eq!(region_mibs, [4, 8, 16, 32, 32]);
     }
 }
