@@ -8,7 +8,7 @@ untouched pages, and no estimate included them. The first write to an empty node
 **Fix.** A pool's regions start at 4 MiB, and double up to 32 MiB. The first write then maps 20 MiB.
 
 **Still open.** That restore still leaves its nodes full under `RLIMIT_DATA`, although none aborts. The estimate is of
-resident memory, and the restore maps over twice as much.
+resident memory, and the restore mapped 295 MiB: 128 for the pools, and 66 for the stacks of 33 new threads.
 
 **Cost.** Three more mappings for each large pool. The effect on speed was not measured.
 

@@ -9,18 +9,19 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use raftvec_api::backup_client::BackupClient;
 use raftvec_api::{
     CaptureRequest, CaptureResponse, Collection, Error, FileChunk, GetTopologyRequest, Node,
-    PauseWritesResponse, RestoreState, ShardRoute, ShardSnapshot,
+    PauseWritesResponse, RestoreMemoryRequest, RestoreState, ShardRoute, ShardSnapshot,
 };
 use raftvec_client::{Client, GrpcChannel, GrpcConfig, GrpcConnector, NodeConnector};
 use raftvec_snapshot::{FileRef, Manifest, Repository};
 use raftvec_transfer::UploadPacer;
-use tonic::{Response, Streaming};
+use tonic::{Code, Response, Streaming};
 
 use crate::file_stream::{FileSink, FileSource, get_stream_bytes};
 use crate::messages::{decode_manifest, encode_file_id};
 use crate::paced_call::PacedCall;
 
 const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(10);
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A client that can also reach the `Backup` service of each node.
 pub struct ClusterConnection {
@@ -73,15 +74,34 @@ impl ClusterConnection {
         )
     }
 
+    pub(crate) async fn find_node(&self, node_id: u64) -> Result<Node> {
+        let topology = self.client.get_topology().await?;
+        let node = topology.nodes.iter().find(|node| node.id == node_id);
+        (node.cloned()).with_context(|| format!("the topology lacks node {node_id}"))
+    }
+
+    /// Succeeds without a reservation if `node` runs an earlier release.
+    pub(crate) async fn reserve_restore_memory(
+        &self,
+        node: &Node,
+        request: RestoreMemoryRequest,
+    ) -> Result<()> {
+        let mut service = self.connector.get_backup_client(node)?;
+        let call = service.reserve_restore_memory(request);
+        match tokio::time::timeout(RESERVATION_TIMEOUT, call).await {
+            Ok(Err(status)) if status.code() == Code::Unimplemented => Ok(()),
+            Ok(response) => extract_body(response).map(drop),
+            Err(_) => Err(Error::outcome_unknown("the reservation timed out").into()),
+        }
+    }
+
     pub(crate) async fn connect_replica(
         &self,
         collection_uuid: &str,
         shard_index: u32,
         node_id: u64,
     ) -> Result<RemoteReplica> {
-        let topology = self.client.get_topology().await?;
-        let node = topology.nodes.iter().find(|node| node.id == node_id);
-        let node = node.with_context(|| format!("the topology lacks node {node_id}"))?;
+        let node = &self.find_node(node_id).await?;
         Ok(RemoteReplica {
             description: format!("shard {shard_index} on node {:?}", node.name),
             route: ShardRoute {

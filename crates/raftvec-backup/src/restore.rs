@@ -20,10 +20,10 @@ use raftvec_store::{ShardMetadata, plan_repairs};
 use crate::directory::BackupRecord;
 use crate::messages::{access_repository, encode_file_id, encode_snapshot};
 use crate::replica::RemoteReplica;
-use crate::restore_memory::check_voter_memory;
+use crate::restore_memory::RestoreMemory;
 use crate::{BackupDirectory, CONCURRENT_FILE_COUNT, CONCURRENT_SHARD_COUNT, ClusterConnection};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Attempts to reach a replica that is still being opened, or whose node restarts.
 const MAX_BEGIN_ATTEMPT_COUNT: usize = 150;
 
@@ -79,6 +79,9 @@ pub async fn restore_backup(
         .iter()
         .map(|shard| shard.get_max_item_version(&source));
     let max_item_version = item_versions.max().unwrap_or(0);
+    let shard_bytes = (metadata.iter().zip(&record.manifests))
+        .map(|(shard, manifest)| shard.estimate_resident_bytes(manifest))
+        .collect();
     let repairs = plan_repairs(&source, metadata, record.is_point_in_time);
     if record.is_point_in_time {
         check_repairs_keep_write_ids(&repairs, topology.get_cluster_version())?;
@@ -93,6 +96,7 @@ pub async fn restore_backup(
         ..source
     };
     progress.set_length(record.get_total_bytes());
+    let collection = &connection.client.create_collection(spec.clone()).await?;
     let restore = Restore {
         connection,
         directory,
@@ -100,7 +104,12 @@ pub async fn restore_backup(
         record,
         repairs,
         max_item_version,
-        collection: connection.client.create_collection(spec.clone()).await?,
+        collection,
+        memory: RestoreMemory {
+            connection,
+            collection,
+            shard_bytes,
+        },
         skipped_file_count: AtomicU64::new(0),
     };
     restore.restore_shards().await.with_context(|| {
@@ -153,7 +162,8 @@ struct Restore<'a> {
     record: BackupRecord,
     repairs: Vec<ShardRepair>,
     max_item_version: u64,
-    collection: Collection,
+    collection: &'a Collection,
+    memory: RestoreMemory<'a>,
     skipped_file_count: AtomicU64,
 }
 
@@ -166,8 +176,7 @@ struct ShardRestore<'a> {
 
 impl Restore<'_> {
     async fn restore_shards(&self) -> Result<()> {
-        let status = self.connection.client.get_cluster_status().await?;
-        check_voter_memory(&status, &self.collection, &self.record.manifests)?;
+        self.memory.reserve_collection().await?;
         let shards = self.connect_shards().await?;
         stream::iter(&shards)
             .map(|shard| async {
@@ -220,14 +229,19 @@ impl Restore<'_> {
         let Some(files) = shard.list_missing_files().await? else {
             return Ok(());
         };
-        let repository = self
-            .directory
-            .open_snapshot(shard.replica.route.shard_index, shard.manifest)?;
+        let shard_index = shard.replica.route.shard_index;
+        let repository = self.directory.open_snapshot(shard_index, shard.manifest)?;
         stream::iter(files)
             .map(|entry| self.upload_file(&shard.replica, &repository, entry))
             .buffer_unordered(CONCURRENT_FILE_COUNT)
             .try_collect::<()>()
             .await?;
+        // The shard could not start without all its voters anyway.
+        while !self.memory.reserve_shard(shard_index).await? {
+            // This notices a deleted collection.
+            shard.list_missing_files().await?;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         shard.replica.finish_restore(shard.snapshot.clone()).await
     }
 
@@ -271,7 +285,7 @@ impl ShardRestore<'_> {
     }
 }
 
-fn is_transient(error: &anyhow::Error) -> bool {
+pub(crate) fn is_transient(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref().map(Error::code),
         Some(ErrorCode::Unavailable | ErrorCode::StaleTopology | ErrorCode::OutcomeUnknown)

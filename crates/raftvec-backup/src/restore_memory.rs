@@ -1,41 +1,129 @@
-//! Checks that a restore fits on every node that will load it. A node checks only the shards that
-//! are uploaded to it, and not those that it fetches from a peer.
+//! Reserves the memory of a restore on every node that will load it.
 
-use raftvec_api::{ClusterStatus, Collection, Error, ErrorCode, NodeStatus, Result};
-use raftvec_snapshot::Manifest;
-use raftvec_store::estimate_resident_bytes;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-/// `manifests` are those of the shards of `collection`. A node that does not answer is not checked.
-pub(crate) fn check_voter_memory(
-    status: &ClusterStatus,
-    collection: &Collection,
-    manifests: &[Manifest],
-) -> Result<()> {
-    for status in &status.nodes {
-        let (Some(node), Some(memory)) = (&status.node, &status.memory) else {
-            continue;
-        };
-        let required_bytes: u64 = (0..)
-            .zip(&collection.shards)
-            .zip(manifests)
-            .filter(|&((shard_index, placement), _)| {
-                placement.node_ids.contains(&node.id)
-                    && !has_started_loading(status, collection, shard_index)
-            })
-            .map(|(_, manifest)| estimate_resident_bytes(manifest))
-            .sum();
-        let available_bytes = memory.growth_limit_bytes.saturating_sub(memory.used_bytes);
-        if required_bytes > available_bytes {
-            let message = format!(
-                "the memory of node {:?} is full: the restore needs {} MiB, and {} MiB are available; delete items, or add memory or nodes",
-                node.name,
-                required_bytes.div_ceil(1 << 20),
-                available_bytes >> 20,
-            );
-            return Err(Error::new(ErrorCode::MemoryFull, message));
+use anyhow::{Context, Result};
+use raftvec_api::{ClusterStatus, Collection, Error, ErrorCode, NodeStatus, RestoreMemoryRequest};
+use tokio::time::{Instant, sleep};
+
+use crate::ClusterConnection;
+use crate::restore::{POLL_INTERVAL, is_transient};
+
+/// For a replica that is still being opened, and for memory that others have reserved.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct RestoreMemory<'a> {
+    pub connection: &'a ClusterConnection,
+    pub collection: &'a Collection,
+    /// The memory of one replica of each shard of `collection`.
+    pub shard_bytes: Vec<u64>,
+}
+
+impl RestoreMemory<'_> {
+    /// Reserves all shards on the nodes that answer. After a refusal, no node holds a reservation.
+    ///
+    /// The nodes are asked in order of their ids, so that two restores do not wait for each other.
+    pub async fn reserve_collection(&self) -> Result<()> {
+        let mut status = self.connection.client.get_cluster_status().await?;
+        self.check_available_memory(&status)?;
+        status.nodes.retain(|node| node.reachable);
+        let mut node_ids = Vec::from_iter(
+            status
+                .nodes
+                .iter()
+                .flat_map(|status| &status.node)
+                .map(|node| node.id),
+        );
+        node_ids.sort_unstable();
+        node_ids.retain(|&node_id| self.iter_hosted_shards(node_id).next().is_some());
+        for (index, &node_id) in node_ids.iter().enumerate() {
+            let shard_bytes = self.iter_hosted_shards(node_id).collect();
+            if let Err(error) = self.reserve_on_node(node_id, shard_bytes).await {
+                for &node_id in &node_ids[..index] {
+                    // If this fails, the deletion of the collection releases the memory.
+                    _ = self.send_request(node_id, BTreeMap::new()).await;
+                }
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether every voter of the shard has its reservation, which a restart ends.
+    pub async fn reserve_shard(&self, shard_index: u32) -> Result<bool> {
+        let shard_bytes = [(shard_index, self.shard_bytes[shard_index as usize])];
+        for &node_id in &self.collection.shards[shard_index as usize].node_ids {
+            if !self.reserve_on_node(node_id, shard_bytes.into()).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns false if the node does not answer.
+    async fn reserve_on_node(&self, node_id: u64, shard_bytes: BTreeMap<u32, u64>) -> Result<bool> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            let Err(error) = self.send_request(node_id, shard_bytes.clone()).await else {
+                return Ok(true);
+            };
+            let has_time = Instant::now() < deadline;
+            match error.downcast_ref().map(Error::code) {
+                Some(ErrorCode::OutcomeUnknown) => return Ok(false),
+                Some(ErrorCode::Overloaded) if has_time => {}
+                _ if !is_transient(&error) => return Err(error),
+                _ if !has_time => return Ok(false),
+                _ => {}
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
-    Ok(())
+
+    async fn send_request(&self, node_id: u64, shard_bytes: BTreeMap<u32, u64>) -> Result<()> {
+        let node = self.connection.find_node(node_id).await?;
+        let request = RestoreMemoryRequest {
+            collection_uuid: self.collection.uuid.clone(),
+            shard_bytes: shard_bytes.into_iter().collect(),
+        };
+        let result = self.connection.reserve_restore_memory(&node, request).await;
+        result.with_context(|| format!("node {:?}", node.name))
+    }
+
+    /// Iterates over the index and the memory of each shard that `node_id` is a voter of.
+    fn iter_hosted_shards(&self, node_id: u64) -> impl Iterator<Item = (u32, u64)> {
+        let shards = (0..).zip(self.collection.shards.iter().zip(&self.shard_bytes));
+        shards
+            .filter(move |(_, (placement, _))| placement.node_ids.contains(&node_id))
+            .map(|(shard_index, (_, &byte_count))| (shard_index, byte_count))
+    }
+
+    /// This is the only check of a node of an earlier release, which cannot reserve.
+    fn check_available_memory(&self, status: &ClusterStatus) -> Result<(), Error> {
+        for status in &status.nodes {
+            let (Some(node), Some(memory)) = (&status.node, &status.memory) else {
+                continue;
+            };
+            let required_bytes: u64 = self
+                .iter_hosted_shards(node.id)
+                .filter(|&(shard_index, _)| {
+                    !has_started_loading(status, self.collection, shard_index)
+                })
+                .map(|(_, byte_count)| byte_count)
+                .sum();
+            let available_bytes = memory.growth_limit_bytes.saturating_sub(memory.used_bytes);
+            if required_bytes > available_bytes {
+                let message = format!(
+                    "the memory of node {:?} is full: the restore needs {} MiB, and {} MiB are available; delete items, or add memory or nodes",
+                    node.name,
+                    required_bytes.div_ceil(1 << 20),
+                    available_bytes >> 20,
+                );
+                return Err(Error::new(ErrorCode::MemoryFull, message));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// When a restore resumes, the node's usage already includes such a replica.

@@ -31,7 +31,10 @@ pub(crate) fn summarize_purges(nodes: &[NodeStatus], collections: &[Collection])
         for replica in &node.replicas {
             let shard = get_shard(replica);
             if is_deleted(replica, collections) {
-                add_pending(shard, "the node has not noticed the collection's deletion");
+                add_pending(
+                    shard,
+                    "the collection is being created, restored or deleted",
+                );
             } else if replica.phase != "serving" {
                 add_pending(shard, "the replica is recovering");
             } else if replica.purged_index < target_indexes[&shard] {

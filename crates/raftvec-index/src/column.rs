@@ -72,6 +72,12 @@ pub(crate) fn get_chunk_start(slot: u32) -> u32 {
     get_chunk_slots(get_chunk_index(slot)).start
 }
 
+/// Returns the slots that a column allocates for a positive `slot_count`.
+pub(crate) fn round_to_chunk_end(slot_count: u64) -> u64 {
+    let last_slot = slot_count.min(MAX_SLOT_COUNT.into()) as u32 - 1;
+    get_chunk_slots(get_chunk_index(last_slot)).end.into()
+}
+
 fn get_chunk_slots(chunk_index: usize) -> Range<u32> {
     let slot_count = FIRST_CHUNK_SLOT_COUNT << (chunk_index / CHUNKS_PER_SIZE);
     let start = (CHUNKS_PER_SIZE + chunk_index % CHUNKS_PER_SIZE) * slot_count - SLOT_BIAS;

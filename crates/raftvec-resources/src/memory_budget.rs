@@ -160,6 +160,8 @@ pub struct MemoryBudget {
     /// Serializes additions to `large_request_bytes` and `large_response_bytes`, which share memory.
     large_reservation_lock: Mutex<()>,
     growth_bytes: AtomicU64,
+    /// Separate from `growth_bytes`, because the reports of peers already exclude their restores.
+    restore_bytes: AtomicU64,
 }
 
 impl MemoryBudget {
@@ -179,6 +181,7 @@ impl MemoryBudget {
             large_response_bytes: 0.into(),
             large_reservation_lock: Mutex::new(()),
             growth_bytes: 0.into(),
+            restore_bytes: 0.into(),
         }
     }
 
@@ -189,7 +192,13 @@ impl MemoryBudget {
 
     /// Returns the sum of the reservations for data that is about to be added.
     pub fn get_reserved_growth_bytes(&self) -> u64 {
-        self.growth_bytes.load(Relaxed)
+        self.growth_bytes.load(Relaxed) + self.restore_bytes.load(Relaxed)
+    }
+
+    /// Returns how much data the process may add after the reserved data.
+    pub fn get_unreserved_bytes(&self) -> u64 {
+        let available_bytes = self.get_status().get_available_bytes();
+        available_bytes.saturating_sub(self.get_reserved_growth_bytes())
     }
 
     /// Returns the sum of all reservations. It does not allocate.
@@ -200,6 +209,7 @@ impl MemoryBudget {
             &self.large_request_bytes,
             &self.large_response_bytes,
             &self.growth_bytes,
+            &self.restore_bytes,
         ];
         totals.iter().map(|total| total.load(Relaxed)).sum()
     }
@@ -265,20 +275,49 @@ impl MemoryBudget {
         peer_available_bytes: u64,
     ) -> Result<Reservation<'_>, MemoryRefusal> {
         let available_bytes = self.measure_status(byte_count).get_available_bytes();
-        let available_bytes = available_bytes.min(peer_available_bytes);
-        reserve_bytes(&self.growth_bytes, byte_count, available_bytes, 0)
+        self.reserve_data(byte_count, available_bytes, peer_available_bytes)
+    }
+
+    /// Reserves memory for a snapshot that a restore will load. Each voter reserves its own.
+    pub fn reserve_restore(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
+        let available_bytes = self.measure_status(byte_count).get_available_bytes();
+        let reservation = reserve_bytes(&self.restore_bytes, byte_count, available_bytes, 0)?;
+        if self.get_reserved_growth_bytes() > available_bytes {
+            return Err(MemoryRefusal::Busy);
+        }
+        Ok(reservation)
     }
 
     /// Reserves memory to build data that queries can do without.
     pub fn reserve_derived_data(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
         let capacity = self.measure_status(byte_count).get_derived_data_bytes();
-        reserve_bytes(&self.growth_bytes, byte_count, capacity, 0)
+        self.reserve_data(byte_count, capacity, u64::MAX)
     }
 
     /// Reserves a part of [`MemoryStatus::get_loadable_bytes`].
     pub fn reserve_load(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
         let capacity = self.measure_status(byte_count).get_loadable_bytes();
-        reserve_bytes(&self.growth_bytes, byte_count, capacity, 0)
+        self.reserve_data(byte_count, capacity, u64::MAX)
+    }
+
+    fn reserve_data(
+        &self,
+        byte_count: u64,
+        capacity: u64,
+        peer_available_bytes: u64,
+    ) -> Result<Reservation<'_>, MemoryRefusal> {
+        let available_bytes = capacity.min(peer_available_bytes);
+        if byte_count > available_bytes {
+            return Err(MemoryRefusal::Full { available_bytes });
+        }
+        let capacity = capacity.saturating_sub(self.restore_bytes.load(Relaxed));
+        reserve_bytes(
+            &self.growth_bytes,
+            byte_count,
+            capacity.min(peer_available_bytes),
+            0,
+        )
+        .map_err(|_| MemoryRefusal::Busy)
     }
 
     fn reserve_large_request(
@@ -362,6 +401,16 @@ impl Reservation<'_> {
     /// Returns the size of the reservation.
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
+    }
+
+    /// Moves up to `byte_count` to a new reservation.
+    pub fn split_off(&mut self, byte_count: u64) -> Self {
+        let byte_count = byte_count.min(self.byte_count);
+        self.byte_count -= byte_count;
+        Self {
+            total: self.total,
+            byte_count,
+        }
     }
 
     /// Releases what exceeds `byte_count`.
@@ -484,6 +533,18 @@ mod tests {
         let _filter = budget.reserve_request(MIB).unwrap();
         assert_eq!(budget.get_reserved_bytes(), 4_353 * MIB);
         assert_eq!(budget.reserve_elements(4_096 * MIB).unwrap_err(), Busy);
+    }
+
+    #[test]
+    fn restore_shares_the_growth_limit_and_does_not_count_against_peers() {
+        let budget = create_budget(500, 800);
+        let mut restore = budget.reserve_restore(60 * MIB).unwrap();
+        assert_eq!(budget.reserve_restore(17 * MIB).unwrap_err(), Busy);
+        assert_eq!(budget.reserve_growth(17 * MIB, u64::MAX).unwrap_err(), Busy);
+        let _write = budget.reserve_growth(16 * MIB, 16 * MIB).unwrap();
+        assert_eq!(budget.reserve_restore(MIB).unwrap_err(), Busy);
+        drop(restore.split_off(10 * MIB));
+        assert_eq!(budget.get_unreserved_bytes(), 10 * MIB);
     }
 
     #[test]

@@ -13,8 +13,8 @@ use raftvec_api::backup_server::{Backup, BackupServer};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
     CLUSTER_VERSION_1, CaptureRequest, CaptureResponse, Error, FileChunk, FinishRestoreResponse,
-    GenerationSpec, PauseWritesResponse, RestoreState, Result, ShardRoute, ShardSnapshot,
-    require_field,
+    GenerationSpec, PauseWritesResponse, RestoreMemoryRequest, RestoreMemoryResponse, RestoreState,
+    Result, ShardRoute, ShardSnapshot, require_field,
 };
 use raftvec_auth::{Action, Caller};
 use raftvec_backup::file_stream::{FileSink, FileSource};
@@ -25,7 +25,7 @@ use raftvec_replication::Seed;
 use raftvec_resources::Reservation;
 use raftvec_snapshot::Manifest;
 use raftvec_store::{
-    Adoption, ShardConfig, ShardMetadata, adopt_snapshot, estimate_resident_bytes,
+    Adoption, ShardConfig, ShardMetadata, adopt_snapshot, estimate_loaded_file_bytes,
 };
 use tokio::sync::oneshot;
 use tonic::service::Routes;
@@ -36,6 +36,7 @@ use crate::admin_service::GrpcResult;
 use crate::admission::{BodyReservation, Protocol, add_admission_layer};
 use crate::backup_capture::{BackupCapture, get_repository};
 use crate::memory::{check_restore_memory, reserve_elements};
+use crate::restore_reservation::reserve_restore_memory;
 use crate::scheduling_layer::add_element_layer;
 use crate::stream_admission::{receive_message, reserve_file_stream};
 use crate::{ClusterNode, ShardReplica};
@@ -144,6 +145,32 @@ impl Backup for BackupService {
         Ok(build_chunk_response(responses.boxed(), reservation))
     }
 
+    async fn reserve_restore_memory(
+        &self,
+        request: Request<RestoreMemoryRequest>,
+    ) -> GrpcResult<RestoreMemoryResponse> {
+        let RestoreMemoryRequest {
+            collection_uuid,
+            shard_bytes,
+        } = request.into_inner();
+        if shard_bytes.is_empty() {
+            for shard in self.cluster.list_replicas() {
+                if shard.collection.uuid == collection_uuid {
+                    shard.machine.restore_reservation.release_memory();
+                }
+            }
+        }
+        let mut shards = Vec::new();
+        for (shard_index, byte_count) in shard_bytes {
+            let shard = self
+                .cluster
+                .get_restore_target(&collection_uuid, shard_index)?;
+            shards.extend(shard.map(|shard| (shard, byte_count)));
+        }
+        reserve_restore_memory(shards)?;
+        Ok(RestoreMemoryResponse {}.into())
+    }
+
     async fn begin_restore(&self, request: Request<ShardSnapshot>) -> GrpcResult<RestoreState> {
         let snapshot = &request.into_inner();
         let Some(shard) = self.find_unstarted_shard(&snapshot.route)? else {
@@ -161,7 +188,7 @@ impl Backup for BackupService {
             group_id: repository.group_id(),
             ..decode_manifest(snapshot)?
         };
-        check_restore_memory(&self.cluster, &shard, estimate_resident_bytes(&manifest))?;
+        check_restore_memory(&self.cluster, &shard, estimate_loaded_file_bytes(&manifest))?;
         let files = manifest.list_distinct_files().into_iter();
         // A download keeps the received files across a restart.
         access_repository(&repository, |repository| {
@@ -257,24 +284,32 @@ impl BackupService {
 }
 
 async fn create_seed(
-    shard: &ShardReplica,
+    shard: &Arc<ShardReplica>,
     snapshot: ShardSnapshot,
     cluster_version: u32,
 ) -> Result<Seed> {
     let manifest = decode_manifest(&snapshot)?;
     let spec = shard.collection.spec.clone().unwrap_or_default();
     let config = ShardConfig::new(&shard.collection.uuid, spec, shard.shard_index);
-    access_repository(&get_repository(shard)?, move |repository| {
-        // The commands of earlier releases do not set `max_item_version`.
-        let metadata = ShardMetadata::load(repository, &manifest)?;
-        let log_index = select_first_log_index(
-            snapshot
-                .max_item_version
-                .max(metadata.get_max_item_version(&config.spec)),
-            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-            &config.collection_uuid,
-        );
-        drop(metadata);
+    let repository = get_repository(shard)?;
+    let (metadata, manifest) = access_repository(&repository, |repository| {
+        Ok((ShardMetadata::load(repository, &manifest)?, manifest))
+    })
+    .await?;
+    // The commands of earlier releases neither reserve memory nor set `max_item_version`.
+    reserve_restore_memory(vec![(
+        shard.clone(),
+        metadata.estimate_resident_bytes(&manifest),
+    )])?;
+    let log_index = select_first_log_index(
+        snapshot
+            .max_item_version
+            .max(metadata.get_max_item_version(&config.spec)),
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        &config.collection_uuid,
+    );
+    drop(metadata);
+    access_repository(&repository, move |repository| {
         let adoption = Adoption {
             source_uuid: snapshot.source_collection_uuid,
             log_index,

@@ -40,6 +40,7 @@ mod read_usage;
 mod record_quota;
 mod request_size;
 mod resharding;
+mod restore_reservation;
 mod scheduler;
 mod scheduling_layer;
 mod shard_machine;

@@ -1,6 +1,7 @@
 //! Applies the node's memory budget to requests and writes.
 
 use prost::Message;
+use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     CLUSTER_VERSION_1, Error, ErrorCode, MemoryUsage, MoveStep, PayloadIndexChange, Result,
@@ -64,7 +65,8 @@ pub fn estimate_growth_bytes(
     copied_bytes: u64,
 ) -> Option<u64> {
     let operation = request.operation.as_ref()?;
-    let data_bytes = estimate_data_bytes(shard, operation, copied_bytes);
+    let data_bytes =
+        estimate_data_bytes(shard, get_tenant(&request.target), operation, copied_bytes);
     let filter_bytes = Shard::find_write_filter(operation).map_or(0, estimate_filter_bytes) as u64;
     if filter_bytes <= MAX_EXEMPT_FILTER_BYTES {
         return data_bytes;
@@ -74,9 +76,14 @@ pub fn estimate_growth_bytes(
 
 fn estimate_data_bytes(
     shard: &ShardReplica,
+    tenant: &str,
     operation: &Operation,
     copied_bytes: u64,
 ) -> Option<u64> {
+    let estimate_row_bytes = |item_count: usize| {
+        let request_bytes = operation.encoded_len() as u64 + copied_bytes;
+        request_bytes * GROWTH_PER_REQUEST_BYTE + item_count as u64 * GROWTH_PER_ITEM_BYTES
+    };
     let item_count = match operation {
         Operation::Upsert(upsert) => upsert.items.len(),
         Operation::ConditionalUpsert(upsert) => upsert.items.len(),
@@ -93,10 +100,9 @@ fn estimate_data_bytes(
             ..
         }) => import.items.len(),
         _ if !adds_data(operation) => return None,
-        _ => 1,
+        _ => return Some(estimate_row_bytes(1)),
     };
-    let request_bytes = operation.encoded_len() as u64 + copied_bytes;
-    Some(request_bytes * GROWTH_PER_REQUEST_BYTE + item_count as u64 * GROWTH_PER_ITEM_BYTES)
+    Some(estimate_row_bytes(item_count) + shard.machine.shard.estimate_new_index_bytes(tenant))
 }
 
 /// All steps of a migration are exempt, because its end frees a generation.
@@ -169,15 +175,21 @@ pub fn should_reclaim_memory(shard: &ShardReplica) -> bool {
 }
 
 /// Refuses to restore a shard of `byte_count` unless this node has the memory for one of that size
-/// in each of its replicas that the restore has yet to start.
+/// in each of its replicas that the restore has yet to start. It is for the commands of earlier
+/// releases, which reserve nothing.
 pub fn check_restore_memory(
     cluster: &ClusterNode,
     shard: &ShardReplica,
     byte_count: u64,
 ) -> Result<()> {
+    if shard.machine.restore_reservation.is_held() {
+        return Ok(());
+    }
     let mut replicas = cluster.list_replicas();
     replicas.retain(|other| {
-        other.collection.uuid == shard.collection.uuid && other.replica.needs_seed()
+        other.collection.uuid == shard.collection.uuid
+            && other.replica.needs_seed()
+            && !other.machine.restore_reservation.is_held()
     });
     let follower_bytes = shard.replica.get_follower_memory_bytes();
     reserve_growth(shard, byte_count * replicas.len() as u64, follower_bytes).map(drop)

@@ -22,6 +22,7 @@ use crate::latency_counts::LatencyCounts;
 use crate::link_throttle::LinkThrottle;
 use crate::read_usage::{ReadUsage, Usage};
 use crate::resharding::OutdatedTenants;
+use crate::restore_reservation::RestoreReservation;
 use crate::tenant_locks::TenantLocks;
 use crate::write_pause::WritePause;
 
@@ -35,6 +36,7 @@ const READ_OVERHEAD: Duration = Duration::from_micros(50);
 pub struct ShardMachine {
     pub shard: Shard,
     pub announced_growth: AnnouncedGrowth,
+    pub restore_reservation: RestoreReservation,
     pub write_pause: WritePause,
     pub outdated_tenants: parking_lot::Mutex<Option<OutdatedTenants>>,
     pub tenant_locks: TenantLocks,
@@ -55,6 +57,7 @@ impl ShardMachine {
                 ..ShardConfig::new(&collection.uuid, spec, shard_index)
             }),
             announced_growth: AnnouncedGrowth::default(),
+            restore_reservation: RestoreReservation::default(),
             write_pause: WritePause::default(),
             outdated_tenants: Default::default(),
             tenant_locks: TenantLocks::default(),
@@ -105,7 +108,7 @@ impl StateMachine for ShardMachine {
     ) -> raftvec_snapshot::Result<()> {
         let result = self.shard.restore(repository, manifest);
         self.is_cold.store(true, Relaxed);
-        result
+        result.inspect(|()| self.restore_reservation.release_memory())
     }
 
     fn reset(&self) {
@@ -174,7 +177,9 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
         statistics
             .row_bytes
             .saturating_sub(statistics.evictable_bytes)
-            + statistics.index_bytes
+            + statistics
+                .index_bytes
+                .max(self.shard.estimate_index_bytes())
     }
 
     fn collect_write_ids(
@@ -224,5 +229,48 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
             write_latency_counts: self.write_latency.to_map(),
             ..ReplicaStatus::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use raftvec_api::*;
+    use raftvec_cluster::ShardMachine as _;
+
+    use super::{ShardMachine, StateMachine};
+
+    #[test]
+    fn resident_bytes_include_the_first_chunks_of_an_index() {
+        let spec = CollectionSpec {
+            generations: vec![GenerationSpec {
+                dimension: 768,
+                ..GenerationSpec::default()
+            }],
+            ..CollectionSpec::default()
+        };
+        let collection = Collection {
+            spec: Some(spec),
+            ..Collection::default()
+        };
+        let machine = ShardMachine::new(&collection, 0, false);
+        let items = vec![Item {
+            id: Some(1_u64.into()),
+            vectors: vec![Vector::new("", &[1.0; 768])],
+            ..Item::default()
+        }];
+        let command = ShardCommand {
+            format_version: MAX_CLUSTER_VERSION,
+            kind: Some(shard_command::Kind::Write(WriteRequest {
+                target: Some(Target::default()),
+                operation: Some(write_request::Operation::Upsert(Upsert { items })),
+                ..WriteRequest::default()
+            })),
+        };
+        let entry = (1, Some(command.encode_to_vec().into()));
+        machine.apply(&[entry]).unwrap();
+        // 16 records of 768 bytes, and 256 sketches of 96 bytes.
+        let resident_bytes = machine.measure_resident_bytes();
+        assert!(resident_bytes > 36 << 10, "{resident_bytes}");
     }
 }

@@ -37,5 +37,5 @@ mod write_plan;
 pub use adoption::{Adoption, ShardMetadata, adopt_snapshot, plan_repairs};
 pub use config::ShardConfig;
 pub use shard::{RecordedWrites, Shard, ShardStatistics};
-pub use snapshot::{CapturedSnapshot, estimate_resident_bytes, read_purged_index};
+pub use snapshot::{CapturedSnapshot, estimate_loaded_file_bytes, read_purged_index};
 pub use write_plan::PreparedWrite;

@@ -48,7 +48,7 @@ pub(crate) async fn download_files(
     let derived_bytes = derived
         .map(|request| request.file.length)
         .fold(0, u64::saturating_add);
-    let fits_twice = derived_bytes <= get_memory_budget().get_status().get_available_bytes() / 2;
+    let fits_twice = derived_bytes <= get_memory_budget().get_unreserved_bytes() / 2;
     let download = Arc::new(Download {
         repository: repository.clone(),
         pool: DonorPool::new(clients),

@@ -29,7 +29,7 @@ const NORM_SHIFT: usize = 31 - NORM_BIT_COUNT;
 const NORM_TOLERANCE: f32 = 0.006;
 /// The slots in one element of the column. More would enlarge a tiny tenant's first chunk, and fewer
 /// would divide a scan into more runs.
-const SLOTS_PER_ELEMENT: u32 = 16;
+pub(crate) const SLOTS_PER_ELEMENT: u32 = 16;
 
 /// Returns the norm in the first word of a sketch. If it is infinite, the sketch bounds nothing.
 #[inline(always)]

@@ -1,6 +1,7 @@
 //! The public state machine, which publishes the views that the writer produces to readers.
 
 mod cache;
+mod memory_estimate;
 mod moves;
 mod pipeline;
 mod planning;

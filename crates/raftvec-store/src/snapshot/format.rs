@@ -64,8 +64,8 @@ impl SnapshotRoot {
     }
 }
 
-/// Estimates the memory that a replica needs for `manifest`: all files but those read on demand.
-pub fn estimate_resident_bytes(manifest: &Manifest) -> u64 {
+/// Returns the size of the files that a load of `manifest` reads: all but those read on demand.
+pub fn estimate_loaded_file_bytes(manifest: &Manifest) -> u64 {
     let root = SnapshotRoot::decode(&manifest.contents.state).into_iter();
     let files = root.flat_map(|(_, extension)| extension.metadata_checksums);
     files.fold(

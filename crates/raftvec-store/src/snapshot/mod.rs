@@ -13,7 +13,7 @@ mod stored_rows;
 mod vector_files;
 
 pub(crate) use format::{decode_versioned, encode_versioned};
-pub use format::{estimate_resident_bytes, read_purged_index};
+pub use format::{estimate_loaded_file_bytes, read_purged_index};
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;
 pub use save::CapturedSnapshot;

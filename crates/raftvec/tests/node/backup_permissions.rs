@@ -58,6 +58,10 @@ async fn every_backup_call_needs_an_admin_key_for_all_tenants() -> Result<()> {
                 .await
                 .unwrap_err(),
             service
+                .reserve_restore_memory(raftvec_api::RestoreMemoryRequest::default())
+                .await
+                .unwrap_err(),
+            service
                 .begin_restore(ShardSnapshot::default())
                 .await
                 .unwrap_err(),
@@ -72,7 +76,7 @@ async fn every_backup_call_needs_an_admin_key_for_all_tenants() -> Result<()> {
         ];
         assert_eq!(
             statuses.map(|status| status.code()),
-            [tonic::Code::PermissionDenied; 7]
+            [tonic::Code::PermissionDenied; 8]
         );
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 mod backup_streams;
 mod requests;
+mod small_tenants;
 mod stored_data;
 
 use std::time::Duration;

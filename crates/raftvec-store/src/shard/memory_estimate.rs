@@ -1,0 +1,72 @@
+//! Predicts the memory that depends on the tenants of a shard, and not on the size of its rows.
+
+use raftvec_index::estimate_table_bytes;
+use raftvec_snapshot::Manifest;
+
+use crate::generation::GenerationMetadata;
+use crate::snapshot::estimate_loaded_file_bytes;
+use crate::tenant::TenantTable;
+use crate::{Shard, ShardMetadata};
+
+/// A tenant's record, with its name.
+const TENANT_RECORD_BYTES: u64 = 512;
+/// An item's entries in the id map and in the maps between item rows and vector rows.
+const ITEM_LOOKUP_BYTES: u64 = 32;
+
+fn estimate_index_bytes<'a>(
+    tenants: &TenantTable,
+    generations: impl Iterator<Item = &'a GenerationMetadata> + Clone,
+) -> u64 {
+    let coverages =
+        (tenants.values()).flat_map(|tenant| tenant.coverages.iter().zip(generations.clone()));
+    coverages
+        .map(|(coverage, generation)| {
+            estimate_table_bytes(generation.spec.dimension as usize, coverage.vector_count)
+        })
+        .sum()
+}
+
+impl ShardMetadata {
+    /// Estimates the memory of a replica that has loaded `manifest`, which this was read from.
+    pub fn estimate_resident_bytes(&self, manifest: &Manifest) -> u64 {
+        let files = manifest.list_distinct_files().into_iter();
+        let index_file_bytes: u64 = files
+            .filter(|entry| entry.is_derived)
+            .map(|entry| entry.file.length)
+            .sum();
+        let index_bytes = estimate_index_bytes(&self.tenants, self.generations.iter());
+        let lookup_bytes = (self.tenants.values())
+            .map(|tenant| TENANT_RECORD_BYTES + tenant.item_count * ITEM_LOOKUP_BYTES);
+        // The indexes replace their files in memory.
+        estimate_loaded_file_bytes(manifest)
+            + index_bytes.saturating_sub(index_file_bytes)
+            + lookup_bytes.sum::<u64>()
+    }
+}
+
+impl Shard {
+    /// Estimates the memory of the vector indexes, with the unused parts of their allocations.
+    pub fn estimate_index_bytes(&self) -> u64 {
+        let view = self.published_view.load();
+        let generations = view.generations.iter();
+        estimate_index_bytes(
+            &view.tenants,
+            generations.map(|generation| &generation.metadata),
+        )
+    }
+
+    /// Estimates what the first vector of `tenant_name` allocates, in each generation that has none.
+    pub fn estimate_new_index_bytes(&self, tenant_name: &str) -> u64 {
+        let view = self.published_view.load();
+        let tenant = view.tenants.get(tenant_name);
+        let generations = view.generations.iter().enumerate();
+        generations
+            .filter(|&(index, _)| {
+                tenant.is_none_or(|tenant| tenant.coverages[index].vector_count == 0)
+            })
+            .map(|(_, generation)| {
+                estimate_table_bytes(generation.metadata.spec.dimension as usize, 1)
+            })
+            .sum()
+    }
+}
