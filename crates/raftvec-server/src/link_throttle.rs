@@ -213,10 +213,18 @@ mod tests {
     };
     const LIMIT: u64 = UNLINKED_VALUE_LIMIT / 128;
 
+    /// Ignores the late queries of other tests in this process.
+    fn create_throttle() -> LinkThrottle {
+        LinkThrottle {
+            is_overloaded: Box::new(|| false),
+            ..LinkThrottle::default()
+        }
+    }
+
     /// Writes as fast as possible for 20 s while 10,000 vectors are linked each second. Returns
     /// the vectors written and the final backlog.
     async fn simulate_writes(initial_backlog: u64) -> (u64, u64) {
-        simulate_throttled_writes(LinkThrottle::default(), initial_backlog).await
+        simulate_throttled_writes(create_throttle(), initial_backlog).await
     }
 
     async fn simulate_throttled_writes(throttle: LinkThrottle, initial_backlog: u64) -> (u64, u64) {
@@ -281,7 +289,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn writes_follow_a_slow_follower_down_to_the_minimum_rate() {
         for (links_per_ms, expected_count) in [(10, 200_000), (0, 100_000)] {
-            let (throttle, start) = (LinkThrottle::default(), Instant::now());
+            let (throttle, start) = (create_throttle(), Instant::now());
             let mut written_count = 0;
             while start.elapsed() < Duration::from_secs(20) {
                 let get_backlog =
@@ -298,8 +306,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn bulk_import_that_is_refused_does_not_delay_another_tenant() {
-        let (throttle, start, written_count) =
-            (LinkThrottle::default(), Instant::now(), Cell::new(0));
+        let (throttle, start, written_count) = (create_throttle(), Instant::now(), Cell::new(0));
         let get_backlog = || LIMIT + written_count.get() - start.elapsed().as_millis() as u64 * 10;
         let write_vectors = async |load: VectorLoad| {
             let result = throttle.admit_write(load, get_backlog, || 0).await;
@@ -328,7 +335,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn small_writes_skip_the_wait_until_their_credit_is_spent() {
-        let throttle = LinkThrottle::default();
+        let throttle = create_throttle();
         throttle.admit_write(LOAD, || LIMIT, || 0).await.unwrap();
         let (load, start) = (
             VectorLoad {
@@ -350,7 +357,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stalled_linking_refuses_vectors_but_not_deletes() {
-        let throttle = LinkThrottle::default();
+        let throttle = create_throttle();
         throttle.admit_write(LOAD, || LIMIT, || 0).await.unwrap();
         for _ in 0..10 {
             let error = throttle
@@ -365,8 +372,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn waiting_writes_are_admitted_one_at_a_time() {
-        let (throttle, start, written_count) =
-            (LinkThrottle::default(), Instant::now(), Cell::new(0));
+        let (throttle, start, written_count) = (create_throttle(), Instant::now(), Cell::new(0));
         let get_backlog = || LIMIT + written_count.get() - start.elapsed().as_millis() as u64 * 10;
         let write_vectors = async || {
             let _write = throttle.admit_write(LOAD, get_backlog, || 0).await.unwrap();
