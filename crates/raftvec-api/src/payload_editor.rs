@@ -62,12 +62,13 @@ impl PayloadEditor {
         }))
     }
 
-    /// Returns the edited `payload`. Fails if the result exceeds the limit on size or nesting.
+    /// Returns the edited `payload`. Fails if the result exceeds the limit on size or nesting,
+    /// or has an object that starts with the reserved key.
     pub fn edit_payload(&self, payload: &[u8]) -> Result<Bytes> {
         let edited = match &self.0 {
             Action::Overwrite(replacement) => return Ok(replacement.clone()),
             Action::Set(path, fields) => set_fields(parse_payload(payload)?, path, fields)?,
-            Action::Delete(paths) => paths.delete_from(parse_payload(payload)?),
+            Action::Delete(paths) => paths.delete_from(parse_payload(payload)?)?,
         };
         check_payload(edited.get().as_bytes())?;
         Ok(Bytes::copy_from_slice(edited.get().as_bytes()))
@@ -96,8 +97,11 @@ fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
     serde_json::from_str(value.get()).ok()
 }
 
-fn serialize_value(value: &impl Serialize) -> Box<RawValue> {
-    to_raw_value(value).expect("maps with string keys and lists of JSON values are serializable")
+/// Fails if the first key of an object is [`RESERVED_KEY`](crate::unique_keys::RESERVED_KEY).
+fn serialize_value(value: &impl Serialize) -> Result<Box<RawValue>> {
+    to_raw_value(value).map_err(|error| {
+        Error::invalid_argument(format!("the edited payload has a reserved key: {error}"))
+    })
 }
 
 /// Merges `new_fields` into the objects at `path`. A value of the wrong type counts as empty.
@@ -119,7 +123,7 @@ fn set_fields(value: &RawValue, path: &[Step], new_fields: &Fields) -> Result<Bo
         }
         [Step::AllElements, rest @ ..] => return set_element_fields(value, rest, new_fields),
     }
-    Ok(serialize_value(&fields))
+    serialize_value(&fields)
 }
 
 /// Checks the size as it grows, because each element gets a copy of `new_fields`.
@@ -128,7 +132,7 @@ fn set_element_fields(
     path: &[Step],
     new_fields: &Fields,
 ) -> Result<Box<RawValue>> {
-    let new_field_bytes = serialize_value(new_fields).get().len();
+    let new_field_bytes = serialize_value(new_fields)?.get().len();
     let elements = parse_array(array).unwrap_or_default();
     check_payload_size(elements.len() * new_field_bytes)?;
     let mut total_bytes = 0;
@@ -137,7 +141,7 @@ fn set_element_fields(
         total_bytes += edited.get().len();
         check_payload_size(total_bytes).map(|()| edited)
     });
-    Ok(serialize_value(&edited.collect::<Result<Vec<_>>>()?))
+    serialize_value(&edited.collect::<Result<Vec<_>>>()?)
 }
 
 /// A trie of paths, so that the time of a deletion does not depend on their number.
@@ -157,24 +161,21 @@ impl DeletedPaths {
         end.is_path_end = true;
     }
 
-    fn delete_from(&self, value: &RawValue) -> Box<RawValue> {
+    fn delete_from(&self, value: &RawValue) -> Result<Box<RawValue>> {
         if let Some(mut fields) = parse_object(value) {
-            fields.retain(|name, inner| match self.fields.get(name) {
-                Some(paths) if paths.is_path_end => false,
-                Some(paths) => {
-                    *inner = paths.delete_from(inner);
-                    true
+            fields.retain(|name, _| !self.fields.get(name).is_some_and(|paths| paths.is_path_end));
+            for (name, inner) in &mut fields {
+                if let Some(paths) = self.fields.get(name) {
+                    *inner = paths.delete_from(inner)?;
                 }
-                None => true,
-            });
+            }
             return serialize_value(&fields);
         }
         let Some((paths, elements)) = self.elements.as_ref().zip(parse_array(value)) else {
-            return value.to_owned();
+            return Ok(value.to_owned());
         };
         let kept = elements.into_iter().filter(|_| !paths.is_path_end);
-        serialize_value(&Vec::from_iter(
-            kept.map(|element| paths.delete_from(element)),
-        ))
+        let edited = kept.map(|element| paths.delete_from(element));
+        serialize_value(&edited.collect::<Result<Vec<_>>>()?)
     }
 }

@@ -57,3 +57,29 @@ fn invalid_change_or_oversized_result_is_refused() {
         assert!(error.message.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn result_that_starts_an_object_with_the_reserved_key_is_refused() {
+    let key = "$serde_json::private::RawValue";
+    let fields = format!(r#"{{"z":1,"{key}":"1"}}"#);
+    let stored_object = format!(r#"{{"m":{fields}}}"#);
+    let stored_array = format!(r#"{{"m":[{fields}]}}"#);
+    let cases = [
+        (set_at(key, r#"{"x":1}"#), ""),
+        (set_at(&format!("m.{key}"), r#"{"x":1}"#), ""),
+        (set_at("m[]", &fields), r#"{"m":[]}"#),
+        (set_at("m[]", "{}"), &stored_array),
+        (set_at("", "{}"), &fields),
+        (delete_keys(&["m.z"]), &stored_object),
+        (delete_keys(&["m[].z"]), &stored_array),
+    ];
+    for (change, payload) in cases {
+        let error = edit_payload(&change, payload).unwrap_err();
+        assert!(error.message.contains("reserved key"), "{error}");
+    }
+    let deletion = delete_keys(&[&format!("m.{key}")]);
+    assert_eq!(
+        edit_payload(&deletion, &stored_object).unwrap(),
+        r#"{"m":{"z":1}}"#
+    );
+}

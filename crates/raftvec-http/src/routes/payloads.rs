@@ -57,7 +57,9 @@ fn parse_edit(
         requires_existing_ids: true,
         is_dry_run: false,
     };
-    Ok((body.shard_key, Operation::EditPayload(edit)))
+    let operation = Operation::EditPayload(edit);
+    operation.check_payload_keys()?;
+    Ok((body.shard_key, operation))
 }
 
 pub async fn set_payload(context: Context) -> HttpResult {

@@ -146,3 +146,14 @@ async fn stored_payload_with_the_reserved_key_is_returned_and_selected() {
         );
     }
 }
+
+#[tokio::test]
+async fn edit_at_the_reserved_key_is_refused_without_a_matching_item() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let key = "m.$serde_json::private::RawValue";
+    let body = json!({"filter": {}, "key": key, "payload": {"x": 1}});
+    let request = api.build_request(0, "POST /collections/c/points/payload", body);
+    let response = request.send().await.unwrap();
+    assert_eq!(response.status(), 400);
+    assert!(response.text().await.unwrap().contains("is reserved"));
+}
