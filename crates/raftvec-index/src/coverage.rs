@@ -11,7 +11,7 @@ use crate::slots::Slots;
 use crate::unlinked_set::UnlinkedSet;
 
 /// This many rows make a screening due. A scan of them costs less than a graph search.
-const SCREENING_ROW_COUNT: usize = 1000;
+pub(crate) const SCREENING_ROW_COUNT: usize = 1000;
 /// A screening checks the edges of a sample of this size if it has more rows, so that it keeps up
 /// with any rate of writes.
 pub(crate) const MAX_CHECKED_ROW_COUNT: usize = 8192;

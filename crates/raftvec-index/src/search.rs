@@ -259,9 +259,18 @@ impl<R: RowSource> TableSearch<'_, R> {
         let cost_model = self.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
         let max_width = max_width.min(effort.max_width);
-        let mut is_complete = search.expand_margin(effort.rank, effort.margin, max_width);
-        while is_complete && search.visit_opposite_region() {
-            is_complete = search.expand_margin(effort.rank, effort.margin, max_width);
+        let mut margin = effort.margin;
+        let mut is_complete = search.expand_margin(effort.rank, margin, max_width);
+        while is_complete {
+            // A wider beam may find a nearer cluster, so each expansion is followed by this check.
+            if search.reassess_tail(effort.rank, effort.tail_limits) {
+                margin = self
+                    .get_calibrated_effort(rank, search.assess_query())?
+                    .margin;
+            } else if !search.visit_opposite_region() {
+                break;
+            }
+            is_complete = search.expand_margin(effort.rank, margin, max_width);
         }
         let min_width = rank + rank / RANK_TOLERANCE_DIVISOR;
         if is_complete && search.get_width() < min_width {

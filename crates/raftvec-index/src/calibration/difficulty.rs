@@ -2,6 +2,7 @@
 
 /// The length of [`Difficulty::get_region_signals`].
 pub(crate) const REGION_SIGNAL_COUNT: usize = 2;
+pub(super) const SPARSENESS_INDEX: usize = 0;
 
 /// The signals from which a [`MarginProfile`](super::MarginProfile) derives a margin. None is NaN,
 /// and greater values are harder. The default is the easiest query.
@@ -24,4 +25,14 @@ impl Difficulty {
     pub fn get_region_signals(self) -> [f32; REGION_SIGNAL_COUNT] {
         [self.sparseness, self.flatness]
     }
+}
+
+/// The signals of a query within both limits also stand for its farthest results. See
+/// [`BeamSearch::reassess_tail`](crate::graph::BeamSearch::reassess_tail).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct TailLimits {
+    /// See [`FittedProfile::growth_limit`](super::FittedProfile::growth_limit).
+    pub distance_growth: f32,
+    /// For [`Difficulty::sparseness`].
+    pub sparseness: f32,
 }

@@ -198,6 +198,7 @@ mod tests {
             difficulty: create_difficulty(distance_ratio),
             observations: observations.into(),
             is_saturated: true,
+            distance_growth: 1.0,
         };
         vec![curve; 100]
     }

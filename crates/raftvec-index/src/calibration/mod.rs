@@ -18,7 +18,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT};
+use difficulty::SPARSENESS_INDEX;
+pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT, TailLimits};
 use evaluation::Evaluation;
 pub(crate) use factor_fit::{fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_unusual_rows};
 pub(crate) use fit::{ExtremeRows, fit_profile, fit_region_margin, get_quantile};
@@ -70,6 +71,8 @@ const OVERDUE_AGE: f32 = 0.6;
 /// Margins hardly depend on a graph's size or churn (journal 207). But from this age on they grow with
 /// its square, so that queries soon scan, and all threads take part in the next calibration.
 const OBSOLETE_AGE: f32 = 1.0;
+/// The probes with a greater distance growth are too few for the mean recall to show their misses.
+const COVERED_GROWTH_QUANTILE: f32 = 0.9;
 
 /// One per `CALIBRATED_KS`. `None` if a scan is cheaper, or if that k was not measured.
 pub(crate) type Profiles = [Option<FittedProfile>; CALIBRATED_KS.len()];
@@ -105,6 +108,7 @@ pub(crate) struct SearchEffort {
     pub mean_width: f32,
     /// A search with a wider beam must scan, because the measurement assumed that it does.
     pub max_width: usize,
+    pub tail_limits: TailLimits,
 }
 
 impl SearchEffort {
@@ -142,16 +146,22 @@ pub(crate) struct FittedProfile {
     pub margins: MarginProfile,
     pub mean_width: f32,
     pub recall: f32,
+    /// The greatest [distance growth](crate::graph::BeamSearch::compute_distance_growth) that the
+    /// margins cover. At least 1.
+    pub growth_limit: f32,
 }
 
 impl FittedProfile {
     /// Returns `None` if a scan, which costs as much as a beam of `max_width`, is cheaper.
     fn new(rows: &[RecallCurve], margins: MarginProfile, max_width: f32) -> Option<Self> {
         let evaluation = Evaluation::new(rows, margins, max_width);
+        let mut growths = Vec::from_iter(rows.iter().map(|row| row.distance_growth));
+        growths.sort_unstable_by(f32::total_cmp);
         (evaluation.mean_width <= max_width).then_some(Self {
             margins,
             mean_width: evaluation.mean_width,
             recall: evaluation.mean_recall,
+            growth_limit: get_quantile(&growths, COVERED_GROWTH_QUANTILE)?,
         })
     }
 }
@@ -285,6 +295,10 @@ impl Calibrations {
             margin: get_margin(profile),
             mean_width: profile.mean_width,
             max_width: probes.max_width,
+            tail_limits: TailLimits {
+                distance_growth: profile.growth_limit,
+                sparseness: profile.margins.regions[SPARSENESS_INDEX].start,
+            },
         };
         // Searches for fewer than ten results take the same steps, but their recall is noisier.
         if k < CALIBRATED_KS[SAMPLED_K_INDEX] {

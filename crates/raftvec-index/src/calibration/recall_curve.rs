@@ -29,6 +29,8 @@ pub(crate) struct RecallCurve {
     /// Whether the observations end because the search has found the nearest rows. Otherwise a
     /// search that goes beyond them scans.
     pub is_saturated: bool,
+    /// The [distance growth](crate::graph::BeamSearch::compute_distance_growth) at the last observation.
+    pub distance_growth: f32,
 }
 
 impl RecallCurve {
@@ -37,6 +39,7 @@ impl RecallCurve {
             difficulty,
             observations: Vec::new(),
             is_saturated: false,
+            distance_growth: 1.0,
         }
     }
 

@@ -57,6 +57,8 @@ pub(crate) struct BeamSearch<'a> {
     has_visited_entry_points: bool,
     /// The result of `assess_query`.
     difficulty: Option<Difficulty>,
+    /// See `reassess_tail`.
+    tail_weight: f32,
     /// The last node whose mirror image was searched for.
     reflected_slot: Option<u32>,
 }
@@ -84,6 +86,7 @@ impl<'a> BeamSearch<'a> {
             neighborhood: None,
             has_visited_entry_points: false,
             difficulty: None,
+            tail_weight: 0.0,
             reflected_slot: None,
         }
     }

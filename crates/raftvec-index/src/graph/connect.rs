@@ -9,23 +9,32 @@ use crate::query::EncodedQuery;
 
 /// A search for a node must find the new nodes among this many of its nearest.
 const CHECKED_NEIGHBOR_COUNT: usize = 10;
+/// A node with edges to fewer of those nearest nodes was linked without them, in another component.
+const MIN_NEAR_EDGE_COUNT: usize = 2;
 
 /// What a narrow search for a node's own vector found before the node was connected.
 pub(crate) struct Connectivity {
     pub is_reached: bool,
     pub has_missed_neighbors: bool,
+    /// The targets of the node's edges if it was in another component than its nearest nodes, or else empty.
+    pub component_slots: Vec<u32>,
 }
 
 impl Graph<'_> {
-    /// Adds edges from and to `slot` if a search for it misses a near one of the linked `new_slots`.
-    pub fn connect_node(&self, slot: u32, new_slots: &[u32]) -> Connectivity {
+    /// Adds edges from and to `slot` if a search for it misses a near one of the linked `new_slots`,
+    /// if it lacks edges to its nearest nodes, or if `is_forced` is set.
+    pub fn connect_node(&self, slot: u32, new_slots: &[u32], is_forced: bool) -> Connectivity {
         let found = self.find_nearest_nodes(slot);
         let missed = self.list_missed_nodes(slot, &found, new_slots);
         let connectivity = Connectivity {
             is_reached: self.is_reached_from(slot, &found),
             has_missed_neighbors: !missed.is_empty(),
+            component_slots: self.list_component_slots(slot, [&found[..], &missed].concat()),
         };
-        if connectivity.has_missed_neighbors {
+        if is_forced
+            || connectivity.has_missed_neighbors
+            || !connectivity.component_slots.is_empty()
+        {
             let seeds = [&found, &missed].map(|nodes| nodes.iter().take(MAX_DEGREE));
             let seeds = Vec::from_iter(seeds.into_iter().flatten().map(|node| node.slot));
             for edge in self.select_new_edges(&self.search_from_seeds(slot, &seeds)) {
@@ -34,6 +43,18 @@ impl Graph<'_> {
             }
         }
         connectivity
+    }
+
+    /// Returns [`Connectivity::component_slots`]. A few edges between two components already let a
+    /// search reach `slot`, but a query that is merely near it needs the edges of its nearest nodes.
+    fn list_component_slots(&self, slot: u32, mut nodes: Vec<Candidate>) -> Vec<u32> {
+        nodes.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        let targets = Vec::from_iter(self.adjacency.iter_edges(slot).map(Edge::get_target));
+        let is_separate = nodes.get(..CHECKED_NEIGHBOR_COUNT).is_some_and(|nearest| {
+            let neighbors = nearest.iter().filter(|node| targets.contains(&node.slot));
+            !has_duplicate(nearest) && neighbors.count() < MIN_NEAR_EDGE_COUNT
+        });
+        if is_separate { targets } else { Vec::new() }
     }
 
     /// Returns those of `new_slots` that belong among the nearest of `found`, nearest first.

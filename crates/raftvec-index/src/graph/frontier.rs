@@ -11,7 +11,7 @@ use crate::kernels::Kernel;
 pub(super) const MEAN_SAMPLE_COUNT: usize = 10;
 /// A query that was made from stored rows is much nearer to those than to its other results, which
 /// would end its search early.
-const MAX_OUTLIER_COUNT: usize = 3;
+pub(super) const MAX_OUTLIER_COUNT: usize = 3;
 /// A margin is at least this many error bounds, because the order within those is unreliable.
 const MIN_MARGIN_ERROR_COUNT: f32 = 1.0;
 /// A query may have the same distance from all nodes, as a zero vector has by inner product. Its
@@ -41,6 +41,8 @@ pub(super) struct Margin {
     pub rank: usize,
     /// In the unit of [`Neighborhood::get_margin_unit`].
     pub factor: f32,
+    /// From 0 to 1. Moves the start of the margin from the mean to the last of those entries.
+    pub tail_weight: f32,
     pub neighborhood: Neighborhood,
 }
 
@@ -179,10 +181,14 @@ impl Frontier {
         if let Some(Margin {
             rank,
             factor,
+            tail_weight,
             neighborhood,
         }) = self.extent.margin
         {
-            let mean = self.compute_mean_distance(rank);
+            let mut mean = self.compute_mean_distance(rank);
+            if tail_weight > 0.0 {
+                mean += tail_weight * (self.get_distance_at_rank(rank) - mean).max(0.0);
+            }
             let margin = factor * self.compute_decay(rank) * neighborhood.get_margin_unit(mean);
             let distance = mean + margin.max(MIN_MARGIN_ERROR_COUNT * neighborhood.error);
             self.limit = last.max(Entry::new(0, distance));
@@ -218,6 +224,15 @@ impl Frontier {
             entry.unwrap_or(last).get_distance()
         });
         distances.sum::<f32>() / MEAN_SAMPLE_COUNT as f32
+    }
+
+    /// Returns the greatest distance of the nearest `rank` distinct entries. `rank` is positive, and
+    /// the beam must not be empty.
+    pub fn get_distance_at_rank(&self, rank: usize) -> f32 {
+        let entry = skip_distinct(&self.beam, rank - 1).first();
+        entry
+            .unwrap_or(&self.beam[self.beam.len() - 1])
+            .get_distance()
     }
 
     /// Returns the number of beam entries that are not copies.

@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use rand::prelude::*;
-
 use super::edge_check::EdgeCheck;
 use super::factor_series::FactorSeries;
 use super::probe::{Probe, ProbeQuery, ProbeResult};
@@ -132,8 +130,7 @@ impl Measurement {
         }
         let mut job = Self::new(table, &state, QuerySource::UnusualRows, false)?;
         if let Series::Factor(series) = &mut job.series {
-            let rng = &mut SmallRng::seed_from_u64(state.change_count);
-            series.edge_check = Some(EdgeCheck::new(&state.uncovered, rng));
+            series.edge_check = Some(EdgeCheck::from_unscreened_rows(&state));
         }
         Some(job)
     }
@@ -155,7 +152,8 @@ impl Measurement {
         let (series, max_width) = if source == QuerySource::Probes {
             let cost_model = table.context.cost_model;
             let max_width = cost_model.get_break_even_width(state.get_live_count());
-            let series = ProbeSeries::new(version, max_width, is_loading);
+            let edge_check = EdgeCheck::for_calibration(state);
+            let series = ProbeSeries::new(version, max_width, is_loading, edge_check);
             (Series::Probes(series.into()), max_width)
         } else {
             let series = FactorSeries::new(source, version, calibrations)?;

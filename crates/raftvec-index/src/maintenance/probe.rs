@@ -290,6 +290,8 @@ impl CurveRecorder<'_> {
                 });
             }
             curve.is_saturated = recall >= SATURATED_RECALL;
+            curve.distance_growth =
+                search.compute_distance_growth((k as f32 / self.live_share) as usize);
         }
     }
 }

@@ -11,6 +11,7 @@ use hashbrown::HashSet;
 use rand::prelude::*;
 
 use super::copy_filter::CopyFilter;
+use super::edge_check::EdgeCheck;
 use super::measurement::{SeriesStep, get_query_counts};
 use super::probe::{ProbeQuery, ProbeResult, list_curves};
 use super::probe_kind::{ABSENT_MEAN_KIND_INDEX, PROBE_KINDS, sample_slots};
@@ -58,6 +59,8 @@ enum Stage {
 
 pub(super) struct ProbeSeries {
     stage: Stage,
+    /// Precedes the probes, which are too few to notice a part of a rare topic that searches miss.
+    edge_check: EdgeCheck,
     calibration: ProbeCalibration,
     /// The number of `CALIBRATED_KS` for which a graph search may be cheaper than a scan.
     k_count: usize,
@@ -70,7 +73,12 @@ pub(super) struct ProbeSeries {
 }
 
 impl ProbeSeries {
-    pub fn new(version: GraphVersion, max_width: usize, is_provisional: bool) -> Self {
+    pub fn new(
+        version: GraphVersion,
+        max_width: usize,
+        is_provisional: bool,
+        edge_check: EdgeCheck,
+    ) -> Self {
         let ks = if is_provisional {
             &CALIBRATED_KS[..PROVISIONAL_K_COUNT]
         } else {
@@ -78,6 +86,7 @@ impl ProbeSeries {
         };
         Self {
             stage: Stage::Start,
+            edge_check,
             calibration: ProbeCalibration {
                 profiles: Default::default(),
                 merged_factor: 1.0,
@@ -101,6 +110,9 @@ impl ProbeSeries {
         results: Vec<ProbeResult>,
     ) -> SeriesStep {
         match self.stage {
+            Stage::Start if !self.edge_check.check_next_slots(table) => {
+                return SeriesStep::Continue;
+            }
             Stage::Screening if !self.screening.assess_next_slots(table, rows) => {
                 return SeriesStep::Continue;
             }

@@ -1,5 +1,7 @@
 //! A search uses the graph only for a k and for rows that a measurement has covered.
 
+use std::ops::Range;
+
 use super::calibration::start_long_pause;
 use super::data::{Generator, map_components};
 use super::fixture::Fixture;
@@ -75,14 +77,25 @@ fn dot_product_finds_new_rows_with_a_greater_norm() {
     }
 }
 
+fn sample_with_offset(
+    generator: &mut Generator,
+    count: usize,
+    offset_axis: usize,
+) -> Vec<Vec<f32>> {
+    map_components(sample_with_norm(generator, count, 1.0), |axis, value| {
+        value + f32::from(axis == offset_axis)
+    })
+}
+
 /// Links the queued rows as two threads do if neither ever finds a row of the other.
-fn link_in_two_components(fixture: &Fixture) {
+/// The second links one row in `interval`.
+fn link_in_two_components(fixture: &Fixture, interval: u32) {
     let table = fixture.get_current_table();
     let slots = Vec::from_iter(table.state.lock().link_queue.iter().copied());
     while table.state.lock().get_unlinked_count() > 0 {
         crate::maintenance::link_batch(&table);
     }
-    let is_second = |slot: u32| slot >= slots[0] && slot.is_multiple_of(3);
+    let is_second = |slot: u32| slot >= slots[0] && slot.is_multiple_of(interval);
     for slot in 0..table.state.get_counters().slot_count {
         let list = table.adjacency.lock_list(slot);
         let mut edges = list.to_vec();
@@ -95,15 +108,10 @@ fn link_in_two_components(fixture: &Fixture) {
 fn new_topic_that_was_linked_in_two_components_is_found_before_and_after_its_screening() {
     const ROW_COUNT: u64 = 40_000;
     let mut generator = Generator::with_cluster_count(DIMENSION, 3, 200);
-    let mut sample_source = |count, source_axis| {
-        map_components(
-            sample_with_norm(&mut generator, count, 1.0),
-            |axis, value| value + f32::from(axis == source_axis),
-        )
-    };
+    let mut sample_source = |count, axis| sample_with_offset(&mut generator, count, axis);
     let mut fixture = Fixture::build(Metric::Cosine, sample_source(ROW_COUNT as usize, 100));
     fixture.append_vectors(sample_source(900, 101));
-    link_in_two_components(&fixture);
+    link_in_two_components(&fixture, 3);
     let queries = sample_source(150, 101);
     let assert_topic_is_found = |fixture: &Fixture| {
         fixture.assert_recall(&queries, 10, None);
@@ -119,6 +127,57 @@ fn new_topic_that_was_linked_in_two_components_is_found_before_and_after_its_scr
     fixture.finish_maintenance();
     assert_eq!(count_scanned_rows(&fixture), 0);
     assert_topic_is_found(&fixture);
+}
+
+const SPLIT_TOPIC_SLOTS: Range<u32> = 40_000..40_400;
+
+/// Returns an index with an unscreened topic, of which one row in `interval` is in a second component,
+/// and queries of that topic.
+fn build_split_topic(interval: u32) -> (Fixture, Vec<Vec<f32>>) {
+    let mut generator = Generator::with_cluster_count(DIMENSION, 3, 200);
+    let mut sample_source = |count, axis| sample_with_offset(&mut generator, count, axis);
+    let vectors = sample_source(SPLIT_TOPIC_SLOTS.start as usize, 100);
+    let mut fixture = Fixture::build(Metric::Cosine, vectors);
+    fixture.append_vectors(sample_source(SPLIT_TOPIC_SLOTS.len(), 101));
+    link_in_two_components(&fixture, interval);
+    (fixture, sample_source(100, 101))
+}
+
+/// Finishes the due calibration. Returns the second component's slots that have no edge from the first.
+fn calibrate_split_topic(fixture: &Fixture, queries: &[Vec<f32>], interval: u32) -> Vec<u32> {
+    fixture.finish_maintenance();
+    assert_eq!(count_scanned_rows(fixture), 0);
+    fixture.assert_recall(queries, 10, None);
+    let table = fixture.get_current_table();
+    let (mut separate_slots, first_slots): (Vec<u32>, Vec<u32>) =
+        SPLIT_TOPIC_SLOTS.partition(|slot| slot.is_multiple_of(interval));
+    for edge in first_slots
+        .into_iter()
+        .flat_map(|slot| table.adjacency.iter_edges(slot))
+    {
+        separate_slots.retain(|&slot| slot != edge.get_target());
+    }
+    separate_slots
+}
+
+#[test]
+fn calibration_joins_the_components_of_a_topic_that_no_screening_has_checked() {
+    let (fixture, queries) = build_split_topic(4);
+    // This makes a calibration due, and the load schedules it.
+    fixture.get_current_table().state.lock().change_count += u64::from(SPLIT_TOPIC_SLOTS.end / 2);
+    let separate_slots = calibrate_split_topic(&fixture.reload(), &queries, 4);
+    assert_eq!(separate_slots, [0; 0]);
+}
+
+#[test]
+fn calibration_joins_the_components_of_a_topic_that_an_earlier_release_has_calibrated() {
+    let (fixture, queries) = build_split_topic(8);
+    let released = reload_without_extension(&fixture);
+    let table = released.get_current_table();
+    (table.state.lock().uncovered).finish_calibration(u64::MAX, &table.unlinked);
+    // Only a fifth of the rows are sampled, so a few of the 50 may remain.
+    let separate_slots = calibrate_split_topic(&released, &queries, 8);
+    assert!(separate_slots.len() <= 5, "{separate_slots:?}");
 }
 
 #[test]

@@ -19,5 +19,6 @@ mod modules;
 mod rare_topics;
 mod recall;
 mod scan;
+mod small_clusters;
 pub(crate) mod store;
 mod ties;

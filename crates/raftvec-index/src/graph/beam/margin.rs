@@ -3,8 +3,8 @@
 use std::hint::select_unpredictable;
 
 use super::{BeamSearch, Entry, Extent, get_min_beam_width};
-use crate::calibration::Difficulty;
-use crate::graph::frontier::Margin;
+use crate::calibration::{Difficulty, TailLimits};
+use crate::graph::frontier::{MAX_OUTLIER_COUNT, MEAN_SAMPLE_COUNT, Margin};
 use crate::graph::{Edge, MAX_DEGREE};
 use crate::query::{EncodedQuery, Estimates};
 use crate::record_batch::RecordBatch;
@@ -37,6 +37,52 @@ impl BeamSearch<'_> {
             && std::mem::replace(ratio, f32::MAX) != f32::MAX
     }
 
+    /// Returns the factor by which the node at `rank` of the non-empty beam is farther than the nearest
+    /// nodes. It is finite and at least 1.
+    pub fn compute_distance_growth(&self, rank: usize) -> f32 {
+        let neighborhood = self.neighborhood.unwrap_or_default();
+        let [head, tail] = [MAX_OUTLIER_COUNT + 1, rank].map(|rank| {
+            let distance = self.frontier.get_distance_at_rank(rank) - neighborhood.ideal_distance;
+            distance.max(neighborhood.error)
+        });
+        if tail > head {
+            (tail / head).min(f32::MAX)
+        } else {
+            1.0
+        }
+    }
+
+    /// Raises the effort of the following expansions if the query's nearest nodes are unlike those at
+    /// `rank`. Returns whether it did.
+    ///
+    /// The query is then in a cluster of fewer than `rank` nodes, which the calibration has not covered.
+    /// That cluster lowers the mean distance, so the margin starts nearer to `rank`, and at it from the
+    /// square of the growth limit on. It also hides that the query is distant from its other results, so
+    /// the distance ratio is measured again there.
+    pub fn reassess_tail(&mut self, rank: usize, limits: TailLimits) -> bool {
+        let (growth, mut difficulty) = (self.compute_distance_growth(rank), self.assess_query());
+        let is_ordinary =
+            growth <= limits.distance_growth && difficulty.sparseness <= limits.sparseness;
+        if is_ordinary || rank < MEAN_SAMPLE_COUNT {
+            return false;
+        }
+        let mut is_raised = false;
+        if growth > limits.distance_growth {
+            let weight = (growth.ln() / limits.distance_growth.ln() - 1.0).min(1.0);
+            is_raised = weight > self.tail_weight;
+            self.tail_weight = weight.max(self.tail_weight);
+        }
+        let distance = self.frontier.get_distance_at_rank(rank);
+        if let Some((tail_ratio, _)) = self.compute_distance_ratio(rank, distance) {
+            // The ratio of every query grows with the rank, and the margins cover that much.
+            let ratio = (tail_ratio / limits.distance_growth).min(f32::MAX);
+            is_raised |= ratio > difficulty.distance_ratio;
+            difficulty.distance_ratio = ratio.max(difficulty.distance_ratio);
+            self.difficulty = Some(difficulty);
+        }
+        is_raised
+    }
+
     /// Continues until every visited node that is within `margin` of the mean distance of the
     /// nearest `rank` is expanded. A hard query has many such nodes, and an easy one few.
     ///
@@ -49,6 +95,7 @@ impl BeamSearch<'_> {
             margin: Some(Margin {
                 rank,
                 factor: margin,
+                tail_weight: self.tail_weight,
                 neighborhood,
             }),
         };
@@ -93,20 +140,34 @@ impl BeamSearch<'_> {
         (last - mean) / (unit * self.frontier.compute_decay(rank))
     }
 
-    /// The distance ratio is a geometric mean over the nearest nodes.
     fn compute_difficulty(&self) -> Difficulty {
-        let nearest = self.frontier.iter_distinct().take(RADIUS_NODE_COUNT);
-        let slots = Vec::from_iter(nearest.map(Entry::get_slot));
-        if slots.len() < RADIUS_NODE_COUNT {
+        let distance = (self.get_width() > 0).then(|| self.frontier.compute_mean_distance(1));
+        let result = distance.and_then(|distance| self.compute_distance_ratio(0, distance));
+        let Some((ratio, squared_distance)) = result else {
             return Difficulty {
                 distance_ratio: f32::MAX,
                 ..Difficulty::default()
             };
+        };
+        // `min` also replaces NaN.
+        Difficulty {
+            distance_ratio: ratio.min(f32::MAX),
+            sparseness: squared_distance.min(f32::MAX),
+            flatness: (self.compute_margin(1) * ratio).recip().min(f32::MAX),
+        }
+    }
+
+    /// Returns the geometric mean of `distance` over the radii of the nodes after the nearest
+    /// `skipped_count`, and `distance` as a squared distance. Returns `None` if the beam has too few nodes.
+    fn compute_distance_ratio(&self, skipped_count: usize, distance: f32) -> Option<(f32, f32)> {
+        let nodes = self.frontier.iter_distinct().skip(skipped_count);
+        let slots = Vec::from_iter(nodes.take(RADIUS_NODE_COUNT).map(Entry::get_slot));
+        if slots.len() < RADIUS_NODE_COUNT {
+            return None;
         }
         self.graph.slots.prefetch_records(&slots);
         let neighborhood = self.neighborhood.unwrap_or_default();
-        let distance = self.frontier.compute_mean_distance(1) - neighborhood.ideal_distance;
-        let distance = distance.max(neighborhood.error);
+        let distance = (distance - neighborhood.ideal_distance).max(neighborhood.error);
         let (mut batch, mut estimates) = (RecordBatch::default(), Estimates::default());
         let (mut product, mut distance_sum) = (1.0, 0.0);
         for slot in slots {
@@ -127,12 +188,7 @@ impl BeamSearch<'_> {
             product *= distance / compute_radius(&estimates.distances[..batch.count]);
         }
         let ratio = product.powf((RADIUS_NODE_COUNT as f32).recip());
-        // `min` also replaces NaN.
-        Difficulty {
-            distance_ratio: ratio.min(f32::MAX),
-            sparseness: (distance_sum / RADIUS_NODE_COUNT as f32).min(f32::MAX),
-            flatness: (self.compute_margin(1) * ratio).recip().min(f32::MAX),
-        }
+        Some((ratio, distance_sum / RADIUS_NODE_COUNT as f32))
     }
 }
 

@@ -1,0 +1,31 @@
+//! Recall for queries in clusters that have fewer than k rows, unlike those of the calibration.
+
+use super::data::Generator;
+use super::fixture::Fixture;
+use crate::Metric;
+
+const DIMENSION: usize = 128;
+const ROW_COUNT: usize = 30_000;
+
+#[test]
+fn recall_holds_for_new_small_clusters_before_and_after_their_screening() {
+    let mut generator = Generator::new(DIMENSION, 1);
+    let topics = generator.sample_gaussian(30);
+    let vectors = generator.sample_around(&topics, ROW_COUNT, 0.9);
+    let mut fixture = Fixture::build(Metric::Cosine, vectors);
+    // The second step's clusters are sparse, and the third makes a screening due.
+    for (cluster_size, cluster_count, noise_scale) in [(5, 20, 0.9), (8, 20, 1.3), (20, 40, 0.9)] {
+        let centers = generator.sample_gaussian(cluster_count);
+        let row_count = cluster_size * cluster_count;
+        fixture.append_vectors(generator.sample_around(&centers, row_count, noise_scale));
+        fixture.finish_maintenance();
+        let queries = generator.sample_around(&centers, 40, noise_scale);
+        for k in [10, 30, 70, 200] {
+            fixture.assert_recall(&queries, k, None);
+        }
+        fixture.assert_recall(&queries, 10, Some(&|row| row % 7 == 0));
+        fixture.reload().assert_recall(&queries, 70, None);
+        let released = fixture.load(&fixture.save().root).unwrap();
+        released.assert_recall(&queries, 70, None);
+    }
+}
