@@ -22,3 +22,6 @@ each checked row. No search scans more rows than before, but a first calibration
 **Tests.** The two `calibration_joins_the_components_of_a_topic_` tests fail without the check in the calibration, and
 `rows_that_waited_for_a_screening_are_all_checked_after_a_bulk_load` without the oldest rows. In the sampled graph of an earlier release, 3 of
 a component's 50 rows keep no edge from the other component.
+
+**Still open.** A topic of 900 items that release 0.2.0 had written had 0.941, 0.966 and 0.999 at k = 10 in three upgrades, and
+the same 10 s later. The cause is not confirmed. The check of such a graph samples 8,192 rows, so it may have to cover all.
