@@ -20,4 +20,4 @@ At most one more fsync for each peer and rejoin.
 
 ## Test
 
-Seed 6678 in `seeds_that_have_found_bugs_keep_every_promise`.
+`leader_that_is_killed_after_a_replacement_has_polled_it_detects_the_first_machine`, and seed 6678 in `seeds_that_have_found_bugs_keep_every_promise`.

@@ -46,7 +46,7 @@ pub trait DemotionArbiter: Send + Sync + 'static {
 }
 
 impl Group {
-    fn get_arbiter(&self) -> Option<&dyn DemotionArbiter> {
+    pub fn get_arbiter(&self) -> Option<&dyn DemotionArbiter> {
         let arbiter = self.host.demotion_arbiter.as_deref();
         arbiter.filter(|arbiter| arbiter.covers_group(self.group_id))
     }

@@ -16,6 +16,7 @@ use crate::protocol::{
     AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
 };
 use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
+use crate::recovery::precedes_override;
 use crate::{HostOptions, NodeId, ReplicaPhase};
 
 /// An error whose message is returned to the peer.
@@ -196,9 +197,15 @@ impl Instance {
 
     async fn handle_append(
         &self,
-        request: AppendEntriesRequest<TypeConfig>,
+        mut request: AppendEntriesRequest<TypeConfig>,
         is_pipelined: bool,
     ) -> Result<AppendResponse, Rejection> {
+        // A new leader repeats its predecessor's commit position, whose entry an override may have
+        // given up. Raft would commit the new leader's entries up to that index.
+        let leader_term = request.vote.leader_id.term;
+        request
+            .leader_commit
+            .take_if(|committed| precedes_override(committed.leader_id.term, leader_term));
         let is_from_leader = Some(request.vote) >= self.log.get_vote();
         let _contact = is_from_leader.then(|| self.failure_detector.track_contact());
         if let Some(committed) = request.leader_commit {
@@ -211,7 +218,7 @@ impl Instance {
         }
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
-        self.check_history(request.vote.leader_id.term, log_ids)?;
+        self.check_history(leader_term, log_ids)?;
         let disk_space = &self.group.services.disk_space;
         let has_command = request.entries.iter().find_map(get_command).is_some();
         if has_command && disk_space.is_exhausted() {
@@ -235,12 +242,15 @@ impl Instance {
         for command in request.entries.iter().filter_map(get_command) {
             state_machine.observe_command(command);
         }
+        let result = match self.log.get_vote() {
+            // Raft would refuse the request too, but still adopt its leader's commit position.
+            Some(vote) if precedes_override(leader_term, vote.leader_id.term) => {
+                Err(AppendRefusal::HigherVote(vote))
+            }
+            _ => (self.raft.append_entries(request).await?).map_err(AppendRefusal::from),
+        };
         Ok(AppendResponse {
-            result: self
-                .raft
-                .append_entries(request)
-                .await?
-                .map_err(AppendRefusal::from),
+            result,
             is_disk_full: disk_space.is_full(),
             pending_work_count: state_machine.get_pending_work_count(),
             available_memory_bytes: state_machine

@@ -67,7 +67,8 @@ pub struct ReplicaStatus {
     pub is_quiescent: bool,
     /// Whether it is stalled by the rejoin rule, so that a majority of running voters is not enough.
     pub is_blocked_by_rejoin_rule: bool,
-    /// Whether the log is empty, is known to lack acknowledged entries, or cannot finish a catch-up.
+    /// Whether the log is empty, is known to lack acknowledged entries, or cannot finish a catch-up,
+    /// or the state is damaged and no peer has repaired it.
     pub has_lost_data: bool,
     /// Whether the disk is known to hold everything that this replica has acknowledged.
     pub is_confirmed: bool,
@@ -162,6 +163,9 @@ impl Group {
             .overridable_wait
             .filter(|_| !is_fetching)
             .or_else(|| Some(self.describe_demotion_wait(uncounted_voter?, &status)));
+        // Only the override ends a wait that precedes the load.
+        status.has_lost_data |=
+            status.phase == ReplicaPhase::LoadingSnapshot && recovery_wait.is_some();
         let is_waiting = recovery_wait.is_some()
             || status.phase == ReplicaPhase::Stopped
             || (status.phase == ReplicaPhase::CatchingUp && !is_loading);
@@ -183,8 +187,12 @@ impl Group {
     }
 
     fn describe_demotion_wait(&self, demoted_voter: NodeId, status: &ReplicaStatus) -> String {
+        let advice = match self.get_arbiter() {
+            Some(_) => "",
+            None => "; if the others cannot form one, run `raftvec cluster recover`",
+        };
         format!(
-            "waiting for a quorum of voters {}; node {} was demoted while it was down",
+            "waiting for a quorum of voters {}; node {} was demoted while it was down{advice}",
             self.format_nodes(&(&status.voters - &[demoted_voter].into())),
             self.host.address_resolver.get_node_name(demoted_voter)
         )

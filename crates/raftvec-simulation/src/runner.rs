@@ -51,9 +51,12 @@ fn run_phases(plan: &Plan, history: &SharedHistory) -> Option<()> {
     let mut run = Run {
         cluster: Cluster::new(plan, history.clone()),
         injector: FaultInjector::new(plan),
-        operator: Operator::Absent,
+        operator: Operator::WatchDemotion {
+            start_ms: plan.fault_phase_ms,
+        },
     };
     run.wait_for_recovery(plan.fault_phase_ms)?;
+    run.operator = Operator::Absent;
     if plan.has_node_loss && plan.voter_count >= 3 {
         run.lose_nodes()?;
     }

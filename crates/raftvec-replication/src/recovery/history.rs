@@ -20,6 +20,12 @@ fn get_override_epoch(term: u64) -> u64 {
     term / TERMS_PER_OVERRIDE_EPOCH
 }
 
+/// Returns whether an override separates `term` from `later_term`, and so may have given up entries
+/// that were committed in `term`.
+pub(crate) fn precedes_override(term: u64, later_term: u64) -> bool {
+    get_override_epoch(term) < get_override_epoch(later_term)
+}
+
 /// Returns the first term of an override epoch after that of `term`. The epoch is at least the Unix
 /// time in seconds, so it also follows an earlier override that only unreachable replicas know.
 pub(super) fn get_override_term(term: u64, unix_time: Duration) -> u64 {
@@ -67,7 +73,7 @@ impl Instance {
         else {
             return Ok(());
         };
-        if get_override_epoch(leader_term) <= get_override_epoch(committed.leader_id.term) {
+        if !precedes_override(committed.leader_id.term, leader_term) {
             self.group.may_hold_only_copy.store(true, Ordering::Relaxed);
         }
         let reason =

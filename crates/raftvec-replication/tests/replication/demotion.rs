@@ -296,6 +296,44 @@ async fn demoted_one_of_five_voters_restores_the_majority_without_an_arbiter() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn status_names_the_command_if_only_the_demoted_one_of_five_voters_can_lead() {
+    let mut cluster = Cluster::start_with(5, ReplicationConfig::default()).await;
+    let leader = cluster.wait_for_leader().await;
+    let [demoted, rebooted, b, c] = [0, 1, 2, 3].map(|offset| (leader + offset) % 5 + 1);
+    cluster.kill_node(demoted).await;
+    cluster.write_commands(1).await;
+    let is_demoted = || cluster.get_status(leader).demoted_voter == Some(demoted);
+    cluster.wait_until("the voter is demoted", is_demoted).await;
+    let last_index = cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+    cluster.cut_power(rebooted).await;
+    for node_id in [b, c] {
+        cluster.kill_node(node_id).await;
+    }
+    cluster.start_node(demoted);
+    let command = "only on the demoted voter";
+    assert!(cluster.propose_on(leader, command).await.is_err());
+    cluster.acknowledged.push(command.into());
+    let has_longest_log = || cluster.get_status(demoted).last_log_index > last_index;
+    cluster
+        .wait_until("the demoted voter has the longest log", has_longest_log)
+        .await;
+    cluster.wipe_node(leader).await;
+    for node_id in [leader, rebooted, b, c] {
+        cluster.start_node(node_id);
+    }
+    sleep(SETTLING_TIME).await;
+
+    let waiting_for = cluster.get_status(demoted).waiting_for.unwrap();
+    assert!(waiting_for.contains("cluster recover"), "{waiting_for}");
+    for node_id in 1..=5 {
+        cluster.get_replica(node_id).vouch_for_disks();
+    }
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+}
+
 /// A group in which a voter serves is not reported as an outage.
 #[tokio::test(start_paused = true)]
 async fn demoted_voter_does_not_serve_while_the_leader_cannot_commit() {

@@ -1,9 +1,12 @@
 //! What an operator does to a group: the override, the statement about disks, a replacement, a shrink.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raftvec_replication::{NodeId, ReplicaPhase};
-use tokio::time::sleep;
+use raftvec_transport::{Handler, Service, TransportError};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, REQUEST_TIMEOUT};
 
@@ -153,6 +156,85 @@ async fn replaced_machine_returns_with_its_marker_and_does_not_vote() {
         cluster.start_node(leader);
         cluster.assert_converged().await;
     }
+}
+
+/// Holds each request until `start_time`.
+struct DelayingHandler {
+    inner: Arc<dyn Handler>,
+    start_time: Instant,
+}
+
+#[async_trait::async_trait]
+impl Handler for DelayingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        sleep_until(self.start_time).await;
+        self.inner.handle(request).await
+    }
+}
+
+/// The leader learns the replacement's incarnation from the reply to its own poll. The delay moves
+/// the replacement's poll across the interval at which the leader's log flushes by itself.
+#[tokio::test(start_paused = true)]
+async fn leader_that_is_killed_after_a_replacement_has_polled_it_detects_the_first_machine() {
+    for delay_ms in (0..500).step_by(25) {
+        let mut cluster = Cluster::start().await;
+        let [leader, replaced, other] = cluster.get_roles().await;
+        cluster.write_commands(1).await;
+        cluster.assert_converged().await;
+        cluster.kill_node(replaced).await;
+        let first_machine = cluster.copy_machine(replaced);
+        cluster.nodes[&replaced].log_disk.lose_power();
+        sleep(SETTLING_TIME).await;
+        let handler = Arc::new(DelayingHandler {
+            inner: cluster.get_host(leader).get_raft_handler(),
+            start_time: Instant::now() + Duration::from_millis(delay_ms),
+        });
+        let network = &cluster.network;
+        network.register_handler(&leader.to_string(), Service::Raft, handler);
+        cluster.start_node(replaced);
+        let is_confirmed = || cluster.get_status(replaced).is_confirmed;
+        cluster
+            .wait_until("the replacement is confirmed", is_confirmed)
+            .await;
+
+        for node_id in [leader, replaced, other] {
+            cluster.kill_node(node_id).await;
+        }
+        cluster.restore_machine(replaced, first_machine);
+        cluster.start_node(replaced);
+        cluster.start_node(leader);
+        sleep(SETTLING_TIME).await;
+        let status = cluster.get_status(replaced);
+        assert!(status.has_lost_data, "delay_ms={delay_ms}: {status:?}");
+        cluster.start_node(other);
+        cluster.assert_converged().await;
+    }
+}
+
+/// `cluster status` advises the override only if too few running voters have intact data.
+#[tokio::test(start_paused = true)]
+async fn replica_that_waits_for_intact_copies_reports_lost_data_and_needs_the_override() {
+    let mut cluster = Cluster::start().await;
+    let [lost, damaged, lagging] = cluster.get_roles().await;
+    cluster.kill_node(lagging).await;
+    cluster.write_until_trimmed().await;
+    cluster.kill_node(lost).await;
+    cluster.kill_node(damaged).await;
+    cluster.corrupt_data_file(damaged, 0..10);
+    cluster.start_node(damaged);
+    cluster.start_node(lagging);
+    sleep(SETTLING_TIME).await;
+    cluster.get_replica(damaged).vouch_for_disks();
+    cluster.assert_unavailable().await;
+    let status = cluster.get_status(damaged);
+    assert!(status.waiting_for.unwrap().contains("intact copies"));
+    assert!(status.has_lost_data);
+
+    assert!(cluster.get_replica(damaged).force_rejoin());
+    cluster.acknowledged.clear();
+    cluster.write_commands(1).await;
+    cluster.assert_converged().await;
+    assert!(!cluster.get_status(damaged).has_lost_data);
 }
 
 #[tokio::test(start_paused = true)]
