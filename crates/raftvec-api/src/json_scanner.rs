@@ -4,8 +4,17 @@
 //! (journal 064). On invalid text it ends early or reports arbitrary values, but does not panic.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use crate::PayloadValue;
+
+/// Returns the byte range of the value of `field` in the JSON object `text`, without validating it.
+pub fn find_field_range(text: &[u8], field: &str) -> Option<Range<usize>> {
+    let mut members = JsonScanner::new(text, true).list_members()?.into_iter();
+    let (_, value) = members.find(|(name, _)| name.as_deref() == Some(field))?;
+    let start = value.as_ptr().addr() - text.as_ptr().addr();
+    Some(start..start + value.len())
+}
 
 /// Each method returns `None` if the text is invalid.
 pub(crate) struct JsonScanner<'a> {

@@ -12,7 +12,9 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use raftvec_api::{Describe, GenerationStatus, Item, ItemId, Projection, Scroll, UpsertMode};
+use raftvec_api::{
+    Describe, Error, GenerationStatus, Item, ItemId, Projection, Scroll, UpsertMode,
+};
 use raftvec_client::{Client, Session};
 
 use crate::batch::{WriteMode, write_rows};
@@ -105,6 +107,11 @@ pub async fn restore_items(
     progress.set_length(item_count);
     let generations = target.describe(Describe::default()).await?.generations;
     let source_generations = source.describe(Describe::default()).await?.generations;
+    let topology = client.get_topology().await?;
+    let collection_uuid = (topology.collections.iter())
+        .find(|known| (known.spec.as_ref()).is_some_and(|spec| spec.name == collection))
+        .map(|known| known.uuid.clone())
+        .ok_or_else(|| Error::collection_not_found(collection))?;
     let restore = ItemRestore {
         source,
         generation_names: map_generation_names(&source_generations, &generations),
@@ -112,7 +119,7 @@ pub async fn restore_items(
         selection: options
             .only
             .as_deref()
-            .map(|path| ItemSelection::read(path, &tenant))
+            .map(|path| ItemSelection::read(path, &collection_uuid, &tenant))
             .transpose()?,
         tenant,
         options,
@@ -204,7 +211,7 @@ impl ItemRestore<'_> {
                 continue;
             }
             if let Some(selection) = self.selection.as_ref().filter(|_| self.options.undelete) {
-                selection.record_undeletions(&self.tenant, ids)?;
+                selection.record_undeletions(ids)?;
             }
             // The modes keep a concurrent insertion, edit or deletion.
             let (deleted, changed) = rows.into_iter().partition(is_deleted);

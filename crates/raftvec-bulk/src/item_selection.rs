@@ -11,31 +11,48 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use raftvec_api::{Item, ItemId};
+use serde::{Deserialize, Serialize};
 
 use crate::json_lines::JsonLinesReader;
-use crate::row::format_row;
+use crate::row::JsonId;
 
 const READ_ROW_COUNT: usize = 2_048;
 
+/// One line of the record.
+#[derive(Deserialize, Serialize)]
+struct RecordLine {
+    collection_uuid: String,
+    tenant: String,
+    ids: Vec<JsonId>,
+}
+
 pub(crate) struct ItemSelection {
+    collection_uuid: String,
+    tenant: String,
     /// The version of each listed id, which is 0 for a deleted item.
     versions: HashMap<Option<ItemId>, u64>,
-    /// The ids that earlier runs have recorded.
+    /// The ids that earlier runs have recorded for this collection and tenant.
     undeleted_ids: HashSet<Option<ItemId>>,
     /// `None` if the list is not a regular file.
     record_path: Option<PathBuf>,
 }
 
 impl ItemSelection {
-    pub fn read(path: &Path, tenant: &str) -> Result<Self> {
+    pub fn read(path: &Path, collection_uuid: &str, tenant: &str) -> Result<Self> {
         let versions = read_versions(path, tenant).with_context(|| format!("--only {path:?}"))?;
         let record_path = find_record_path(path);
         let mut undeleted_ids = HashSet::new();
         if let Some(path) = record_path.as_ref().filter(|path| path.exists()) {
-            let versions = read_versions(path, tenant).with_context(|| format!("{path:?}"))?;
-            undeleted_ids.extend(versions.into_keys());
+            for line in read_record(path).with_context(|| format!("cannot read {path:?}"))? {
+                if line.collection_uuid == collection_uuid && line.tenant == tenant {
+                    let ids = line.ids.into_iter();
+                    undeleted_ids.extend(ids.map(|id| Some(ItemId { kind: Some(id.0) })));
+                }
+            }
         }
         Ok(Self {
+            collection_uuid: collection_uuid.to_owned(),
+            tenant: tenant.to_owned(),
             versions,
             undeleted_ids,
             record_path,
@@ -53,30 +70,41 @@ impl ItemSelection {
     }
 
     /// Durably records those of `ids` that are listed as deleted. It must precede their insertion.
-    pub fn record_undeletions(&self, tenant: &str, ids: Vec<Option<ItemId>>) -> Result<()> {
-        let mut lines = Vec::new();
-        for id in ids {
-            if self.versions.get(&id) == Some(&0) && !self.undeleted_ids.contains(&id) {
-                lines.extend(format_row(
-                    tenant,
-                    &Item {
-                        id,
-                        ..Item::default()
-                    },
-                )?);
-            }
-        }
-        let Some(path) = self.record_path.as_ref().filter(|_| !lines.is_empty()) else {
+    pub fn record_undeletions(&self, mut ids: Vec<Option<ItemId>>) -> Result<()> {
+        ids.retain(|id| self.versions.get(id) == Some(&0) && !self.undeleted_ids.contains(id));
+        let Some(path) = self.record_path.as_ref().filter(|_| !ids.is_empty()) else {
             return Ok(());
         };
-        let append_lines = || {
+        let line = RecordLine {
+            collection_uuid: self.collection_uuid.clone(),
+            tenant: self.tenant.clone(),
+            ids: ids
+                .into_iter()
+                .map(JsonId::from_message)
+                .collect::<Result<_>>()?,
+        };
+        // The line break comes first, so that it ends a line that an earlier run has truncated.
+        let text = format!("\n{}", serde_json::to_string(&line)?);
+        let append_line = || {
             let mut file = (File::options().append(true).create(true).mode(0o600)).open(path)?;
-            file.write_all(&lines)?;
+            file.write_all(text.as_bytes())?;
             file.sync_all()?;
             File::open(path.parent().unwrap_or(path))?.sync_all()
         };
-        append_lines().with_context(|| format!("cannot write {path:?}"))
+        append_line().with_context(|| format!("cannot write {path:?}"))
     }
+}
+
+/// Skips truncated lines, which a power loss may have padded with zeros. No insertion followed them.
+fn read_record(path: &Path) -> Result<Vec<RecordLine>> {
+    let mut lines = Vec::new();
+    for text in fs::read(path)?.split(|byte| matches!(byte, b'\n' | 0)) {
+        match serde_json::from_slice(text) {
+            Err(error) if error.is_eof() => {}
+            result => lines.push(result?),
+        }
+    }
+    Ok(lines)
 }
 
 /// Removes the record of an earlier list that had the name of the new one at `list_path`.

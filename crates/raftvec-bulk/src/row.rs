@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use raftvec_api::{Item, ItemId, StoredPayload, Vector, item_id};
+use raftvec_api::{Item, ItemId, StoredPayload, Vector, find_field_range, item_id};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::ser::SerializeMap;
@@ -61,8 +61,13 @@ impl Row {
             "expected one JSON object on each line, but found {:?}",
             get_excerpt(text, 0)
         );
-        let row: JsonRow =
-            serde_json::from_str(text).map_err(|error| describe_error(text, &error))?;
+        let row: JsonRow = match serde_json::from_str(text) {
+            Ok(row) => row,
+            Err(error) => {
+                return Self::parse_with_separate_payload(line_number, text)
+                    .ok_or_else(|| describe_error(text, &error));
+            }
+        };
         let payload = row.payload.map_or("", RawValue::get);
         Ok(Self {
             position: Position {
@@ -85,6 +90,17 @@ impl Row {
                 version: row.version.unwrap_or_default(),
             },
         })
+    }
+
+    /// A `RawValue` cannot hold a stored payload that has `serde_json`'s reserved key.
+    fn parse_with_separate_payload(line_number: u64, text: &str) -> Option<Self> {
+        let range = find_field_range(text.as_bytes(), "payload")?;
+        let payload = text.get(range.clone())?;
+        serde_json::from_str::<serde_json::Map<_, _>>(payload).ok()?;
+        let other_fields = [&text[..range.start], "null", &text[range.end..]].concat();
+        let mut row = Self::parse(line_number, &other_fields).ok()?;
+        row.item.payload = Bytes::copy_from_slice(payload.as_bytes());
+        Some(row)
     }
 }
 
@@ -118,11 +134,7 @@ fn get_excerpt(text: &str, offset: usize) -> &str {
 pub(crate) fn format_row(tenant: &str, item: &Item) -> Result<Vec<u8>> {
     let mut serializer = serde_json::Serializer::new(Vec::new());
     let mut object = serializer.serialize_map(None)?;
-    match item.id.as_ref().and_then(|id| id.kind.as_ref()) {
-        Some(item_id::Kind::Number(number)) => object.serialize_entry("id", number)?,
-        Some(item_id::Kind::Text(text)) => object.serialize_entry("id", text)?,
-        None => anyhow::bail!("the node returned an item without an id"),
-    }
+    object.serialize_entry("id", &JsonId::from_message(item.id.clone())?)?;
     if !tenant.is_empty() {
         object.serialize_entry("tenant", tenant)?;
     }
@@ -143,7 +155,24 @@ pub(crate) fn format_row(tenant: &str, item: &Item) -> Result<Vec<u8>> {
     Ok(line)
 }
 
-struct JsonId(item_id::Kind);
+pub(crate) struct JsonId(pub item_id::Kind);
+
+impl JsonId {
+    pub fn from_message(id: Option<ItemId>) -> Result<Self> {
+        let kind = id.and_then(|id| id.kind);
+        kind.map(Self)
+            .ok_or_else(|| anyhow!("the node returned an item without an id"))
+    }
+}
+
+impl Serialize for JsonId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            item_id::Kind::Number(number) => number.serialize(serializer),
+            item_id::Kind::Text(text) => text.serialize(serializer),
+        }
+    }
+}
 
 impl<'de> Deserialize<'de> for JsonId {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -225,6 +254,20 @@ mod tests {
         };
         let line = String::from_utf8(format_row("", &item).unwrap()).unwrap();
         assert!(Row::parse(1, &line).unwrap().item == item);
+    }
+
+    #[test]
+    fn payload_with_the_reserved_key_round_trips() {
+        let item = Item {
+            id: Some("a".into()),
+            payload: r#"{"m": {"$serde_json::private::RawValue": "1"}}"#.into(),
+            version: 3,
+            ..Item::default()
+        };
+        let line = String::from_utf8(format_row("acme", &item).unwrap()).unwrap();
+        assert!(Row::parse(1, &line).unwrap().item == item);
+        assert!(Row::parse(1, &line.replace("version", "unknown")).is_err());
+        assert!(Row::parse(1, &line.replace(r#""1""#, "x")).is_err());
     }
 
     #[test]

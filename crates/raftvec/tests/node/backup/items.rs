@@ -246,3 +246,42 @@ async fn repeated_undelete_skips_an_item_that_was_deleted_again() -> Result<()> 
     assert_eq!(tenant.count(None).await?, 6);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undelete_record_covers_only_complete_lines_of_its_collection_and_tenant() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let session = fixture.open_session("passages")?;
+    for tenant in ["acme", "globex"] {
+        session
+            .with_tenant(tenant)
+            .upsert(create_items(0..2))
+            .await?;
+    }
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection before").await?;
+    fixture.run_command("restore --collection staging").await?;
+    let list_path = fixture.directory.path().join("list.jsonl");
+    fs::write(&list_path, "{\"id\": 0}\n{\"id\": 1}\n")?;
+    let delete_and_restore = async |collection: &str, tenant: &str| -> Result<u64> {
+        let session = fixture.open_session(collection)?.with_tenant(tenant);
+        session.delete(vec![0.into(), 1.into()]).await?;
+        let command = format!(
+            "restore-items {collection} --from before --tenant {tenant} --undelete --only {}",
+            list_path.display()
+        );
+        fixture.run_client_command(&command).await?;
+        Ok(session.with_linearizable_reads().count(None).await?)
+    };
+    assert_eq!(delete_and_restore("staging", "acme").await?, 2);
+    assert_eq!(delete_and_restore("passages", "acme").await?, 2);
+    assert_eq!(delete_and_restore("passages", "globex").await?, 2);
+
+    let record_path = list_path.with_added_extension("undeleted");
+    let record = fs::read(&record_path)?;
+    fs::write(&record_path, &record[..record.len() - 3])?;
+    assert_eq!(delete_and_restore("passages", "globex").await?, 2);
+    for tenant in ["acme", "globex"] {
+        assert_eq!(delete_and_restore("passages", tenant).await?, 0);
+    }
+    Ok(())
+}
