@@ -62,6 +62,7 @@ impl<'a> Action<'a> {
                 | Operation::Backfill(_)
                 | Operation::RecordRefusal(_)
                 | Operation::CreateTenant(_)
+                | Operation::MergeDeletedTenant(_)
                 | Operation::DeleteTenant(_),
             ) => (Role::ReadWrite, Some(tenant)),
             Self::Write(

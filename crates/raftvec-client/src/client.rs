@@ -156,17 +156,6 @@ impl Client {
             .await
     }
 
-    pub(crate) async fn find_deleted_layout(
-        &self,
-        target: &Target,
-        options: RequestOptions,
-    ) -> Result<Option<raftvec_api::TenantLayout>> {
-        self.route_request(target, false, options, |route| async move {
-            crate::layout_changes::find_deleted_layout(&route).await
-        })
-        .await
-    }
-
     /// Gives an error that has lost its positions those of a later linearizable read.
     async fn replace_truncated_token<T>(
         &self,

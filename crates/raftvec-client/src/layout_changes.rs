@@ -3,7 +3,8 @@
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    DeclareTenant, Describe, Error, ErrorCode, MoveTenant, Result, TenantLayout, WriteResponse,
+    DeclareTenant, Describe, Error, ErrorCode, MergeDeletedTenant, MoveTenant, Result,
+    TenantLayout, WriteResponse,
 };
 use tokio::time::timeout_at;
 
@@ -17,13 +18,13 @@ use crate::write_id::scope_to_layout;
 /// A declared tenant gets one shard for this many expected items.
 pub const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
 
-/// Returns the route's layout if it is a declared or moved one, and all its shards have deleted the
-/// explicit tenant. Below cluster version 3, which cannot resize such a tenant, it returns `None`.
-pub(crate) async fn find_deleted_layout(route: &Route<'_>) -> Result<Option<TenantLayout>> {
+/// Returns the version of the route's layout if none of its shards has the explicit tenant.
+/// Below cluster version 3, which cannot resize such a tenant, it returns `None`.
+async fn find_deleted_layout_version(route: &Route<'_>) -> Result<Option<u64>> {
     if !has_cluster_version_3(route) {
         return Ok(None);
     }
-    let mut is_deleted = route.layout_version != 0;
+    let mut is_deleted = true;
     for result in describe_each_shard(route, Describe::default()).await {
         match result {
             Ok(_) => is_deleted = false,
@@ -31,11 +32,7 @@ pub(crate) async fn find_deleted_layout(route: &Route<'_>) -> Result<Option<Tena
             Err(error) => return Err(error),
         }
     }
-    Ok(is_deleted.then(|| TenantLayout {
-        version: route.layout_version,
-        shard_indexes: route.shard_indexes.clone(),
-        ..TenantLayout::default()
-    }))
+    Ok(is_deleted.then_some(route.layout_version))
 }
 
 impl Writer<'_> {
@@ -46,6 +43,22 @@ impl Writer<'_> {
             request.check_shard_count(get_shard_count())?;
         }
         self.write_home_shard(&Operation::MoveTenant(request.clone()))
+            .await
+    }
+
+    pub(crate) async fn merge_deleted_tenant(&self) -> Result<WriteResponse> {
+        let deleted_layout_version = find_deleted_layout_version(self.route).await?;
+        // A write with a caller's id must leave a record, even if it changes nothing.
+        if deleted_layout_version.is_none() && self.caller_write_id.is_none() {
+            return Ok(WriteResponse {
+                token: Some(self.route.described_token.lock().clone()),
+                ..WriteResponse::default()
+            });
+        }
+        let merge = MergeDeletedTenant {
+            deleted_layout_version,
+        };
+        self.write_home_shard(&Operation::MergeDeletedTenant(merge))
             .await
     }
 
@@ -73,9 +86,11 @@ impl Writer<'_> {
             ..
         } = self.route;
         let home_shard = get_home_shard(tenant, collection.spec.shard_count);
-        declaration.deleted_layout_version = (find_deleted_layout(self.route).await?)
-            .filter(|layout| !layout.shard_indexes.contains(&home_shard))
-            .map(|layout| layout.version);
+        // The version needs a key that covers all tenants, as the choice of shards does.
+        let may_send_version =
+            declaration.shard_indexes.is_empty() || !self.route.shard_indexes.contains(&home_shard);
+        declaration.deleted_layout_version =
+            (find_deleted_layout_version(self.route).await?).filter(|_| may_send_version);
         let _guard = timeout_at(*deadline, collection.declaration_lock.lock())
             .await
             .map_err(|_| {

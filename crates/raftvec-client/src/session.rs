@@ -276,15 +276,6 @@ impl Session {
             .ok_or_else(|| Error::outcome_unknown("the response has no layout"))
     }
 
-    /// Returns the layout that a deleted explicit tenant has kept from a declaration or a move. From
-    /// cluster version 3, a new declaration replaces it.
-    pub async fn find_deleted_layout(&self) -> Result<Option<TenantLayout>> {
-        (self
-            .client
-            .find_deleted_layout(&self.target, self.write_options))
-        .await
-    }
-
     /// Starts to move the tenant to `shard_indexes`. The `placements` of a description of all
     /// tenants show the progress.
     pub async fn move_tenant(&self, shard_indexes: Vec<u32>) -> Result<TenantMove> {

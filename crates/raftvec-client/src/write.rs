@@ -46,6 +46,7 @@ impl Writer<'_> {
             Operation::DeclareTenant(declaration) => {
                 Box::pin(self.declare_tenant(declaration.clone())).await
             }
+            Operation::MergeDeletedTenant(_) => Box::pin(self.merge_deleted_tenant()).await,
             Operation::MoveTenant(request) => Box::pin(self.move_tenant(request)).await,
             _ if operation.changes_schema() && self.route.tenant.is_empty() => {
                 Box::pin(self.write_all_tenants(operation)).await

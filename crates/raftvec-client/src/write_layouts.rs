@@ -169,6 +169,7 @@ fn exclude_ids(mut operation: Operation, slices: IdSlices) -> Operation {
         | Operation::ChangePayloadIndex(_)
         | Operation::SetTenantPolicy(_)
         | Operation::DeclareTenant(_)
+        | Operation::MergeDeletedTenant(_)
         | Operation::RecordRefusal(_)
         | Operation::MoveTenant(_)
         | Operation::MoveStep(_) => {}

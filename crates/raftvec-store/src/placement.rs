@@ -51,9 +51,10 @@ impl Scope {
     pub fn from_write(operation: &write_request::Operation) -> Self {
         use write_request::Operation;
         match operation {
-            Operation::DeclareTenant(_) | Operation::MoveTenant(_) | Operation::MoveStep(_) => {
-                Self::Layout
-            }
+            Operation::DeclareTenant(_)
+            | Operation::MergeDeletedTenant(_)
+            | Operation::MoveTenant(_)
+            | Operation::MoveStep(_) => Self::Layout,
             Operation::CreateTenant(_) => Self::Creation,
             _ if operation.changes_schema() => Self::Generations,
             _ => Self::Items,

@@ -56,7 +56,9 @@ impl WriteRequest {
             Operation::RecordRefusal(_) => {
                 require_field("target.route", target.route.as_ref()).map(drop)
             }
-            Operation::CreateTenant(_) => check_name("tenant", &target.tenant, 1),
+            Operation::CreateTenant(_) | Operation::MergeDeletedTenant(_) => {
+                check_name("tenant", &target.tenant, 1)
+            }
             Operation::SetTenantPolicy(_) if target.tenant.is_empty() => Ok(()),
             Operation::SetTenantPolicy(_) => Err(Error::invalid_argument(format!(
                 "tenant {:?} is set, but the tenant policy applies to all tenants",

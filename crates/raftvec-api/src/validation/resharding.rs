@@ -21,6 +21,7 @@ impl Operation {
             |feature| check_cluster_version(feature, crate::CLUSTER_VERSION_3, cluster_version);
         let feature = match self {
             Self::RecordRefusal(_) => return require_version_3("record_refusal"),
+            Self::MergeDeletedTenant(_) => return require_version_3("merge_deleted_tenant"),
             _ if self.is_dry_run() => return require_version_3("is_dry_run"),
             Self::DeclareTenant(declaration) if declaration.deleted_layout_version.is_some() => {
                 return require_version_3("deleted_layout_version");

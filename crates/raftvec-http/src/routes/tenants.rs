@@ -3,11 +3,11 @@
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    CLUSTER_VERSION_2, CreateTenant, DeclareTenant, DeleteTenant, Describe, Description, Error,
-    ErrorCode, Result, TenantPolicy, TenantStatus,
+    CLUSTER_VERSION_2, CLUSTER_VERSION_3, CreateTenant, DeclareTenant, DeleteTenant, Describe,
+    Description, Error, ErrorCode, MergeDeletedTenant, Result, TenantPolicy, TenantStatus,
 };
 use raftvec_auth::Action;
-use raftvec_client::{DECLARED_ITEMS_PER_SHARD, Session};
+use raftvec_client::DECLARED_ITEMS_PER_SHARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -36,11 +36,8 @@ fn build_declaration(expected_item_count: u64) -> Operation {
     })
 }
 
-/// Returns the tenant's session, and a declaration that puts the tenant on its home shard.
-async fn prepare_home_declaration(
-    context: &Context,
-    shard_key: ShardKey,
-) -> Result<(Session, Operation)> {
+/// Records a tenant on its home shard, as cluster version 1 can only with a declaration.
+async fn declare_on_home_shard(context: &Context, shard_key: ShardKey) -> Result<()> {
     let home_shard = get_home_shard(&shard_key.0, get_spec(context).await?.shard_count);
     let declaration = Operation::DeclareTenant(DeclareTenant {
         shard_indexes: vec![home_shard],
@@ -50,22 +47,6 @@ async fn prepare_home_declaration(
     // This declaration chooses no placement, so it needs the role of a creation.
     let creation = Operation::CreateTenant(CreateTenant {});
     context.get_client(Action::Write(session.get_tenant(), &creation))?;
-    Ok((session, declaration))
-}
-
-/// Starts to move a deleted explicit tenant that has several shards to its home shard.
-async fn merge_deleted_tenant(context: &Context, shard_key: ShardKey) -> Result<()> {
-    let (session, declaration) = prepare_home_declaration(context, shard_key).await?;
-    let layout = session.find_deleted_layout().await?;
-    if layout.is_some_and(|layout| layout.shard_indexes.len() > 1) {
-        session.write(declaration, None).await?;
-    }
-    Ok(())
-}
-
-/// Records a tenant on its home shard, as cluster version 1 can only with a declaration.
-async fn declare_on_home_shard(context: &Context, shard_key: ShardKey) -> Result<()> {
-    let (session, declaration) = prepare_home_declaration(context, shard_key).await?;
     let check_existence = async || {
         let description = session
             .with_linearizable_reads()
@@ -130,9 +111,14 @@ pub async fn create_shard_key(context: Context) -> HttpResult {
         let item_count = u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD;
         create_declared_tenant(&context, body.shard_key, item_count).await?;
     } else {
-        if body.shards_number == Some(1) {
+        let topology = context
+            .get_client(Action::ReadTopology)?
+            .get_topology()
+            .await?;
+        if body.shards_number == Some(1) && topology.get_cluster_version() >= CLUSTER_VERSION_3 {
             let shard_key = ShardKey(body.shard_key.0.clone());
-            Box::pin(merge_deleted_tenant(&context, shard_key)).await?;
+            let merge = Operation::MergeDeletedTenant(MergeDeletedTenant::default());
+            context.write(Some(shard_key), merge).await?;
         }
         create_tenant(&context, body.shard_key).await?;
     }

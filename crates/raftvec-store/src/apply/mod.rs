@@ -287,6 +287,10 @@ impl State {
                 response.layout = Some(self.view.declare_tenant(tenant, declaration)?);
                 0
             }
+            Operation::MergeDeletedTenant(merge) => {
+                self.view.merge_deleted_tenant(tenant, merge)?;
+                0
+            }
             Operation::ChangeGeneration(change) => {
                 self.view.change_generation(tenant, change)?;
                 0

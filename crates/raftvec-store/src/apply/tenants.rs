@@ -1,8 +1,8 @@
 //! Creates and declares tenants, and sets whether they must be created.
 
 use raftvec_api::{
-    CLUSTER_VERSION_3, DeclareTenant, Error, MoveTenant, Result, TenantLayout, TenantMoveState,
-    TenantPolicy,
+    CLUSTER_VERSION_3, DeclareTenant, Error, MergeDeletedTenant, MoveTenant, Result, TenantLayout,
+    TenantMove, TenantMoveState, TenantPolicy,
 };
 
 use crate::tenant::{Declaration, Tenant};
@@ -93,20 +93,17 @@ impl View {
             "declared with expected_item_count={}",
             request.expected_item_count
         );
-        let last_move = (self.placements.get(name)).and_then(|known| known.tenant_move.as_ref());
-        if last_move
+        if (self.find_last_move(name))
             .is_some_and(|known| known.reason == reason && known.state() != TenantMoveState::Failed)
         {
             return Ok(true);
         }
-        let layout = self.get_layout(name);
-        if !self.get_tenant(name).extension.is_deleted
-            && request.deleted_layout_version != Some(layout.version)
-        {
+        if !self.is_tenant_deleted(name, request.deleted_layout_version) {
             return Ok(false);
         }
         self.check_declared_shards(&request.shard_indexes)?;
-        let mut shard_indexes = layout.shard_indexes;
+        self.check_no_running_move(name)?;
+        let mut shard_indexes = self.get_layout(name).shard_indexes;
         if shard_indexes.len() != request.shard_indexes.len() {
             shard_indexes.clone_from(&request.shard_indexes);
         } else if check_repetition(name, &self.get_tenant(name), request).is_ok() {
@@ -118,6 +115,56 @@ impl View {
             ..MoveTenant::default()
         };
         self.request_move(name, &request).map(|_| true)
+    }
+
+    pub(super) fn merge_deleted_tenant(
+        &mut self,
+        name: &str,
+        request: &MergeDeletedTenant,
+    ) -> Result<()> {
+        self.check_home_shard(name)?;
+        let running_move = self.find_last_move(name).filter(|known| known.is_running());
+        let shard_count = match running_move {
+            Some(running) => running.target_shard_indexes.len(),
+            None => self.get_layout(name).shard_indexes.len(),
+        };
+        if shard_count == 1 || !self.is_tenant_deleted(name, request.deleted_layout_version) {
+            return Ok(());
+        }
+        self.check_no_running_move(name)?;
+        let request = MoveTenant {
+            shard_indexes: vec![self.config.shard_index],
+            reason: "created with one shard".into(),
+            ..MoveTenant::default()
+        };
+        self.request_move(name, &request).map(drop)
+    }
+
+    /// A home shard outside the layout relies on the router's `deleted_layout_version`. That is the
+    /// previous layout's if the request has waited for a move.
+    fn is_tenant_deleted(&self, name: &str, deleted_layout_version: Option<u64>) -> bool {
+        let layout = self.get_layout(name);
+        if layout.shard_indexes.contains(&self.config.shard_index) {
+            return self.get_tenant(name).extension.is_deleted;
+        }
+        let mut recent_layouts = layout.previous.last().into_iter().chain([&layout]);
+        self.has_explicit_tenants
+            && recent_layouts.any(|recent| Some(recent.version) == deleted_layout_version)
+    }
+
+    fn find_last_move(&self, name: &str) -> Option<&TenantMove> {
+        self.placements.get(name)?.tenant_move.as_ref()
+    }
+
+    /// Fails with `UNAVAILABLE`, which the router retries, until the tenant's size is final.
+    fn check_no_running_move(&self, name: &str) -> Result<()> {
+        match self.find_last_move(name).filter(|known| known.is_running()) {
+            Some(running) => Err(Error::unavailable(format!(
+                "deleted tenant {name:?} is still moving to shards {:?}",
+                running.target_shard_indexes
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn check_declared_shards(&self, shard_indexes: &[u32]) -> Result<()> {

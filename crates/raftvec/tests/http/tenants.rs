@@ -219,3 +219,65 @@ async fn deleted_explicit_tenant_is_resized_from_any_shards() {
         upsert_points(&api, tenant).await.get_result();
     }
 }
+
+/// Returns the shards of the only tenant once it has no running move.
+async fn wait_for_final_shards(api: &Api) -> Vec<Value> {
+    let read_shards = || async {
+        let layouts = api.call(&format!("GET {R}/layouts"), "").await;
+        let layout = &layouts["tenants"][0];
+        anyhow::ensure!(layout["move"]["state"] == "finished", "{layout}");
+        Ok(layout["shard_indexes"].as_array().unwrap().clone())
+    };
+    wait_until(Duration::from_mins(2), read_shards)
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn keyed_retry_of_a_creation_does_not_move_the_deleted_tenant() {
+    let api = start_with_tenants().await;
+    api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
+        .await;
+    let send_creation = async |node_index| {
+        let body = json!({"shard_key": "a", "shards_number": 1});
+        let request = api.build_request(node_index, &format!("PUT {C}/shards"), body);
+        send_request(request.header("Idempotency-Key", "key"))
+            .await
+            .get_result()
+    };
+    send_creation(0).await;
+    api.move_tenant("a", &[0, 1, 2]).await;
+    api.call(
+        &format!("POST {C}/shards/delete"),
+        json!({"shard_key": "a"}),
+    )
+    .await;
+    send_creation(1).await;
+    count_points(&api, "a")
+        .await
+        .assert_error(404, &["has been deleted"]);
+    api.call(&format!("PUT {C}/shards"), json!({"shard_key": "a"}))
+        .await;
+    assert_eq!(wait_for_final_shards(&api).await, [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn creation_during_a_resize_gets_its_own_size() {
+    for shard_counts in [[3, 1, 3], [1, 3, 1], [2, 3, 2]] {
+        let api = start_with_tenants().await;
+        api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
+            .await;
+        for (index, shard_count) in shard_counts.into_iter().enumerate() {
+            if index > 0 {
+                api.call(
+                    &format!("POST {C}/shards/delete"),
+                    json!({"shard_key": "a"}),
+                )
+                .await;
+            }
+            let creation = json!({"shard_key": "a", "shards_number": shard_count});
+            api.call(&format!("PUT {C}/shards"), creation).await;
+        }
+        assert_eq!(wait_for_final_shards(&api).await.len(), shard_counts[2]);
+    }
+}
