@@ -35,16 +35,21 @@ def key_path(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def node(binary, key_path):
-    """A node of a cluster with keys. Afterwards, no key may be in a debug log."""
+def nodes(binary, key_path):
+    """The nodes of a cluster with keys. Afterwards, no key may be in a debug log."""
     arguments = [f"--api-key-file={key_path}"]
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("RUST_LOG", "debug,openraft=info")
         with run_cluster(
             binary, key_path.parent, arguments=arguments, admin_key=ADMIN_KEY
         ) as cluster:
-            yield cluster.nodes[0]
+            yield cluster.nodes
     assert not any(KEY_PREFIX in node.log_path.read_text() for node in cluster.nodes)
+
+
+@pytest.fixture(scope="module")
+def node(nodes):
+    return nodes[0]
 
 
 @pytest.fixture
@@ -226,10 +231,14 @@ def server(request, binary, tmp_path, node):
         yield proxy
 
 
-def test_rate_limit_counts_each_query(server, key_path, admin, path):
+def test_rate_limit_counts_each_query(server, nodes, key_path, admin, path):
     rate, tenants = 8, ["a", "b", "c", "d"]
     new_key = f"{KEY_PREFIX}-batch-{server.name}"
     write_key_file(key_path, f'{new_key} {{"role": "read-only", "max_requests_per_s": {rate}}}')
+    # Each node reloads the file at its own time, and a proxy may use any of them.
+    for node in nodes:
+        with node.connect(new_key) as client:
+            wait_until(lambda: client.get("/collections").is_success)
     # The second group is beyond the hits of the first round.
     points = [{"id": n, "vector": [1, n], "payload": {"a": min(n, 1)}} for n in range(6)]
     admin.put(f"{path}/points", json={"shard_key": "a", "points": points}).raise_for_status()
