@@ -26,7 +26,7 @@ pub fn reserve_read_copies(
         + projection.map_or(0, estimate_projection_copies)
         // The copies of a vector share its values, so only the encoding counts.
         + vector.map_or(0, Message::encoded_len);
-    reserve_bytes(byte_count * destination_count)
+    reserve_bytes(byte_count * destination_count, destination_count)
 }
 
 /// Reserves memory to send `operation` to the shards that it affects, among `shard_count`.
@@ -39,7 +39,7 @@ pub(crate) fn reserve_write_copies(
         Operation::EditPayload(edit) => estimate_edit_copies(edit, shard_count),
         _ => 0,
     };
-    reserve_bytes(filter_bytes * shard_count + edit_bytes)
+    reserve_bytes(filter_bytes * shard_count + edit_bytes, shard_count)
 }
 
 fn estimate_filter_copies(filter: &Filter) -> usize {
@@ -70,8 +70,8 @@ fn estimate_edit_copies(edit: &PayloadEdit, shard_count: usize) -> usize {
     byte_count * destination_count.saturating_sub(1)
 }
 
-fn reserve_bytes(byte_count: usize) -> Result<Reservation<'static>> {
+fn reserve_bytes(byte_count: usize, destination_count: usize) -> Result<Reservation<'static>> {
     get_memory_budget()
-        .reserve_response(byte_count as u64)
+        .reserve_copies(byte_count as u64, destination_count as u64)
         .map_err(|refusal| Error::overloaded(refusal.to_string()))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use prost::Message;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
@@ -10,6 +11,7 @@ use raftvec_api::{
     Count, Describe, Description, Filter, Get, ItemId, Projection, Query, ReadRequest,
     ReadResponse, Result, Scroll, SessionToken, read_response,
 };
+use raftvec_resources::Reservation;
 
 use crate::batching::Dispatch;
 use crate::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
@@ -17,7 +19,7 @@ use crate::fan_out_memory::reserve_read_copies;
 use crate::merge::{extract_count, extract_description, extract_page, merge_read_results};
 use crate::outcome::call_shard;
 use crate::replica::RequestClass;
-use crate::response_memory::reserve_items;
+use crate::response_memory::{reserve_items, reserve_shard_result};
 use crate::routing::Route;
 use crate::selection::Destination;
 
@@ -74,14 +76,20 @@ impl Reader<'_> {
             destination_count,
         )?;
         let parts = self.split_operation(operation);
-        let reads = parts
-            .iter()
-            .map(|(shard_index, part)| self.read_shard(*shard_index, part));
-        let mut responses = join_all(reads).await;
+        let reads = parts.iter().map(|(shard_index, part)| {
+            self.read_shard(*shard_index, part)
+                .map(reserve_shard_result)
+        });
+        let (mut responses, mut reservations): (Vec<_>, Vec<_>) =
+            join_all(reads).await.into_iter().unzip();
         match operation {
-            Operation::Query(query) => self.repeat_truncated_queries(query, &mut responses).await,
+            Operation::Query(query) => {
+                self.repeat_truncated_queries(query, &mut responses, &mut reservations)
+                    .await
+            }
             Operation::Scroll(scroll) if scroll.fills_page => {
-                self.repeat_truncated_scrolls(scroll, &mut responses).await;
+                self.repeat_truncated_scrolls(scroll, &mut responses, &mut reservations)
+                    .await;
             }
             _ => {}
         }
@@ -94,14 +102,16 @@ impl Reader<'_> {
         &self,
         scroll: &Scroll,
         responses: &mut [Result<ReadResponse>],
+        reservations: &mut [Option<Reservation<'static>>],
     ) {
         let mut replaced_indexes = HashSet::new();
         while let Some(index) = find_truncating_page(responses, scroll.limit)
             && replaced_indexes.insert(index)
         {
             let operation = Operation::Scroll(scroll.clone());
-            responses[index] = self
+            (responses[index], reservations[index]) = self
                 .read_shard(self.route.shard_indexes[index], &operation)
+                .map(reserve_shard_result)
                 .await;
         }
     }
@@ -113,6 +123,7 @@ impl Reader<'_> {
         &self,
         query: &Query,
         responses: &mut [Result<ReadResponse>],
+        reservations: &mut [Option<Reservation<'static>>],
     ) {
         let shard_indexes = &self.route.shard_indexes;
         let shard_k = compute_shard_k(query.k, shard_indexes.len());
@@ -127,11 +138,12 @@ impl Reader<'_> {
                 effective_k: None,
                 ..query.clone()
             });
-            let reads = indexes
-                .iter()
-                .map(|&index| self.read_shard(shard_indexes[index], operation));
+            let reads = indexes.iter().map(|&index| {
+                self.read_shard(shard_indexes[index], operation)
+                    .map(reserve_shard_result)
+            });
             for (response, &index) in join_all(reads).await.into_iter().zip(&indexes) {
-                responses[index] = response;
+                (responses[index], reservations[index]) = response;
             }
             replaced_indexes.extend(indexes);
         }

@@ -2,9 +2,10 @@
 
 use futures::StreamExt;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use raftvec_api::Error;
+use prost::Message;
 use raftvec_api::limits::MAX_K;
 use raftvec_api::read_request::Operation;
+use raftvec_api::{Error, ReadResponse};
 use raftvec_resources::{Reservation, get_memory_budget};
 use tonic::Status;
 use tonic::body::Body;
@@ -26,6 +27,20 @@ pub(crate) fn reserve_items(operation: &Operation) -> Result<Option<Reservation<
         || get_memory_budget().reserve_response((item_count * MEMORY_PER_ITEM_BYTES) as u64);
     let result = (item_count > MAX_K).then(reserve).transpose();
     result.map_err(|refusal| Error::overloaded(refusal.to_string()))
+}
+
+/// A shard's result, with the reservation that must be kept until the merge.
+pub(crate) type ReservedResult = (Result<ReadResponse, Error>, Option<Reservation<'static>>);
+
+/// Replaces a response with `OVERLOADED` unless the budget has room to keep it.
+pub(crate) fn reserve_shard_result(result: Result<ReadResponse, Error>) -> ReservedResult {
+    let Ok(response) = &result else {
+        return (result, None);
+    };
+    match get_memory_budget().reserve_response(response.encoded_len() as u64) {
+        Ok(reservation) => (result, Some(reservation)),
+        Err(refusal) => (Err(Error::overloaded(refusal.to_string())), None),
+    }
 }
 
 #[derive(Default)]

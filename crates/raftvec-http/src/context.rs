@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
@@ -64,6 +64,8 @@ pub(crate) struct Context {
     session: Session,
     header_tenant: Option<String>,
     keyed_request: Option<Box<KeyedRequest>>,
+    /// Such a request has no effect, so its response may be refused.
+    is_get_request: bool,
     start_time: Instant,
 }
 
@@ -88,6 +90,7 @@ impl FromRequest<Arc<RouterState>> for Context {
         let session = open_session(state, &path.collection, &parts.headers)?;
         register_session(&parts.extensions, &session);
         Ok(Self {
+            is_get_request: parts.method == Method::GET,
             session: apply_query_parameters(&session, &parts, body.len())?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
@@ -243,7 +246,7 @@ impl Context {
 
     /// Wraps `result` in Qdrant's envelope.
     pub fn build_response(&self, result: impl Serialize) -> Response {
-        format_envelope(result, self.start_time, false)
+        format_envelope(result, self.start_time, self.is_get_request)
     }
 
     /// Like [`Self::build_response`], for a read result with `byte_count` of payloads and vectors.

@@ -1,8 +1,17 @@
 //! Keeps long computations off the async workers, where they would delay other requests.
 
+use std::sync::LazyLock;
+
 use raftvec_api::{Error, Result, catch_panic};
+use raftvec_resources::get_core_count;
+use tokio::sync::Semaphore;
 
 const MAX_INLINE_BYTES: usize = 128 << 10;
+/// Each thread has a stack, which `RLIMIT_DATA` counts in full.
+const MAX_THREADS_PER_CORE: usize = 2;
+
+static THREAD_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(MAX_THREADS_PER_CORE * get_core_count()));
 
 /// Runs `compute`, which processes about `byte_count` bytes, on another thread if that is many.
 pub async fn run_by_size<T: Send + 'static>(
@@ -12,7 +21,12 @@ pub async fn run_by_size<T: Send + 'static>(
     if byte_count <= MAX_INLINE_BYTES {
         return compute();
     }
-    tokio::task::spawn_blocking(|| catch_panic(compute))
+    let permit = THREAD_PERMITS.acquire().await;
+    let run_computation = move || {
+        let _permit = permit;
+        catch_panic(compute)
+    };
+    tokio::task::spawn_blocking(run_computation)
         .await
         .map_err(|error| Error::unavailable(format!("the node is stopping: {error}")))?
 }

@@ -24,6 +24,8 @@ const MAX_SMALL_REQUEST_BYTES: u64 = 128 << 10;
 /// Responses up to this size have a share of their own too. Those above
 /// [`MAX_SMALL_REQUEST_BYTES`] get half of it.
 const MAX_SMALL_RESPONSE_BYTES: u64 = 512 << 10;
+/// The default of the standard library and of tokio.
+const THREAD_STACK_BYTES: u64 = 2 << 20;
 /// Derived data leaves the rest of the growth limit to writes.
 const DERIVED_DATA_PERCENT: u64 = 90;
 /// More requests in progress would only wait longer.
@@ -162,6 +164,8 @@ pub struct MemoryBudget {
     growth_bytes: AtomicU64,
     /// Separate from `growth_bytes`, because the reports of peers already exclude their restores.
     restore_bytes: AtomicU64,
+    /// It reduces no other capacity, because most streams are idle and never use their part.
+    stream_bytes: AtomicU64,
 }
 
 impl MemoryBudget {
@@ -182,6 +186,7 @@ impl MemoryBudget {
             large_reservation_lock: Mutex::new(()),
             growth_bytes: 0.into(),
             restore_bytes: 0.into(),
+            stream_bytes: 0.into(),
         }
     }
 
@@ -210,6 +215,7 @@ impl MemoryBudget {
             &self.large_response_bytes,
             &self.growth_bytes,
             &self.restore_bytes,
+            &self.stream_bytes,
         ];
         totals.iter().map(|total| total.load(Relaxed)).sum()
     }
@@ -226,6 +232,40 @@ impl MemoryBudget {
         };
         reserve_bytes(&self.small_response_bytes, byte_count, capacity, 0).or_else(|_| {
             self.reserve_remaining_memory(&self.large_response_bytes, byte_count, u64::MAX, 0)
+        })
+    }
+
+    /// Reserves `byte_count` for the copies of a request for `destination_count` shards or tenants.
+    /// Small copies get up to half of the share of small requests, which unread responses cannot
+    /// take. It always succeeds in a process without a limit.
+    pub fn reserve_copies(
+        &self,
+        byte_count: u64,
+        destination_count: u64,
+    ) -> Result<Reservation<'_>, MemoryRefusal> {
+        let capacity = match byte_count / destination_count.max(1) {
+            ..=MAX_SMALL_REQUEST_BYTES => {
+                get_small_request_share(self.limit_bytes.load(Relaxed)) / 2
+            }
+            _ => 0,
+        };
+        reserve_bytes(&self.small_request_bytes, byte_count, capacity, 0)
+            .or_else(|_| self.reserve_response(byte_count))
+    }
+
+    /// Reserves the buffers of a long-lived stream. All streams together get
+    /// [`MemoryStatus::get_loadable_bytes`], or a 32nd of the limit if that is more.
+    pub fn reserve_stream(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
+        let status = self.get_status();
+        let capacity = status.get_loadable_bytes().max(status.limit_bytes / 32);
+        reserve_bytes(&self.stream_bytes, byte_count, capacity, 0)
+    }
+
+    /// Returns whether an optional thread may start. `RLIMIT_DATA` and `RLIMIT_AS` count its whole
+    /// stack at once, so a positive result is from a new measurement.
+    pub fn has_memory_for_thread(&self) -> bool {
+        [0, THREAD_STACK_BYTES].into_iter().all(|requested_bytes| {
+            self.measure_status(requested_bytes).get_loadable_bytes() >= THREAD_STACK_BYTES
         })
     }
 
@@ -545,6 +585,31 @@ mod tests {
         assert_eq!(budget.reserve_restore(MIB).unwrap_err(), Busy);
         drop(restore.split_off(10 * MIB));
         assert_eq!(budget.get_unreserved_bytes(), 10 * MIB);
+    }
+
+    #[test]
+    fn small_copies_are_admitted_above_the_limit_and_leave_a_share_to_requests() {
+        let budget = create_budget(900, 800);
+        assert!(budget.reserve_copies(MIB, 2).is_err());
+        let copies = Vec::from_iter(std::iter::from_fn(|| budget.reserve_copies(MIB, 64).ok()));
+        assert_eq!(copies.len(), 25);
+        assert!(budget.reserve_request(MAX_SMALL_REQUEST_BYTES).is_ok());
+        assert!(budget.reserve_response(MAX_SMALL_RESPONSE_BYTES).is_ok());
+    }
+
+    #[test]
+    fn streams_get_the_loadable_memory_or_a_minimum_share() {
+        for (used_mib, expected_count) in [(100, 532), (576, 56), (900, 25)] {
+            let budget = create_budget(used_mib, 800);
+            let streams = Vec::from_iter(std::iter::from_fn(|| budget.reserve_stream(MIB).ok()));
+            assert_eq!(streams.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn threads_get_a_quarter_of_the_headroom() {
+        assert!(create_budget(630, 800).has_memory_for_thread());
+        assert!(!create_budget(631, 800).has_memory_for_thread());
     }
 
     #[test]

@@ -74,6 +74,9 @@ impl DataService {
     }
 }
 
+/// The HTTP/2 stream of an unsent response, and tonic's initial buffer.
+const RESPONSE_OVERHEAD_BYTES: usize = 12 << 10;
+
 #[async_trait]
 impl Data for DataService {
     async fn write(
@@ -91,7 +94,7 @@ impl Data for DataService {
             .handle_read(&caller, request.into_inner().into(), Instant::now())
             .await?;
         // The capacity of tonic's buffer grows by doubling.
-        let reservation = reserve_response(2 * response.encoded_len())?;
+        let reservation = reserve_response(RESPONSE_OVERHEAD_BYTES + 2 * response.encoded_len())?;
         let mut response = Response::new(response);
         response
             .extensions_mut()

@@ -6,8 +6,11 @@ use axum::http::{Extensions, StatusCode, header};
 use axum::routing::get;
 use raftvec_auth::{Action, Caller};
 use raftvec_http::HttpError;
+use raftvec_resources::attach_guard;
 use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
+
+use crate::memory::reserve_response;
 
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -43,9 +46,12 @@ pub fn build_metrics_route(
 ) -> Router {
     let report_metrics = async move |extensions: Extensions| {
         Caller::from_extensions(&extensions)?.authorize(Action::Monitor)?;
+        let mut text = encode_metrics();
+        text.shrink_to_fit();
+        let reservation = reserve_response(text.len())?;
         Ok::<_, HttpError>((
             [(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)],
-            encode_metrics(),
+            attach_guard(text.into(), reservation),
         ))
     };
     Router::new().route("/metrics", get(report_metrics))

@@ -16,14 +16,14 @@ use raftvec_auth::Caller;
 use raftvec_multiplex::{
     BatchAdvisor, MAX_CALL_BATCH_BYTES, ReceivedCall, ReplyStream, serve_calls,
 };
-use raftvec_resources::attach_guard;
+use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::data_service::DataService;
 use crate::get_core_count;
-use crate::memory::{reserve_request, reserve_response};
+use crate::memory::{create_overload_error, reserve_request, reserve_response};
 use crate::request_size::estimate_call_element_bytes;
 use crate::scheduler::{Flow, Job, Scheduler, Work};
 use crate::system_overhead::OverheadMeter;
@@ -31,6 +31,8 @@ use crate::tenant_hint::TenantHint;
 
 /// Streams that one port holds at a time.
 const MAX_STREAM_COUNT: usize = 8_192;
+/// tonic's buffers for a message in each direction, which never shrink.
+const STREAM_BUFFER_BYTES: u64 = 2 * MAX_CALL_BATCH_BYTES as u64;
 /// Approximate memory of a call in progress, besides its request.
 const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -75,6 +77,9 @@ impl DataStream for StreamService {
             _stream_permit: stream_permit.map_err(|_| {
                 Error::overloaded(format!("the node has {MAX_STREAM_COUNT} open streams"))
             })?,
+            _buffer_reservation: get_memory_budget()
+                .reserve_stream(STREAM_BUFFER_BYTES)
+                .map_err(create_overload_error)?,
         });
         Ok(Response::new(serve_calls(
             request.into_inner(),
@@ -91,6 +96,7 @@ struct CallHandler {
     data_service: DataService,
     scheduler: Arc<Scheduler>,
     _stream_permit: OwnedSemaphorePermit,
+    _buffer_reservation: Reservation<'static>,
 }
 
 impl CallHandler {

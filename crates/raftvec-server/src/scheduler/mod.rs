@@ -17,6 +17,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::future::{Either, ready};
 use hashbrown::DefaultHashBuilder;
 use raftvec_api::{Error, Result, catch_panic};
+use raftvec_resources::get_memory_budget;
 use tokio::sync::{Notify, oneshot};
 
 use self::inline_lane::InlineLane;
@@ -27,6 +28,8 @@ use self::thread_lane::ThreadLane;
 /// Bounds the threads that flows without a running job start while all cores have one.
 const MAX_COMPUTE_THREADS_PER_CORE: usize = 4;
 const WAITING_THREADS_PER_CORE: usize = 8;
+/// Of each lane. The memory limit already excludes their stacks.
+const GUARANTEED_THREADS_PER_CORE: usize = 2;
 
 pub struct Scheduler {
     inline_lane: Arc<InlineLane>,
@@ -38,10 +41,17 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(core_count: usize) -> Arc<Self> {
         let waiting_thread_count = WAITING_THREADS_PER_CORE * core_count;
+        let create_lane = |shared_count, max_count| {
+            let can_add_thread = move |thread_count| {
+                thread_count < GUARANTEED_THREADS_PER_CORE * core_count
+                    || get_memory_budget().has_memory_for_thread()
+            };
+            ThreadLane::new(shared_count, max_count, can_add_thread)
+        };
         Arc::new(Self {
             inline_lane: InlineLane::new(core_count),
-            compute_lane: ThreadLane::new(core_count, MAX_COMPUTE_THREADS_PER_CORE * core_count),
-            waiting_lane: ThreadLane::new(waiting_thread_count, 2 * waiting_thread_count),
+            compute_lane: create_lane(core_count, MAX_COMPUTE_THREADS_PER_CORE * core_count),
+            waiting_lane: create_lane(waiting_thread_count, 2 * waiting_thread_count),
             hasher: DefaultHashBuilder::default(),
         })
     }

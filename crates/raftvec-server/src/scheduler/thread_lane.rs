@@ -1,56 +1,117 @@
-//! Runs long jobs on blocking threads.
+//! Runs long jobs on threads of its own.
+//!
+//! tokio's blocking pool starts a thread whenever none is idle yet. On busy cores it thus exceeds any
+//! bound on the jobs, and its stacks can exhaust `RLIMIT_DATA`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use raftvec_priority::{QueryPermit, get_thread_cpu_time};
+use tokio::runtime::Handle;
 
 use super::fair_queue::{Dequeued, FairQueue};
 use super::job::{Flow, Job};
+
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A job cannot be interrupted, so a flow without a running job gets a thread beyond the shared
 /// ones. Its job then shares a core instead of waiting for the end of another tenant's scan.
 pub struct ThreadLane {
     shared_thread_count: usize,
     max_thread_count: usize,
+    /// Takes the number of threads, and must return `true` for 0.
+    can_add_thread: Box<dyn Fn(usize) -> bool + Send + Sync>,
     state: Mutex<State>,
+    job_assigned: Condvar,
 }
 
 struct State {
     queue: FairQueue,
     /// The flow of each running job.
     running_flows: Vec<Flow>,
+    /// Jobs that count as running, until an idle thread takes them.
+    assigned_jobs: VecDeque<Job>,
+    /// At least the length of `running_flows`, so no assigned job waits for another job.
+    thread_count: usize,
 }
 
 impl ThreadLane {
-    pub fn new(shared_thread_count: usize, max_thread_count: usize) -> Arc<Self> {
+    pub fn new(
+        shared_thread_count: usize,
+        max_thread_count: usize,
+        can_add_thread: impl Fn(usize) -> bool + Send + Sync + 'static,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shared_thread_count,
             max_thread_count,
+            can_add_thread: Box::new(can_add_thread),
             state: Mutex::new(State {
                 queue: FairQueue::new(Duration::ZERO),
                 running_flows: Vec::new(),
+                assigned_jobs: VecDeque::new(),
+                thread_count: 0,
             }),
+            job_assigned: Condvar::new(),
         })
     }
 
     pub fn submit_job(self: &Arc<Self>, job: Job) {
         let result = self.state.lock().queue.push_job(job);
         match result {
-            Ok(()) => self.start_threads(),
+            Ok(()) => self.assign_jobs(),
             Err(job) => job.refuse(),
         }
     }
 
-    fn start_threads(self: &Arc<Self>) {
+    fn assign_jobs(self: &Arc<Self>) {
         while let Some(job) = self.take_job() {
-            let lane = self.clone();
-            tokio::task::spawn_blocking(move || lane.run_thread(job));
+            self.state.lock().assigned_jobs.push_back(job);
+            self.job_assigned.notify_one();
         }
     }
 
-    fn run_thread(self: &Arc<Self>, mut job: Job) {
+    /// Returns whether a thread has started in addition to `thread_count` others.
+    fn start_thread(self: &Arc<Self>, thread_count: usize) -> bool {
+        if thread_count == self.max_thread_count || !(self.can_add_thread)(thread_count) {
+            return false;
+        }
+        let (lane, runtime) = (self.clone(), Handle::current());
+        let result = std::thread::Builder::new()
+            .name("request".into())
+            .spawn(move || {
+                let _runtime_guard = runtime.enter();
+                while let Some(job) = lane.wait_for_job() {
+                    lane.run_jobs(job);
+                }
+            });
+        assert!(
+            result.is_ok() || thread_count > 0,
+            "cannot start a thread: {result:?}"
+        );
+        result.is_ok()
+    }
+
+    /// Returns `None` if the calling thread must exit.
+    fn wait_for_job(&self) -> Option<Job> {
+        let (mut state, mut has_timed_out) = (self.state.lock(), false);
+        loop {
+            if let Some(job) = state.assigned_jobs.pop_front() {
+                return Some(job);
+            }
+            if has_timed_out && state.thread_count > state.running_flows.len() {
+                state.thread_count -= 1;
+                return None;
+            }
+            has_timed_out = self
+                .job_assigned
+                .wait_for(&mut state, IDLE_THREAD_TIMEOUT)
+                .timed_out();
+        }
+    }
+
+    fn run_jobs(self: &Arc<Self>, mut job: Job) {
         loop {
             let permit = QueryPermit::acquire();
             let (flow, initial_cpu_time) = (job.flow, get_thread_cpu_time());
@@ -72,20 +133,25 @@ impl ThreadLane {
                 None => return,
             }
             // The finished job's flow may be entitled to a thread, too.
-            self.start_threads();
+            self.assign_jobs();
         }
     }
 
     /// Returns the next job that may start, and counts it as running.
-    fn take_job(&self) -> Option<Job> {
+    fn take_job(self: &Arc<Self>) -> Option<Job> {
         loop {
             let mut state = self.state.lock();
             let State {
                 queue,
                 running_flows,
+                thread_count,
+                ..
             } = &mut *state;
-            if running_flows.len() == self.max_thread_count {
-                return None;
+            if running_flows.len() == *thread_count {
+                if !self.start_thread(*thread_count) {
+                    return None;
+                }
+                *thread_count += 1;
             }
             let has_shared_thread = running_flows.len() < self.shared_thread_count;
             // On many threads, delayed reads would take most of the cores and of the disk.
@@ -103,5 +169,32 @@ impl ThreadLane {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::sync::{Barrier, mpsc};
+
+    use super::super::Work;
+    use super::*;
+
+    #[tokio::test]
+    async fn jobs_share_the_threads_for_which_there_is_memory() {
+        const THREAD_COUNT: usize = 3;
+        let lane = ThreadLane::new(32, 64, |thread_count| thread_count < THREAD_COUNT);
+        let barrier = Arc::new(Barrier::new(THREAD_COUNT));
+        let (sender, receiver) = mpsc::channel();
+        for tenant in 0..100 * THREAD_COUNT as u64 {
+            let (barrier, sender) = (barrier.clone(), sender.clone());
+            // These jobs have no queue timeout.
+            lane.submit_job(Job::new(Flow::new(tenant, Work::Continuation), move |_| {
+                barrier.wait();
+                sender.send(std::thread::current().id()).unwrap();
+            }));
+        }
+        drop(sender);
+        assert_eq!(HashSet::<_>::from_iter(receiver).len(), THREAD_COUNT);
     }
 }

@@ -4,6 +4,7 @@ mod backup_streams;
 mod requests;
 mod small_tenants;
 mod stored_data;
+mod unread_responses;
 
 use std::time::Duration;
 

@@ -203,7 +203,12 @@ async fn copies_of_a_filter_for_many_shards_stay_within_the_limit() -> Result<()
 }
 
 /// Sends `body` to `/collections/{path}` on `node`.
-async fn send_json(node: &LocalNode, method: Method, path: &str, body: &Value) -> Result<Response> {
+pub(super) async fn send_json(
+    node: &LocalNode,
+    method: Method,
+    path: &str,
+    body: &Value,
+) -> Result<Response> {
     let http = reqwest::Client::builder().no_proxy().build()?;
     let url = format!(
         "http://{}/collections/{path}?timeout=120",
@@ -271,6 +276,54 @@ async fn results_of_concurrent_query_batches_stay_within_the_limit() -> Result<(
         let body: Value = send_batch(100).await?.error_for_status()?.json().await?;
         assert_eq!(body["result"].as_array().map(Vec::len), Some(100));
         Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn responses_of_many_shards_stay_within_the_limit() -> Result<()> {
+    let (cluster, _) = start_limited_cluster(1).await?;
+    let session = super::stored_data::create_collection(&cluster, "b", 64).await?;
+    upsert_payloads(&session, 2_000, |_| json!({"text": "x".repeat(10_000)})).await?;
+    let body = json!({"limit": 1_000});
+    let send_scroll = || send_json(&cluster.nodes[0], Method::POST, "b/points/scroll", &body);
+    for response in try_join_all((0..64).map(|_| send_scroll())).await? {
+        assert!(
+            matches!(response.status().as_u16(), 200 | 429),
+            "{response:?}"
+        );
+    }
+    check_peak_usage(&cluster)?;
+    let page: Value = wait_until(TIMEOUT, || async {
+        Ok(send_scroll().await?.error_for_status()?.json().await?)
+    })
+    .await?;
+    assert_eq!(
+        page["result"]["points"].as_array().map(Vec::len),
+        Some(1_000)
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_streams_are_limited_by_the_memory() -> Result<()> {
+    let (cluster, _) = start_limited_cluster(1).await?;
+    let mut client = DataStreamClient::new(connect_channel(&cluster.nodes[0])?);
+    let mut streams = Vec::new();
+    let refusal = loop {
+        let (sender, batches) = futures::channel::mpsc::unbounded();
+        match client.exchange(batches).await {
+            Ok(stream) => streams.push((sender, stream)),
+            Err(status) => break Error::from(status),
+        }
+    };
+    assert!(refusal.message.contains("memory"), "{refusal}");
+    let session = cluster.connect()?.open_session("a").with_timeout(TIMEOUT);
+    upsert_payloads(&session, 1, |_| json!({})).await?;
+    assert_eq!(session.count(None).await?, 1);
+    drop(streams);
+    wait_until(TIMEOUT, || async {
+        Ok(client.clone().exchange(stream::pending()).await.map(drop)?)
     })
     .await
 }
