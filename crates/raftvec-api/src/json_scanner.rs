@@ -50,17 +50,17 @@ impl<'a> JsonScanner<'a> {
         }
     }
 
-    /// Consumes the next value, and calls `visit` with the values at the path `fields` in it. A
+    /// Consumes the next value, and calls `visit` with the values at the dotted path `fields` in it. A
     /// null is `None`.
     pub fn visit_value(
         &mut self,
-        fields: &[String],
+        fields: &str,
         visit: &mut dyn FnMut(Option<PayloadValue<&str>>),
     ) -> Option<()> {
         let mut array_depth = 0_usize;
         loop {
             match (self.read_token_start()?, fields) {
-                (b'[', []) if !self.flattens_values => {
+                (b'[', "") if !self.flattens_values => {
                     let start = self.position;
                     if self.read_token_start()? != b']' {
                         self.position = start;
@@ -70,15 +70,18 @@ impl<'a> JsonScanner<'a> {
                 }
                 (b'[', _) => array_depth += 1,
                 (b']', _) => array_depth = array_depth.checked_sub(1)?,
-                (b'{', [field, rest @ ..]) => self.visit_object(field, rest, visit)?,
-                (b'{', []) => {
+                (b'{', "") => {
                     self.skip_value(b'{')?;
                     visit(Some(PayloadValue::Object));
                 }
-                (b'"', []) => visit(Some(PayloadValue::Text(
+                (b'{', _) => {
+                    let (field, rest) = fields.split_once('.').unwrap_or((fields, ""));
+                    self.visit_object(field, rest, visit)?;
+                }
+                (b'"', "") => visit(Some(PayloadValue::Text(
                     str::from_utf8(&self.read_string()?.decode()?).ok()?,
                 ))),
-                (_, []) => visit(parse_literal(self.read_literal())),
+                (_, "") => visit(parse_literal(self.read_literal())),
                 (first_byte, _) => self.skip_value(first_byte)?,
             }
             if array_depth == 0 {
@@ -87,18 +90,17 @@ impl<'a> JsonScanner<'a> {
         }
     }
 
-    /// Consumes an object or an array, and returns the name, if any, and the text of each member.
-    pub fn list_members(&mut self) -> Option<Vec<(Option<String>, &'a [u8])>> {
+    /// Iterates over the name, if any, and the text of each member of an object or an array.
+    pub fn iter_members(mut self) -> Option<impl Iterator<Item = (Option<String>, &'a [u8])>> {
         let is_object = match self.read_token_start()? {
             b'{' => true,
             b'[' => false,
             _ => return None,
         };
-        let mut members = Vec::new();
-        loop {
+        Some(std::iter::from_fn(move || {
             let (mut name, mut first_byte) = (None, self.read_token_start()?);
             if matches!(first_byte, b'}' | b']') {
-                return Some(members);
+                return None;
             }
             if is_object {
                 name = Some(String::from_utf8(self.read_string()?.decode()?.into()).ok()?);
@@ -106,15 +108,15 @@ impl<'a> JsonScanner<'a> {
             }
             let start = self.position - 1;
             self.skip_value(first_byte)?;
-            members.push((name, self.text.get(start..self.position)?));
-        }
+            Some((name, self.text.get(start..self.position)?))
+        }))
     }
 
     /// Consumes the rest of an object, and descends into its `field`.
     fn visit_object(
         &mut self,
         field: &str,
-        rest: &[String],
+        rest: &str,
         visit: &mut dyn FnMut(Option<PayloadValue<&str>>),
     ) -> Option<()> {
         while self.read_token_start()? == b'"' {

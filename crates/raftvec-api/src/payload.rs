@@ -77,16 +77,17 @@ impl Conversion {
 /// A dotted path into a payload. Arrays along the path are flattened.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PayloadPath {
-    fields: Vec<String>,
+    /// The field names, joined by dots.
+    fields: String,
     conversion: Option<Conversion>,
 }
 
 impl PayloadPath {
     /// Parses a key such as `author.name` or `tags[].label`.
     pub fn parse(key: &str) -> Result<Self> {
-        let fields = split_key(key)?.map(|(field, _)| field.to_owned());
+        let fields = split_key(key)?.map(|(field, _)| field);
         Ok(Self {
-            fields: fields.collect(),
+            fields: Vec::from_iter(fields).join("."),
             conversion: None,
         })
     }
@@ -100,7 +101,7 @@ impl PayloadPath {
 
     /// Returns a key that [`Self::from_index_key`] parses to this path.
     pub fn to_key(&self) -> String {
-        self.fields.join(".") + self.conversion.map_or("", Conversion::get_suffix)
+        self.fields.clone() + self.conversion.map_or("", Conversion::get_suffix)
     }
 
     /// Parses the key of a saved index, which may name a conversion.

@@ -3,6 +3,7 @@
 //! Only the objects and arrays along the edited paths are parsed. All other values keep their
 //! text, so no number loses precision.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -17,6 +18,9 @@ use crate::{Error, Result};
 
 type Fields = BTreeMap<String, Box<RawValue>>;
 
+/// Stands for [`Step::AllElements`] in an encoded path. No field name of a key contains it.
+const ALL_ELEMENTS: &str = "[";
+
 /// A validated change to payloads.
 #[derive(Debug)]
 pub struct PayloadEditor(Action);
@@ -25,7 +29,8 @@ pub struct PayloadEditor(Action);
 enum Action {
     Set(Vec<Step>, Fields),
     Overwrite(Bytes),
-    Delete(DeletedPaths),
+    /// See [`DeletedPaths`].
+    Delete(Vec<String>),
 }
 
 #[derive(Debug)]
@@ -42,9 +47,10 @@ impl PayloadEditor {
                 check_payload(&set.payload)?;
                 let path = (!set.key.is_empty()).then(|| parse_path(&set.key));
                 let fields = parse_object(parse_payload(&set.payload)?);
+                let fields = fields.into_iter().flatten();
                 Action::Set(
                     path.transpose()?.unwrap_or_default(),
-                    fields.unwrap_or_default(),
+                    Fields::from_iter(fields.map(|(name, value)| (name, value.into_owned()))),
                 )
             }
             Change::Overwrite(payload) => {
@@ -53,10 +59,9 @@ impl PayloadEditor {
             }
             Change::DeleteKeys(list) => {
                 check_range("number of keys", list.keys.len(), 0..=MAX_DELETED_KEY_COUNT)?;
-                let mut paths = DeletedPaths::default();
-                for key in &list.keys {
-                    paths.insert_path(parse_path(key)?);
-                }
+                let paths = (list.keys.iter()).map(|key| Ok(encode_path(&parse_path(key)?)));
+                let mut paths = paths.collect::<Result<Vec<_>>>()?;
+                paths.sort_unstable();
                 Action::Delete(paths)
             }
         }))
@@ -68,7 +73,11 @@ impl PayloadEditor {
         let edited = match &self.0 {
             Action::Overwrite(replacement) => return Ok(replacement.clone()),
             Action::Set(path, fields) => set_fields(parse_payload(payload)?, path, fields)?,
-            Action::Delete(paths) => paths.delete_from(parse_payload(payload)?)?,
+            Action::Delete(paths) => DeletedPaths {
+                paths,
+                prefix_bytes: 0,
+            }
+            .delete_from(parse_payload(payload)?)?,
         };
         check_payload(edited.get().as_bytes())?;
         Ok(Bytes::copy_from_slice(edited.get().as_bytes()))
@@ -89,8 +98,14 @@ fn parse_payload(payload: &[u8]) -> Result<&RawValue> {
         .map_err(|error| Error::invalid_argument(format!("payload is not JSON: {error}")))
 }
 
-fn parse_object(value: &RawValue) -> Option<Fields> {
-    serde_json::from_str(value.get()).ok()
+/// Borrows the values, since a copy at each level of a path would multiply the payload's memory.
+fn parse_object(value: &RawValue) -> Option<BTreeMap<String, Cow<'_, RawValue>>> {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(value.get()).ok()?;
+    Some(BTreeMap::from_iter(
+        fields
+            .into_iter()
+            .map(|(name, value)| (name, Cow::Borrowed(value))),
+    ))
 }
 
 fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
@@ -113,13 +128,15 @@ fn set_fields(value: &RawValue, path: &[Step], new_fields: &Fields) -> Result<Bo
                 if new_value.get() == RawValue::NULL.get() {
                     fields.remove(name);
                 } else {
-                    fields.insert(name.clone(), new_value.clone());
+                    fields.insert(name.clone(), Cow::Borrowed(new_value));
                 }
             }
         }
         [Step::Field(name), rest @ ..] => {
-            let inner = fields.entry(name.clone()).or_default();
-            *inner = set_fields(inner, rest, new_fields)?;
+            let inner = fields
+                .entry(name.clone())
+                .or_insert(Cow::Borrowed(RawValue::NULL));
+            *inner = Cow::Owned(set_fields(inner, rest, new_fields)?);
         }
         [Step::AllElements, rest @ ..] => return set_element_fields(value, rest, new_fields),
     }
@@ -144,37 +161,57 @@ fn set_element_fields(
     serialize_value(&edited.collect::<Result<Vec<_>>>()?)
 }
 
-/// A trie of paths, so that the time of a deletion does not depend on their number.
-#[derive(Debug, Default)]
-struct DeletedPaths {
-    is_path_end: bool,
-    fields: BTreeMap<String, Self>,
-    elements: Option<Box<Self>>,
+/// Returns the steps of `path`, each followed by a quote, which no field name of a key contains.
+fn encode_path(path: &[Step]) -> String {
+    let steps = path.iter().map(|step| match step {
+        Step::Field(name) => name,
+        Step::AllElements => ALL_ELEMENTS,
+    });
+    String::from_iter(steps.flat_map(|step| [step, "\""]))
 }
 
-impl DeletedPaths {
-    fn insert_path(&mut self, path: Vec<Step>) {
-        let end = path.into_iter().fold(self, |node, step| match step {
-            Step::Field(name) => node.fields.entry(name).or_default(),
-            Step::AllElements => node.elements.get_or_insert_default(),
-        });
-        end.is_path_end = true;
+/// The sorted results of [`encode_path`] that have a common prefix. They act as a node of a trie, so
+/// the time of a deletion barely depends on their number, and they take no memory for each step.
+#[derive(Clone, Copy)]
+struct DeletedPaths<'a> {
+    paths: &'a [String],
+    prefix_bytes: usize,
+}
+
+impl DeletedPaths<'_> {
+    fn is_path_end(self) -> bool {
+        (self.paths.first()).is_some_and(|path| path.len() == self.prefix_bytes)
     }
 
-    fn delete_from(&self, value: &RawValue) -> Result<Box<RawValue>> {
+    fn find_field(self, name: &str) -> Option<Self> {
+        self.find_step(Some(name).filter(|name| !name.contains(['"', '[']))?)
+    }
+
+    fn find_step(self, step: &str) -> Option<Self> {
+        let step = format!("{step}\"");
+        let start = (self.paths).partition_point(|path| path[self.prefix_bytes..] < *step);
+        let paths = &self.paths[start..];
+        let count = paths.partition_point(|path| path[self.prefix_bytes..].starts_with(&step));
+        (count > 0).then(|| Self {
+            paths: &paths[..count],
+            prefix_bytes: self.prefix_bytes + step.len(),
+        })
+    }
+
+    fn delete_from(self, value: &RawValue) -> Result<Box<RawValue>> {
         if let Some(mut fields) = parse_object(value) {
-            fields.retain(|name, _| !self.fields.get(name).is_some_and(|paths| paths.is_path_end));
+            fields.retain(|name, _| !self.find_field(name).is_some_and(Self::is_path_end));
             for (name, inner) in &mut fields {
-                if let Some(paths) = self.fields.get(name) {
-                    *inner = paths.delete_from(inner)?;
+                if let Some(paths) = self.find_field(name) {
+                    *inner = Cow::Owned(paths.delete_from(inner)?);
                 }
             }
             return serialize_value(&fields);
         }
-        let Some((paths, elements)) = self.elements.as_ref().zip(parse_array(value)) else {
+        let Some((paths, elements)) = self.find_step(ALL_ELEMENTS).zip(parse_array(value)) else {
             return Ok(value.to_owned());
         };
-        let kept = elements.into_iter().filter(|_| !paths.is_path_end);
+        let kept = elements.into_iter().filter(|_| !paths.is_path_end());
         let edited = kept.map(|element| paths.delete_from(element));
         serialize_value(&edited.collect::<Result<Vec<_>>>()?)
     }

@@ -1,7 +1,6 @@
 //! Selects the parts of an item that a read returns.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use crate::json_scanner::JsonScanner;
 use crate::limits::{MAX_KEY_BYTES, MAX_SELECTED_KEY_COUNT};
@@ -132,21 +131,17 @@ enum Mode<'a> {
 /// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `json` is an
 /// object or an array.
 fn prune_value(json: &[u8], paths: &[&str], mode: Mode<'_>) -> Option<Vec<u8>> {
-    let members = JsonScanner::new(json, false).list_members()?;
+    let members = JsonScanner::new(json, false).iter_members()?;
     let (mut output, end) = match json[0] {
         b'[' => (vec![b'['], b']'),
         _ => (vec![b'{'], b'}'),
     };
-    let mut fields = BTreeMap::new();
     for (name, value) in members {
-        if let Some(name) = name {
-            fields.insert(name, value);
-        } else {
+        let Some(name) = name else {
             output.extend(prune_value(value, paths, mode).as_deref().unwrap_or(value));
             output.push(b',');
-        }
-    }
-    for (name, value) in fields {
+            continue;
+        };
         if let Some(value) = prune_field(&name, value, paths, mode) {
             serde_json::to_writer(&mut output, &name).ok()?;
             output.push(b':');

@@ -366,7 +366,17 @@ fn check_item(id: &Option<ItemId>, check_contents: impl FnOnce() -> Result<()>) 
 }
 
 fn check_filter(filter: Option<&Filter>) -> Result<()> {
-    filter.map(Predicate::compile).transpose().map(drop)
+    let Some(predicate) = filter.map(Predicate::compile).transpose()? else {
+        return Ok(());
+    };
+    // The error for an unknown generation quotes its name.
+    predicate.list_generations().try_for_each(|name| {
+        check_range(
+            "size of has_vector in bytes",
+            name.len(),
+            0..=MAX_NAME_BYTES,
+        )
+    })
 }
 
 pub(crate) fn check_payload_size(byte_count: usize) -> Result<()> {

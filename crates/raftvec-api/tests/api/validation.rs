@@ -124,6 +124,13 @@ fn invalid_query_is_refused() {
 }
 
 #[test]
+fn overlong_generation_name_in_a_filter_is_refused_without_quoting_it() {
+    let validate = |length| validate_query(1, Some(Filter::has_vector("a".repeat(length))));
+    validate(255).unwrap();
+    assert_invalid(validate(256), "size of has_vector in bytes is 256");
+}
+
+#[test]
 fn invalid_collection_is_refused() {
     assert_eq!(validate_collection("passages", &[("", 4_096)]), Ok(()));
     assert_invalid(
