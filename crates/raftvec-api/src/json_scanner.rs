@@ -10,7 +10,7 @@ use crate::PayloadValue;
 
 /// Returns the byte range of the value of `field` in the JSON object `text`, without validating it.
 pub fn find_field_range(text: &[u8], field: &str) -> Option<Range<usize>> {
-    let mut members = JsonScanner::new(text, true).list_members()?.into_iter();
+    let mut members = JsonScanner::new(text, true).iter_members()?;
     let (_, value) = members.find(|(name, _)| name.as_deref() == Some(field))?;
     let start = value.as_ptr().addr() - text.as_ptr().addr();
     Some(start..start + value.len())
