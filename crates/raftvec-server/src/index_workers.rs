@@ -1,6 +1,7 @@
 //! Low-priority threads that link, repair and calibrate the indexes of all local replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -77,19 +78,45 @@ impl Worker {
     }
 }
 
-/// Does one step of work on each replica, and returns whether there was any.
+/// Does one round of work on the replicas, and returns whether there was any.
 fn maintain_indexes(cluster: &ClusterNode) -> bool {
-    let mut did_work = false;
-    for replica in cluster.list_replicas() {
-        if !is_recovering(&replica.replica) {
-            did_work |= replica.machine.shard.run_index_maintenance();
+    let did_work = run_round(
+        &cluster.list_replicas(),
+        |replica| {
+            replica.machine.is_cold.load(Relaxed) && replica.machine.shard.is_index_in_files()
+        },
+        |replica| {
+            if is_recovering(&replica.replica) {
+                return false;
+            }
+            let did_work = replica.machine.shard.run_index_maintenance();
             yield_if_due();
-        }
-    }
+            did_work
+        },
+    );
     if !did_work {
         release_reserved_core();
     }
     did_work
+}
+
+/// Runs one step on each replica that is loading its indexes, or on each other one if those have no
+/// work. Readiness waits for the loading, which takes several short steps for each tenant.
+fn run_round<T>(
+    replicas: &[T],
+    is_loading: impl Fn(&T) -> bool,
+    mut run_step: impl FnMut(&T) -> bool,
+) -> bool {
+    let (loading, others): (Vec<_>, Vec<_>) =
+        replicas.iter().partition(|replica| is_loading(replica));
+    let mut run_steps = |replicas: Vec<&T>| {
+        replicas
+            .into_iter()
+            .filter(|replica| run_step(replica))
+            .count()
+            > 0
+    };
+    run_steps(loading) || run_steps(others)
 }
 
 /// Linking slows `apply`, and a recovering replica serves only once it has applied its backlog.
@@ -99,5 +126,23 @@ fn is_recovering(replica: &Replica) -> bool {
         let status = replica.get_status();
         status.phase == ReplicaPhase::FetchingSnapshot
             || status.applied_index < status.committed_index
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_replicas_get_a_step_only_once_the_loading_ones_have_no_work() {
+        let (mut remaining_counts, mut steps) = ([1, 3, 2], Vec::new());
+        let mut run_step = |&index: &usize| {
+            let has_work = remaining_counts[index] > 0;
+            remaining_counts[index] -= usize::from(has_work);
+            steps.extend(has_work.then_some(index));
+            has_work
+        };
+        while run_round(&[0, 1, 2], |&index| index == 1, &mut run_step) {}
+        assert_eq!(steps, [1, 1, 1, 0, 2, 2]);
     }
 }
