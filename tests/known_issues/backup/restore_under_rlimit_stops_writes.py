@@ -16,13 +16,21 @@ USES_RLIMIT = not IS_CONTROL
 def upsert_items(cluster, collection, tenant, item_count):
     """Ids stay in memory, unlike payloads and vectors."""
     points = [{"id": os.urandom(120).hex(), "vector": [i, 1]} for i in range(item_count)]
-    return cluster.send(0, "PUT", f"/collections/{collection}/points", {"shard_key": tenant, "points": points})
+    return cluster.send(
+        0, "PUT", f"/collections/{collection}/points", {"shard_key": tenant, "points": points}
+    )
 
 
 def find_problems():
-    with Cluster(options=[] if USES_RLIMIT else [f"--memory-limit-mib={MEMORY_LIMIT_MIB}"]) as cluster:
+    with Cluster(
+        options=[] if USES_RLIMIT else [f"--memory-limit-mib={MEMORY_LIMIT_MIB}"]
+    ) as cluster:
         for name in ("live", "c"):
-            cluster.call("PUT", f"/collections/{name}", {"vectors": {"size": 2, "distance": "Dot"}, "sharding_method": "custom"})
+            cluster.call(
+                "PUT",
+                f"/collections/{name}",
+                {"vectors": {"size": 2, "distance": "Dot"}, "sharding_method": "custom"},
+            )
         for index in range(TENANT_COUNT):
             if upsert_items(cluster, "c", f"t{index}", 800)[0] == 503:
                 break
@@ -31,25 +39,35 @@ def find_problems():
         time.sleep(8)
         if USES_RLIMIT:
             for process in cluster.processes.values():
-                data_kib = int(open(f"/proc/{process.pid}/status").read().split("VmData:")[1].split()[0])
+                data_kib = int(
+                    open(f"/proc/{process.pid}/status").read().split("VmData:")[1].split()[0]
+                )
                 limit = (data_kib << 10) + (MEMORY_LIMIT_MIB + 100 << 20)
                 resource.prlimit(process.pid, resource.RLIMIT_DATA, (limit, limit))
             time.sleep(2)
         print("before:", cluster.get_status()["nodes"][0]["memory"])
         processes = []
         for index in range(4):
-            processes.append(cluster.start_command("restore", cluster.root / "backup", f"--collection=r{index}"))
+            processes.append(
+                cluster.start_command("restore", cluster.root / "backup", f"--collection=r{index}")
+            )
         deadline = time.monotonic() + 45
         for process in processes:
             print(finish_command(process, max(1, deadline - time.monotonic())))
         time.sleep(8)
-        problems = [f"n{n} exited with {p.poll()}" for n, p in cluster.processes.items() if p.poll() is not None]
+        problems = [
+            f"n{n} exited with {p.poll()}"
+            for n, p in cluster.processes.items()
+            if p.poll() is not None
+        ]
         if problems:
             return problems
         for node in cluster.get_status()["nodes"]:
             print("after:", memory := node["memory"])
             if memory["used_bytes"] > memory["limit_bytes"]:
-                problems.append(f"{node['node']['name']} uses {memory['used_bytes'] >> 20} of {memory['limit_bytes'] >> 20} MiB")
+                problems.append(
+                    f"{node['node']['name']} uses {memory['used_bytes'] >> 20} of {memory['limit_bytes'] >> 20} MiB"
+                )
         if (response := upsert_items(cluster, "live", "a", 1))[0] != 200:
             problems.append(f"an upsert to another collection gets {response}")
         return problems
