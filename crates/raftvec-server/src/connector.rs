@@ -11,7 +11,7 @@ use raftvec_api::{
     WriteRequest, WriteResponse,
 };
 use raftvec_client::{GrpcChannel, GrpcConnector, NodeConnector};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClusterNode;
 use crate::admin_service::read_topology;
@@ -57,18 +57,24 @@ impl ForwardingConnector {
             return Err(refusal);
         };
         // A write that is sent to a failed node has an unknown outcome.
-        if !matches!(
-            timeout(PING_TIMEOUT, self.peers.ping(leader)).await,
-            Ok(Ok(()))
-        ) {
+        let answers_ping =
+            async |duration| matches!(timeout(duration, self.peers.ping(leader)).await, Ok(Ok(())));
+        if !answers_ping(PING_TIMEOUT).await {
             return Err(refusal);
         }
-        let result = timeout(RELAY_TIMEOUT, self.peers.write(leader, request)).await;
-        result.map_err(|_| {
-            Error::outcome_unknown(format!(
-                "node {node_id} did not answer within {RELAY_TIMEOUT:?}"
-            ))
-        })?
+        // A leader that is only slow may yet refuse the write, which a timeout would hide.
+        let wait_for_silence = async {
+            sleep(PING_TIMEOUT).await;
+            while answers_ping(RELAY_TIMEOUT).await {
+                sleep(PING_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            result = self.peers.write(leader, request) => result,
+            () = wait_for_silence => Err(Error::outcome_unknown(format!(
+                "node {node_id} did not answer a ping within {RELAY_TIMEOUT:?}"
+            ))),
+        }
     }
 }
 
