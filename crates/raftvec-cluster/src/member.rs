@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use raftvec_api::{Collection, Error, ErrorCode, Result, Topology};
 use raftvec_replication::{GroupId, NodeId, Replica, ReplicaHost, StateMachine};
 
-use crate::catalog::{CatalogMachine, CatalogState};
+use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState};
 use crate::context::{Freshness, NodeContext};
 use crate::leader::{CatalogLeader, LeaderState};
 use crate::membership::REMOVAL_CHECK_MESSAGE;
@@ -202,6 +202,27 @@ impl<S: ShardMachine> Member<S> {
             catalog: catalog.clone(),
             state: self.leader_state.clone(),
         })
+    }
+
+    /// A catalog replica that the catalog no longer lists runs until it is deleted, and can win an
+    /// election after an override. Nodes look for the leader only among the listed replicas.
+    pub async fn transfer_unlisted_catalog_leadership(&self) {
+        let state = self.view.load().state.clone();
+        if state.catalog_group.has_member(self.node_id) {
+            return;
+        }
+        let Some(replica) = self.host.get_replica(CATALOG_GROUP_ID) else {
+            return;
+        };
+        for &voter in &state.catalog_group.voters {
+            if replica.get_leader() != Some(self.node_id) {
+                return;
+            }
+            let transfer = replica.transfer_leadership(Some(voter), INSTRUCTION_TIMEOUT);
+            if let Err(error) = transfer.await {
+                tracing::debug!(voter, %error, "cannot transfer the catalog's leadership");
+            }
+        }
     }
 
     pub async fn execute_instruction(

@@ -36,9 +36,10 @@ pub(crate) struct Reconciler<S> {
     // A replica stays in these two fields until it is deleted, even if the view omits it.
     catalog_replica: Option<CatalogReplica>,
     shard_replicas: BTreeMap<GroupId, Arc<ShardReplica<S>>>,
-    /// Groups that the catalog places elsewhere, but whose voters have not confirmed that. They stay
-    /// open, so that the planner can correct the group.
-    retained_group_ids: BTreeSet<GroupId>,
+    /// Stored groups whose deletion has been approved. Every other stored shard replica that the
+    /// catalog places elsewhere is *retained*: it is open and in the view, so that an override finds
+    /// its log and the planner can correct the group.
+    removable_group_ids: BTreeSet<GroupId>,
     /// Loading them at the same time as the voters would prolong the risk of another failure.
     are_read_replicas_deferred: bool,
 }
@@ -52,7 +53,7 @@ impl<S: ShardMachine> Reconciler<S> {
             shard_factory,
             catalog_replica: None,
             shard_replicas: BTreeMap::new(),
-            retained_group_ids: BTreeSet::new(),
+            removable_group_ids: BTreeSet::new(),
             are_read_replicas_deferred: true,
         }
     }
@@ -202,7 +203,9 @@ impl<S: ShardMachine> Reconciler<S> {
                 && group
                     .list_read_replicas()
                     .any(|node_id| node_id == self.node_id);
-            let is_retained = self.retained_group_ids.contains(&group.id);
+            let is_retained = !group.has_member(self.node_id)
+                && self.stored_group_ids.lock().contains(&group.id)
+                && !self.removable_group_ids.contains(&group.id);
             if is_deferred || !(is_retained || self.may_open(group, freshness)) {
                 continue;
             }
@@ -242,13 +245,8 @@ impl<S: ShardMachine> Reconciler<S> {
             .iter()
             .map(async |&group_id| self.may_delete(state, group_id).await.then_some(group_id));
         let removed_ids = BTreeSet::from_iter(join_all(checks).await.into_iter().flatten());
-        let retained_ids = &obsolete_ids - &removed_ids;
-        if retained_ids != self.retained_group_ids {
-            tracing::info!(
-                ?retained_ids,
-                "keeping replicas until their groups serve without them"
-            );
-            self.retained_group_ids = retained_ids;
+        if removed_ids != self.removable_group_ids {
+            self.removable_group_ids = removed_ids.clone();
             self.publish_view(member, state, Freshness::ConfirmedByLeader);
         }
         for group_id in removed_ids {
@@ -284,6 +282,7 @@ impl<S: ShardMachine> Reconciler<S> {
             Ok(()) => {
                 tracing::info!(group_id, "deleted a replica");
                 self.stored_group_ids.lock().remove(&group_id);
+                self.removable_group_ids.remove(&group_id);
             }
             Err(error) => tracing::warn!(group_id, %error, "cannot delete a replica"),
         }

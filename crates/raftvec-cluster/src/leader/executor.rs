@@ -36,6 +36,7 @@ pub(crate) async fn run_executor<S: ShardMachine>(member: &Member<S>) -> Infalli
         }
         let has_catalog_replica = member.view.load().catalog_replica.is_some();
         if !has_catalog_replica {
+            member.transfer_unlisted_catalog_leadership().await;
             sleep(REPLICA_CHECK_INTERVAL).await;
             continue;
         }

@@ -4,6 +4,7 @@ mod apply_errors;
 mod bootstrap;
 mod collections;
 mod deleted_writes;
+mod former_voters;
 mod identity;
 mod list_machine;
 mod overrides;

@@ -14,9 +14,9 @@ use crate::read_replicas::{get_placement, set_replica_counts};
 use crate::test_cluster::{TestCluster, create_spec};
 use crate::test_node::{DiskImage, TestNode};
 
-const SETTLING_TIME: Duration = Duration::from_secs(5);
+pub const SETTLING_TIME: Duration = Duration::from_secs(5);
 
-async fn force_rejoin(cluster: &TestCluster, collection: &str) -> Result<u32> {
+pub async fn force_rejoin(cluster: &TestCluster, collection: &str) -> Result<u32> {
     let request = ForceRejoinRequest {
         collection: collection.to_owned(),
         shard_index: None,
@@ -26,7 +26,7 @@ async fn force_rejoin(cluster: &TestCluster, collection: &str) -> Result<u32> {
     Ok(response.replica_count)
 }
 
-async fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
+pub async fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
     cluster.kill_nodes(indexes.to_vec()).await;
     for &index in indexes {
         let disk = DiskImage::create_empty();
@@ -34,7 +34,7 @@ async fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
     }
 }
 
-fn convert_to_indexes(node_ids: &[u64]) -> Vec<usize> {
+pub fn convert_to_indexes(node_ids: &[u64]) -> Vec<usize> {
     node_ids.iter().map(|&id| id as usize - 1).collect()
 }
 
