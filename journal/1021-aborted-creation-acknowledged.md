@@ -7,5 +7,6 @@
 **Cause.** The deletion aborted the first creation, whose request then waited for any active collection of that name.
 
 **Fix.** A creation waits for the UUID that it placed or found. After an abort it is repeated, and meets the other collection.
+The client then gets 504, since an aborted attempt looks like one that was activated and deleted, and its retry gets 409.
 
 **Test.** `aborted_creation_is_not_answered_with_another_requests_collection`.

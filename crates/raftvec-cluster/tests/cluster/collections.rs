@@ -126,7 +126,11 @@ async fn aborted_creation_is_not_answered_with_another_requests_collection() {
             match tokio::join!(creation, replace_collection).0 {
                 Ok(collection) => assert_eq!(collection.shards.len(), 4, "{name}"),
                 Err(error) => {
-                    assert_eq!(error.code(), ErrorCode::AlreadyExists, "{name}");
+                    // An aborted attempt looks like one that was activated and deleted.
+                    let codes = [ErrorCode::AlreadyExists, ErrorCode::OutcomeUnknown];
+                    assert!(codes.contains(&error.code()), "{name}: {error}");
+                    let retry = creator.create_collection(create_spec(name, 4, 3)).await;
+                    assert_eq!(retry.unwrap_err().code(), ErrorCode::AlreadyExists);
                     refusal_count += 1;
                 }
             }
