@@ -48,6 +48,10 @@ pub struct Placement {
     pub version_offset: u64,
     /// Only the home shard has it.
     pub tenant_move: Option<TenantMove>,
+    /// From cluster version 3: the version of the last `layout` under which this shard has deleted the
+    /// tenant, or 0. A snapshot stores it apart from the other fields, whose format is that of 0.2.0.
+    #[serde(skip)]
+    pub deletion_layout_version: u64,
     /// The layout version of the latest attempt in which this shard has taken part.
     attempt_version: u64,
     phase: Phase,

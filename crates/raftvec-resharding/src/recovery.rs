@@ -69,8 +69,9 @@ fn group_by_tenant(shards: &[ShardPlacements]) -> BTreeMap<&str, TenantStates<'_
     tenants
 }
 
-/// Lists the tenants whose declarations `overridden_shards` may have lost. [`plan_recoveries`] needs
-/// them as the `hashed_tenants` of its placements.
+/// Lists the tenants whose declarations `overridden_shards` may have lost, and those whose home shard
+/// may have the only activations but reports none. [`plan_recoveries`] needs them as the
+/// `hashed_tenants` of its placements.
 pub fn list_lost_declarations(
     shards: &[ShardPlacements],
     initial_shard_count: u32,
@@ -79,7 +80,8 @@ pub fn list_lost_declarations(
     let tenants = group_by_tenant(shards).into_iter();
     let lost_tenants = tenants.filter(|(tenant, states)| {
         let home_shard = get_home_shard(tenant, initial_shard_count);
-        overridden_shards.contains(&home_shard) && states.lacks_declaration(home_shard)
+        (overridden_shards.contains(&home_shard) && states.lacks_declaration(home_shard))
+            || states.needs_home_record(home_shard)
     });
     lost_tenants.map(|(tenant, _)| tenant.to_owned()).collect()
 }
@@ -165,7 +167,10 @@ pub fn plan_recoveries(
             return None;
         }
         shard_indexes.remove(&home_shard);
-        let cutover = states.build_cutover(layout);
+        let has_explicit_tenants = (layout.iter().flat_map(|layout| &layout.shard_indexes))
+            .filter_map(find_schema)
+            .all(|schema| schema.has_explicit_tenants);
+        let cutover = states.build_cutover(layout, home_shard, has_explicit_tenants);
         let members = cutover.layout.clone().unwrap_or_default().shard_indexes;
         let is_unused = |index: &u32| find_schema(index).is_none() && !members.contains(index);
         let schema_sources = members.iter().chain([&home_shard]);
@@ -237,6 +242,12 @@ impl TenantStates<'_> {
             && self.placements.values().all(|state| state.layout.is_none())
     }
 
+    /// Returns whether the home shard has lost every move, and each member its last switch.
+    fn needs_home_record(&self, home_shard: u32) -> bool {
+        !self.placements.contains_key(&home_shard)
+            && (self.find_newest_layout()).is_some_and(|layout| self.find_member(layout).is_none())
+    }
+
     fn iter_partitions(&self) -> impl Iterator<Item = &PartitionState> {
         self.placements.values().flat_map(|state| &state.partition)
     }
@@ -303,14 +314,42 @@ impl TenantStates<'_> {
         layouts.max_by_key(|layout| layout.version)
     }
 
-    /// The activations are those of a member that has `layout`, or else of its commit, or else
-    /// those that the members have in common.
-    fn build_cutover(&self, layout: Option<TenantLayout>) -> Cutover {
-        let member = layout.as_ref().and_then(|layout| {
-            let mut members =
-                (layout.shard_indexes.iter()).filter_map(|index| self.placements.get(index));
-            (members.find(|state| has_layout(state, layout))?.partition).as_ref()
-        });
+    /// Returns the partition of a member that has switched to `layout`.
+    fn find_member(&self, layout: &TenantLayout) -> Option<&PartitionState> {
+        let mut members =
+            (layout.shard_indexes.iter()).filter_map(|index| self.placements.get(index));
+        (members.find(|state| has_layout(state, layout))?.partition).as_ref()
+    }
+
+    /// Returns the greatest layout version of which a member remains, and those members' partitions.
+    fn find_latest_members(&self, home_shard: u32) -> Option<(u64, Vec<&PartitionState>)> {
+        let placements = (self.placements.iter()).map(|(&index, state)| (index, &state.partition));
+        let records = (self.records.iter()).map(|(&index, record)| (index, &record.partition));
+        let mut members = BTreeMap::<u64, Vec<_>>::new();
+        for (index, partition) in BTreeMap::from_iter(placements.chain(records)) {
+            // A record does not prove a membership, since a preparation creates one too.
+            let is_member = match self.find_layout(index).or(self.find_unmoved_layout()) {
+                Some(layout) => layout.shard_indexes.contains(&index),
+                None => index == home_shard && partition.iter().any(|known| known.item_count > 0),
+            };
+            if let Some(partition) = partition.as_ref().filter(|_| is_member) {
+                let version = self.get_layout_version(index);
+                members.entry(version).or_default().push(partition);
+            }
+        }
+        members.pop_last()
+    }
+
+    /// The activations are those of a member that has `layout`, or else of the latest commit or earlier
+    /// layout that remains, or else those that the members have in common. `has_explicit_tenants` is
+    /// the policy of the members.
+    fn build_cutover(
+        &self,
+        layout: Option<TenantLayout>,
+        home_shard: u32,
+        has_explicit_tenants: bool,
+    ) -> Cutover {
+        let member = layout.as_ref().and_then(|layout| self.find_member(layout));
         let committed = (self.iter_partitions())
             .find_map(|partition| partition.tenant_move.as_ref()?.cutover.clone());
         let members = layout.iter().flat_map(|layout| &layout.shard_indexes);
@@ -320,6 +359,15 @@ impl TenantStates<'_> {
         if let Some(member) = member {
             (cutover.active_generations).clone_from(&member.active_generations);
             cutover.is_deleted = member.is_deleted;
+        } else if self.find_newest_layout().is_some()
+            && let Some((version, sources)) = self.find_latest_members(home_shard)
+            && (cutover.layout.iter()).all(|committed| committed.version <= version)
+        {
+            cutover = merge_partitions(&sources);
+            // The mark would hide the rows of a later creation.
+            cutover.is_deleted &= has_explicit_tenants
+                && (self.iter_partitions())
+                    .all(|part| part.item_count + part.staged_item_count == 0);
         }
         let partitions = self.iter_partitions().chain(unmoved_members);
         let versions = partitions.map(|known| known.max_item_version);

@@ -2,11 +2,12 @@
 //!
 //! A shard that has switched to a layout has all of its slice, at a later state than any shard with
 //! an older layout. A hidden partition may lack rows, so it supersedes nothing, unless its attempt
-//! is committed and its shard has lost no entry.
+//! is committed and its shard has lost no entry. A deletion of the tenant supersedes all rows of
+//! earlier layouts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftvec_api::{IdSlices, RecoveryPreparation, ShardPlacements, TenantLayout};
+use raftvec_api::{IdSlices, RecoveryPreparation, ShardPlacements, ShardSchema, TenantLayout};
 
 use super::TenantStates;
 
@@ -33,10 +34,8 @@ impl TenantCopies<'_> {
         shard_indexes: &BTreeSet<u32>,
         shards: &[ShardPlacements],
     ) -> (BTreeMap<u32, RowSource>, BTreeMap<u32, Option<String>>) {
-        let find_first_generation = |index: u32| {
-            let schema = shards.get(index as usize)?.schema.as_ref()?;
-            schema.first_generation.clone()
-        };
+        let find_schema = |index: u32| shards.get(index as usize)?.schema.as_ref();
+        let find_first_generation = |index: u32| find_schema(index)?.first_generation.clone();
         let is_member = |index: u32| self.layout.shard_indexes.contains(&index);
         let outdated_shards = (shard_indexes.iter().copied())
             .filter(|&index| self.states.get_layout_version(index) < self.layout.version);
@@ -54,10 +53,13 @@ impl TenantCopies<'_> {
                 || self.states.has_rows(index, self.layout)
                 || !self.states.placements.contains_key(&index)
         });
+        let mut schemas = Vec::from_iter(sources.clone().filter_map(find_schema).cloned());
+        schemas.dedup();
         let sources = sources.map(|index| {
             let source = RowSource {
                 first_generation: find_first_generation(index),
-                preparation: (!self.awaits_switch(index)).then(|| self.plan_preparation(index)),
+                preparation: (!self.awaits_switch(index))
+                    .then(|| self.plan_preparation(index, &schemas)),
             };
             (index, source)
         });
@@ -72,25 +74,45 @@ impl TenantCopies<'_> {
             })
     }
 
-    fn plan_preparation(&self, shard_index: u32) -> RecoveryPreparation {
+    fn plan_preparation(&self, shard_index: u32, schemas: &[ShardSchema]) -> RecoveryPreparation {
         let state = self.states.placements.get(&shard_index);
         let layout_version = self.states.get_layout_version(shard_index);
         let attempt_version = state.map_or(0, |state| state.attempt_version);
         let mut superseded_staged_slices = self.list_complete_slices(attempt_version);
         superseded_staged_slices.extend(self.list_frozen_slices(attempt_version));
-        if attempt_version > self.layout.version {
-            superseded_staged_slices = vec![IdSlices {
-                slice_count: 1,
-                indexes: vec![0],
-            }];
+        let mut superseded_slices = self.list_complete_slices(layout_version + 1);
+        let all_slices = IdSlices {
+            slice_count: 1,
+            indexes: vec![0],
+        };
+        let deletion_version = self.get_deletion_layout_version();
+        if layout_version < deletion_version {
+            superseded_slices = vec![all_slices.clone()];
+        }
+        if attempt_version > self.layout.version || attempt_version <= deletion_version {
+            superseded_staged_slices = vec![all_slices];
         }
         RecoveryPreparation {
             layout_version,
             attempt_version,
             is_frozen: state.is_some_and(|state| state.is_frozen),
-            superseded_slices: self.list_complete_slices(layout_version + 1),
+            superseded_slices,
             superseded_staged_slices,
+            source_schemas: schemas.to_vec(),
         }
+    }
+
+    /// Returns the version of the last moved layout under which a shard has deleted the tenant, or 0.
+    /// A deletion before cluster version 3 has left only its mark.
+    fn get_deletion_layout_version(&self) -> u64 {
+        let versions = self.states.placements.iter().map(|(&index, state)| {
+            let is_marked = state.partition.iter().any(|partition| partition.is_deleted);
+            match is_marked && self.states.was_member(index) {
+                true => self.states.get_layout_version(index),
+                false => state.deletion_layout_version,
+            }
+        });
+        versions.max().unwrap_or(0)
     }
 
     /// Lists the slices that shards have under layouts from `min_version` on.

@@ -163,6 +163,9 @@ impl State {
         self.view
             .earlier_views
             .insert(tenant_name.into(), Some(earlier_view));
+        if action == Action::DeleteTenant {
+            self.view.record_tenant_deletion(tenant_name);
+        }
         // Copies, because a slice would keep the whole log entry in memory.
         tenant.extension.bulk_write = Some(BulkWrite {
             action,

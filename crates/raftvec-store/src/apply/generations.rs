@@ -34,7 +34,7 @@ impl View {
         }
     }
 
-    fn add_generation(&mut self, spec: &GenerationSpec) -> Result<()> {
+    pub(super) fn add_generation(&mut self, spec: &GenerationSpec) -> Result<()> {
         check_generation_spec(spec)?;
         let name = &spec.name;
         if let Ok(generation_index) = self.find_generation(name) {
@@ -64,7 +64,7 @@ impl View {
         )))
     }
 
-    fn rename_generation(&mut self, name: &str) -> Result<()> {
+    pub(super) fn rename_generation(&mut self, name: &str) -> Result<()> {
         // An unnamed generation is always the collection's only one, so it has id 0.
         let was_unnamed = self
             .config

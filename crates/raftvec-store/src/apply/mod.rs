@@ -310,7 +310,10 @@ impl State {
                 self.view.request_purge();
                 self.write_items(name, |writer| writer.delete_matches(filter, plan))?
             }
-            None => self.write_items(name, |writer| Ok(writer.delete_tenant()))?,
+            None => {
+                self.view.record_tenant_deletion(name);
+                self.write_items(name, |writer| Ok(writer.delete_tenant()))?
+            }
         };
         self.view.mark_tenant_deleted(name);
         Ok(item_count)

@@ -41,7 +41,12 @@ impl State {
             tracing::warn!(%error, "the shard keeps its schema");
         }
         if let Some(preparation) = &recovery.preparation {
-            return self.drop_superseded_rows(name, preparation, is_member);
+            self.drop_superseded_rows(name, preparation, is_member)?;
+            if is_member {
+                self.view.add_lost_generations(&preparation.source_schemas);
+                self.view.store_activations(name, cutover);
+            }
+            return Ok(());
         }
         if *effect == Effect::RetainRows {
             self.delete_matching_ids(name, |id| {
@@ -81,8 +86,8 @@ impl State {
         Ok(())
     }
 
-    /// Stores the items of which the shard has no later state. An override may have lost changes
-    /// of the schema, so their vectors can belong to generations that the shard lacks.
+    /// Stores the items of which the shard has no later state. Their vectors can belong to
+    /// generations that the shard has dropped.
     pub(super) fn merge_rows(&mut self, name: &str, import: &RowImport) -> Result<()> {
         let merge_item = |writer: &mut ItemWriter<'_>, item: &Item| {
             let view = &*writer.view;
@@ -142,6 +147,7 @@ impl View {
                 attempt_version: placement.get_attempt_version(),
                 is_frozen: placement.is_frozen(),
                 partition: Some(self.describe_partition_without_schema(name)),
+                deletion_layout_version: placement.deletion_layout_version,
             });
         ShardPlacements {
             tenants: tenants.collect(),
@@ -177,6 +183,16 @@ impl View {
             partition: Some(self.describe_partition_without_schema(name)),
             id_hashes: (hashed_names.contains(name).then_some(tenant.id)).and_then(hash_ids),
         }))
+    }
+
+    /// A source loses its activations when it switches, so a plan that is repeated then lacks them.
+    fn store_activations(&mut self, name: &str, cutover: &Cutover) {
+        let names = self.select_activations(name, cutover);
+        let mut tenant = self.get_tenant(name).into_owned();
+        for (generation, coverage) in self.generations.iter().zip(&mut tenant.coverages) {
+            coverage.is_active = names.contains(&generation.metadata.spec.name);
+        }
+        self.tenants.insert(name, tenant);
     }
 
     /// Returns the activations of `cutover`, or else the shard's own, or else any generation. An

@@ -150,6 +150,17 @@ impl View {
         }
     }
 
+    /// Keeps a recovery after `force-rejoin` from copying the rows of the tenant's earlier layouts.
+    pub(super) fn record_tenant_deletion(&mut self, name: &str) {
+        let mut placement = self.copy_placement(name);
+        if self.format_version >= CLUSTER_VERSION_3
+            && let Some(layout) = &placement.layout
+        {
+            placement.deletion_layout_version = layout.version;
+            self.placements.insert(name.into(), Arc::new(placement));
+        }
+    }
+
     fn copy_placement(&self, name: &str) -> Placement {
         let placement = self.placements.get(name).cloned();
         placement.map(Arc::unwrap_or_clone).unwrap_or_default()

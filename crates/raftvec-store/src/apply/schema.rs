@@ -32,6 +32,33 @@ impl View {
         }
     }
 
+    /// Adds the generations of `schemas` that this shard has neither stored nor dropped. It drops
+    /// none, because its other tenants may have their only vectors in them.
+    pub(super) fn add_lost_generations(&mut self, schemas: &[ShardSchema]) {
+        let specs = schemas.iter().flat_map(|schema| &schema.generations);
+        let first_names = schemas.iter().flat_map(|schema| &schema.first_generation);
+        // A schema does not say which of its dropped generations was the first.
+        let dropped_names = (schemas
+            .iter()
+            .flat_map(|schema| &schema.dropped_generations))
+        .filter(|&name| specs.clone().all(|spec| spec.name != *name));
+        if self.find_generation("").is_ok()
+            && let Some(name) = first_names
+                .chain(dropped_names)
+                .find(|name| !name.is_empty())
+            && let Err(error) = self.rename_generation(name)
+        {
+            tracing::error!(%error, "the recovery cannot rename the unnamed generation");
+        }
+        for spec in specs.filter(|spec| !spec.name.is_empty()) {
+            if !self.dropped_generations.contains(&spec.name)
+                && let Err(error) = self.add_generation(spec)
+            {
+                tracing::error!(%error, "the recovery may discard the vectors of a generation");
+            }
+        }
+    }
+
     /// Applies the changes that lead to `schema`. It fails if this shard has adopted a later one.
     pub(super) fn adopt_schema(&mut self, schema: &ShardSchema) -> Result<()> {
         schema

@@ -1,6 +1,7 @@
 //! The serialized structures that tie a snapshot's files together.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use imbl::OrdSet;
 use raftvec_api::{CLUSTER_VERSION_1, MAX_CLUSTER_VERSION};
@@ -24,6 +25,11 @@ const FORMAT_VERSION: u32 = 3;
 const EXTENDED_FORMAT_VERSION: u32 = 4;
 /// The extended format, followed by an [`OverrideRecord`]. Only a shard that has one uses it.
 const OVERRIDE_FORMAT_VERSION: u32 = 5;
+/// The override format, followed by [`DeletionVersions`]. Only a shard that has some uses it.
+const DELETION_FORMAT_VERSION: u32 = 6;
+
+/// The `deletion_layout_version` of each placement in which it is not 0, in order of tenant names.
+type DeletionVersions = Vec<(Arc<str>, u64)>;
 
 /// The shard's part of a manifest.
 #[derive(Serialize, Deserialize)]
@@ -134,6 +140,27 @@ impl Default for StateExtension {
     }
 }
 
+impl StateExtension {
+    fn list_deletion_versions(&self) -> DeletionVersions {
+        let placements = self.placements.iter();
+        placements
+            .filter(|(_, placement)| placement.deletion_layout_version > 0)
+            .map(|(name, placement)| (name.clone(), placement.deletion_layout_version))
+            .collect()
+    }
+
+    /// Sets the fields that are stored after the extension.
+    fn with_trailer(mut self, last_override: OverrideRecord, versions: DeletionVersions) -> Self {
+        self.last_override = last_override;
+        for (name, version) in versions {
+            if let Some(placement) = self.placements.get_mut(&name) {
+                Arc::make_mut(placement).deletion_layout_version = version;
+            }
+        }
+        self
+    }
+}
+
 impl StoredState {
     /// Must follow decoding, which omits those fields of the generations.
     pub fn restore_storage_options(&mut self) {
@@ -169,6 +196,11 @@ pub(super) fn encode_extended(value: &impl Serialize, extension: &StateExtension
     if extension.format_version == CLUSTER_VERSION_1 {
         return encode_versioned(value);
     }
+    let deletion_versions = extension.list_deletion_versions();
+    if !deletion_versions.is_empty() {
+        let fields = (value, extension, extension.last_override, deletion_versions);
+        return encode_with_version(DELETION_FORMAT_VERSION, &fields);
+    }
     if extension.last_override != OverrideRecord::default() {
         let fields = (value, extension, extension.last_override);
         return encode_with_version(OVERRIDE_FORMAT_VERSION, &fields);
@@ -182,18 +214,24 @@ pub(super) fn decode_extended<T: DeserializeOwned>(
     if postcard::from_bytes(bytes) == Ok(FORMAT_VERSION) {
         return Ok((decode_versioned(bytes)?, StateExtension::default()));
     }
-    let (value, extension) = if postcard::from_bytes(bytes) == Ok(OVERRIDE_FORMAT_VERSION) {
-        let (value, extension, last_override) =
-            decode_with_version(OVERRIDE_FORMAT_VERSION, bytes)?;
-        (
-            value,
-            StateExtension {
-                last_override,
-                ..extension
-            },
-        )
-    } else {
-        decode_with_version(EXTENDED_FORMAT_VERSION, bytes)?
+    let (value, extension) = match postcard::from_bytes(bytes) {
+        Ok(DELETION_FORMAT_VERSION) => {
+            let (value, extension, last_override, versions) =
+                decode_with_version(DELETION_FORMAT_VERSION, bytes)?;
+            (
+                value,
+                StateExtension::with_trailer(extension, last_override, versions),
+            )
+        }
+        Ok(OVERRIDE_FORMAT_VERSION) => {
+            let (value, extension, last_override) =
+                decode_with_version(OVERRIDE_FORMAT_VERSION, bytes)?;
+            (
+                value,
+                StateExtension::with_trailer(extension, last_override, Vec::new()),
+            )
+        }
+        _ => decode_with_version(EXTENDED_FORMAT_VERSION, bytes)?,
     };
     ensure!(
         extension.format_version <= MAX_CLUSTER_VERSION,
@@ -215,4 +253,30 @@ fn decode_with_version<T: DeserializeOwned>(expected_version: u32, bytes: &[u8])
         "the shard state has format_version={version}; expected {expected_version}"
     );
     postcard::from_bytes(body).map_err(describe_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use raftvec_resharding::Placement;
+
+    use super::*;
+
+    #[test]
+    fn encoded_state_keeps_the_deletion_layout_versions() {
+        let mut extension = StateExtension {
+            format_version: MAX_CLUSTER_VERSION,
+            ..StateExtension::default()
+        };
+        extension.last_override.epoch = 3;
+        for (name, version) in [("deleted", 7), ("moved", 0)] {
+            let mut placement = Placement::default();
+            placement.deletion_layout_version = version;
+            extension
+                .placements
+                .insert(name.into(), Arc::new(placement));
+        }
+        let (value, decoded) = decode_extended::<u8>(&encode_extended(&5u8, &extension)).unwrap();
+        assert_eq!((value, decoded.last_override.epoch), (5, 3));
+        assert_eq!(decoded.placements, extension.placements);
+    }
 }

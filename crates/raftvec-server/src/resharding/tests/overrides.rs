@@ -1,6 +1,7 @@
 //! Stops a series of moves at each entry, rolls back logs as `force-rejoin` can, and recovers.
 
 mod sequences;
+mod tenant_state;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
