@@ -36,6 +36,7 @@ class Tenant:
             None,
             False,
         )
+        self.is_excluded = False
         self.home = xxhash.xxh3_64_intdigest(name.encode()) % SHARD_COUNT
         self.rng, self.history, self.states, self.counter = (
             random.Random(f"{SEED}{name}"),
