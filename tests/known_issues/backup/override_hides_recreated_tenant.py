@@ -348,7 +348,7 @@ def find_problems():
                 sum(map(len, acknowledged.values())),
                 flush=True,
             )
-            tenants = [t for t in tenants if not hasattr(t, "is_excluded")]
+            tenants = [t for t in tenants if not t.is_excluded]
             for node in cluster.nodes:
                 assert cluster.processes[node].poll() is None, node
         subprocess.run(
