@@ -10,10 +10,10 @@ pytestmark = pytest.mark.xfail(reason="a known issue of the README")
 
 
 @pytest.fixture
-def path(http, collection):
-    """The URL path of a collection, which is deleted afterwards."""
-    yield f"/collections/{collection}"
-    http.delete(f"/collections/{collection}")
+def private_http(binary, tmp_path):
+    """An HTTP client for a new cluster. A timeout must leave no load on the shared one."""
+    with run_cluster(binary, tmp_path) as cluster, cluster.nodes[0].connect() as http:
+        yield http
 
 
 def create_collection(http, path, dimension):
@@ -21,7 +21,8 @@ def create_collection(http, path, dimension):
     http.put(path, json=body).raise_for_status()
 
 
-def test_approximate_pages_repeat_no_id(http, path):
+def test_approximate_pages_repeat_no_id(private_http):
+    http, path = private_http, "/collections/first"
     create_collection(http, path, 128)
     rng = np.random.default_rng(1)
     centers = rng.normal(size=(16, 128))
