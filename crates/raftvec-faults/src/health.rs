@@ -17,7 +17,7 @@ pub async fn wait_until_healthy(client: &Client) -> anyhow::Result<ClusterStatus
         .context("the cluster did not recover")
 }
 
-/// Waits until every group, and every voter on a reachable node, serves.
+/// Waits until every group, and every voter and read replica on a reachable node, serves.
 pub(crate) async fn wait_until_serving(
     client: &Client,
     may_use_command: bool,
@@ -36,11 +36,10 @@ pub(crate) async fn wait_until_serving(
         for node in &status.nodes {
             ensure!(node.waiting_for.is_empty(), "{}", node.waiting_for);
             let node_id = node.node.as_ref().map_or(0, |node| node.id);
-            let voters = node.replicas.iter().filter(|replica| {
-                find_placement(&status, replica)
-                    .is_some_and(|shard| shard.node_ids.contains(&node_id))
+            let placed_replicas = node.replicas.iter().filter(|replica| {
+                find_placement(&status, replica).is_some_and(|shard| has_replica(shard, node_id))
             });
-            for replica in voters.chain(&node.catalog_replica) {
+            for replica in placed_replicas.chain(&node.catalog_replica) {
                 ensure!(replica.phase == "serving", "{replica:?}");
             }
         }
@@ -75,6 +74,10 @@ pub(crate) async fn check_demotions(client: &Client, catalog_size: usize) -> any
         "the catalog depends on an unreachable voter"
     );
     Ok(())
+}
+
+fn has_replica(placement: &ShardPlacement, node_id: u64) -> bool {
+    placement.node_ids.contains(&node_id) || placement.read_replica_node_ids.contains(&node_id)
 }
 
 /// Returns `None` for a shard that is being created or restored, which needs all of its nodes.
@@ -117,10 +120,7 @@ async fn check_node(client: &Client, cluster: &ClusterStatus, node: &Node) -> an
         .iter()
         .flat_map(|collection| &collection.shards);
     let expected_count = placements
-        .filter(|placement| {
-            placement.node_ids.contains(&node.id)
-                || placement.read_replica_node_ids.contains(&node.id)
-        })
+        .filter(|placement| has_replica(placement, node.id))
         .count();
     ensure!(
         status.replicas.len() == expected_count,

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use raftvec_replication::NodeId;
+use raftvec_replication::{NodeId, ReplicaStatus};
 
 /// The content of a log entry: a unique number for a client's write.
 pub(crate) type WriteId = u64;
@@ -26,6 +26,8 @@ pub enum ViolationKind {
     WriteOutcome,
     /// A read missed an entry that it had to see.
     StaleRead,
+    /// The voters changed although neither the placement nor an override changed them.
+    Membership,
     /// The group did not recover after the faults stopped.
     Liveness,
     /// A task panicked.
@@ -77,6 +79,8 @@ pub(crate) struct History {
     acknowledgements: BTreeMap<u64, usize>,
     /// By time of each override, the number of entries that it must keep.
     retained_lengths: BTreeMap<u64, usize>,
+    /// The term of the leader that completed the last membership change.
+    membership_term: u64,
     violation: Option<Violation>,
     event_counts: BTreeMap<&'static str, u64>,
     trace: DefaultHasher,
@@ -128,6 +132,23 @@ impl History {
             *length = retained_length.min(*length);
         }
         self.retained_lengths.insert(self.time_ms, retained_length);
+    }
+
+    pub fn record_membership_change(&mut self, term: u64) {
+        self.membership_term = term;
+        self.count_events("membership_changes", 1);
+    }
+
+    /// Checks the voters of `leader` while no change is in progress. A deposed leader may have former
+    /// voters, and an override may restore them.
+    pub fn check_voters(&mut self, leader: &ReplicaStatus, expected_voters: &BTreeSet<NodeId>) {
+        if leader.voters != *expected_voters
+            && leader.term >= self.membership_term
+            && self.retained_lengths.is_empty()
+        {
+            let description = format!("expected voters {expected_voters:?}: {leader:?}");
+            self.record_violation(ViolationKind::Membership, description);
+        }
     }
 
     /// Returns how many of the first `length` entries the overrides since `time_ms` had to keep.

@@ -1,12 +1,13 @@
 //! The operator's two commands, and the waits for which a run may issue them.
 
+use std::collections::BTreeMap;
+
 use raftvec_replication::{NodeId, OverridePlacement, Replica, ReplicaPhase, ReplicaStatus};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
 
 const STATUS_INTERVAL_MS: u64 = 1000;
-const LONGEST_LOG_EVENT: &str = "statements_for_a_demoted_voter_with_the_longest_log";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Command {
@@ -42,7 +43,9 @@ impl Operator {
             Self::WatchDemotion { start_ms }
                 if time_ms >= start_ms && time_ms.is_multiple_of(STATUS_INTERVAL_MS) =>
             {
-                end_wait_for_longest_log(cluster)
+                if let Some(statuses) = list_stalled_voters(cluster) {
+                    end_demotion_wait(cluster, &statuses);
+                }
             }
             Self::WatchStatus { corrupt_node } if time_ms.is_multiple_of(STATUS_INTERVAL_MS) => {
                 end_documented_wait(cluster, corrupt_node)
@@ -52,76 +55,79 @@ impl Operator {
     }
 }
 
-fn list_voter_statuses(cluster: &Cluster) -> Vec<ReplicaStatus> {
+/// Returns the status of each voter that is not lost, if all of them are open and stalled.
+fn list_stalled_voters(cluster: &Cluster) -> Option<BTreeMap<NodeId, ReplicaStatus>> {
     let voters = cluster.environment.placement.lock().voters.clone();
-    let nodes = cluster
-        .nodes
-        .iter()
-        .filter(|node| voters.contains(&node.id));
-    nodes.filter_map(Node::get_status).collect()
+    (cluster.nodes.iter())
+        .filter(|node| voters.contains(&node.id) && !node.is_lost())
+        .map(|node| {
+            Some((
+                node.id,
+                node.get_status().filter(|status| status.is_stalled)?,
+            ))
+        })
+        .collect()
 }
 
-/// The demoted one of five voters cannot lead. If its log is the longest, the rejoining voters do not
-/// vote for the others, which may then have no quorum. Only an arbiter ends that wait unaided.
-fn end_wait_for_longest_log(cluster: &mut Cluster) {
-    let statuses = list_voter_statuses(cluster);
-    if cluster.environment.has_arbiter
-        || statuses.len() < 5
-        || !statuses.iter().all(|status| status.is_stalled)
-    {
-        return;
-    }
-    let demoted = cluster.nodes.iter().find_map(|node| {
-        (node.get_status()).filter(|status| status.demoted_voter == Some(node.id))
-    });
-    let Some(demoted) = demoted else {
-        return;
+/// Issues `cluster recover` if a group without an arbiter cannot elect a leader because of a running,
+/// demoted voter, and a status names that command.
+fn end_demotion_wait(cluster: &Cluster, statuses: &BTreeMap<NodeId, ReplicaStatus>) -> bool {
+    let demoted = (statuses.values())
+        .filter(|status| is_waiting_for(status, "cluster recover"))
+        .find_map(|status| statuses.get(&status.demoted_voter?));
+    let Some(demoted) = demoted.filter(|_| !cluster.environment.has_arbiter) else {
+        return false;
     };
     let count_voters =
-        |condition: &dyn Fn(&&ReplicaStatus) -> bool| statuses.iter().filter(condition).count();
-    let has_longest_log =
-        count_voters(&|status| status.last_log_index >= demoted.last_log_index) == 1;
-    let confirmed_count = count_voters(&|status| status.is_confirmed);
-    if has_longest_log && confirmed_count <= statuses.len() / 2 + usize::from(demoted.is_confirmed)
-    {
+        |condition: &dyn Fn(&&ReplicaStatus) -> bool| statuses.values().filter(condition).count();
+    let voter_count = cluster.environment.placement.lock().voters.len();
+    let event = if voter_count == 3 {
+        // The other two voters are a quorum without the demoted one.
+        (statuses.len() == 2).then_some("statements_after_an_irrevocable_demotion")
+    } else {
+        // The demoted one of five voters cannot lead. If its log is the longest, the rejoining voters
+        // do not vote for the others, which may then have no quorum.
+        let has_longest_log =
+            count_voters(&|status| status.last_log_index >= demoted.last_log_index) == 1;
+        let other_confirmed_count =
+            count_voters(&|status| status.is_confirmed) - usize::from(demoted.is_confirmed);
+        (has_longest_log && other_confirmed_count <= voter_count / 2)
+            .then_some("statements_for_a_demoted_voter_with_the_longest_log")
+    };
+    if let Some(event) = event {
         send_command(cluster, Command::Recover);
-        let mut history = cluster.environment.history.lock();
-        history.count_events(LONGEST_LOG_EVENT, 1);
+        cluster.environment.history.lock().count_events(event, 1);
     }
+    event.is_some()
+}
+
+fn is_waiting_for(status: &ReplicaStatus, text: &str) -> bool {
+    (status.waiting_for.iter()).any(|reason| reason.contains(text))
 }
 
 fn end_documented_wait(cluster: &mut Cluster, corrupt_node: Option<NodeId>) {
-    let voters = cluster.environment.placement.lock().voters.clone();
-    let statuses = list_voter_statuses(cluster);
-    if !statuses.iter().all(|status| status.is_stalled) {
+    let Some(statuses) = list_stalled_voters(cluster) else {
         return;
-    }
-    let is_waiting_for = |text: &str| {
-        let has_text = |reason: &String| reason.contains(text);
-        let has_reason = |status: &ReplicaStatus| status.waiting_for.iter().any(has_text);
-        statuses.iter().any(has_reason)
     };
+    let voter_count = cluster.environment.placement.lock().voters.len();
     // A damaged state must be repaired unaided if a running peer's log reaches its first entry.
     let is_repairable = |damaged: &ReplicaStatus| {
         damaged.phase == ReplicaPhase::LoadingSnapshot
-            && statuses.iter().any(|peer| {
+            && statuses.values().any(|peer| {
                 !peer.has_lost_data && peer.last_log_index + 1 >= damaged.first_log_index
             })
     };
     let intact_count = statuses
-        .iter()
+        .values()
         .filter(|status| !status.has_lost_data || is_repairable(status))
         .count();
-    let event = if corrupt_node.is_some() && 2 * intact_count <= voters.len() {
+    let event = if corrupt_node.is_some() && 2 * intact_count <= voter_count {
         force_rejoin(cluster, corrupt_node);
         "overrides_after_corruption"
-    } else if !cluster.environment.has_arbiter && is_waiting_for("was demoted") {
-        send_command(cluster, Command::Recover);
-        match voters.len() {
-            3 => "statements_after_an_irrevocable_demotion",
-            _ => LONGEST_LOG_EVENT,
-        }
-    } else if corrupt_node.is_some() && is_waiting_for("poll replies") {
+    } else if !end_demotion_wait(cluster, &statuses)
+        && corrupt_node.is_some()
+        && (statuses.values()).any(|status| is_waiting_for(status, "poll replies"))
+    {
         send_command(cluster, Command::Recover);
         "statements_after_corruption"
     } else {

@@ -212,6 +212,11 @@ impl Reconciler {
             self.environment.placement.lock().is_being_created = false;
             return;
         }
+        if placement.voters == placement.target_voters {
+            let status = replica.get_status();
+            let mut history = self.environment.history.lock();
+            history.check_voters(&status, &placement.voters);
+        }
         let result = replica
             .change_members(
                 placement.target_voters.clone(),
@@ -224,10 +229,9 @@ impl Reconciler {
         if result.is_ok() && *current_placement == placement {
             current_placement.voters = placement.target_voters;
             current_placement.read_replicas = placement.target_read_replicas;
-            self.environment
-                .history
-                .lock()
-                .count_events("membership_changes", 1);
+            let term = replica.get_status().term;
+            let mut history = self.environment.history.lock();
+            history.record_membership_change(term);
         }
     }
 

@@ -126,11 +126,14 @@ async fn aborted_creation_is_not_answered_with_another_requests_collection() {
             match tokio::join!(creation, replace_collection).0 {
                 Ok(collection) => assert_eq!(collection.shards.len(), 4, "{name}"),
                 Err(error) => {
-                    // An aborted attempt looks like one that was activated and deleted.
+                    let retry = creator.create_collection(create_spec(name, 4, 3)).await;
+                    let refusal = retry.unwrap_err();
+                    assert_eq!(refusal.code(), ErrorCode::AlreadyExists, "{name}");
+                    // An aborted attempt looks like one that was activated and deleted. The last
+                    // attempt must still end with the refusal, and not with a timeout.
                     let codes = [ErrorCode::AlreadyExists, ErrorCode::OutcomeUnknown];
                     assert!(codes.contains(&error.code()), "{name}: {error}");
-                    let retry = creator.create_collection(create_spec(name, 4, 3)).await;
-                    assert_eq!(retry.unwrap_err().code(), ErrorCode::AlreadyExists);
+                    assert!(error.message.contains(&refusal.message), "{name}: {error}");
                     refusal_count += 1;
                 }
             }
