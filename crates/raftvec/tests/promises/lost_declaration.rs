@@ -13,39 +13,30 @@ use crate::fixture::*;
 /// An override has no effect on a replica that has not finished its first poll.
 const OVERRIDE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
-#[tokio::test]
-async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_declaration() {
-    let mut fixture = Fixture::start(CollectionSpec {
+/// Starts three nodes with one single-replica shard each.
+async fn start_fixture() -> Fixture {
+    Fixture::start(CollectionSpec {
         multi_tenant: true,
         replication_factor: 1,
         ..build_spec(3)
     })
-    .await;
-    let (session, home_shard) = (
-        fixture.session.with_tenant("acme"),
-        get_home_shard("acme", 3),
-    );
-    let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
-    session
-        .upsert(build_items(0..60, 0, &["v1"]))
-        .await
-        .unwrap();
+    .await
+}
 
-    let mut home_index = None;
+async fn find_node_index(fixture: &Fixture, shard_index: u32) -> usize {
+    let mut node_index = None;
     for (index, node) in fixture.cluster.nodes.iter().enumerate() {
         let replicas = node.get_status().await.unwrap().replicas;
         assert_eq!(replicas.len(), 1);
-        home_index = home_index.or((replicas[0].shard_index == home_shard).then_some(index));
+        node_index = node_index.or((replicas[0].shard_index == shard_index).then_some(index));
     }
-    let home_node = &mut fixture.cluster.nodes[home_index.unwrap()];
-    home_node.kill().unwrap();
-    home_node.wipe_disk().unwrap();
-    home_node.start().unwrap();
+    node_index.unwrap()
+}
+
+async fn override_shard(fixture: &Fixture, node_index: usize) {
     let client = fixture.cluster.connect().unwrap();
     let check_serving = || async {
-        let status = fixture.cluster.nodes[home_index.unwrap()]
-            .get_status()
-            .await?;
+        let status = fixture.cluster.nodes[node_index].get_status().await?;
         let is_serving = |replica: &ReplicaStatus| replica.phase == "serving";
         ensure!(status.replicas.iter().any(is_serving), "{status:?}");
         Ok(())
@@ -61,6 +52,27 @@ async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_decl
     };
     wait_until(TIMEOUT, force_rejoin).await.unwrap();
     fixture.cluster.wait_until_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_declaration() {
+    let mut fixture = start_fixture().await;
+    let (session, home_shard) = (
+        fixture.session.with_tenant("acme"),
+        get_home_shard("acme", 3),
+    );
+    let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
+    session
+        .upsert(build_items(0..60, 0, &["v1"]))
+        .await
+        .unwrap();
+
+    let home_index = find_node_index(&fixture, home_shard).await;
+    let home_node = &mut fixture.cluster.nodes[home_index];
+    home_node.kill().unwrap();
+    home_node.wipe_disk().unwrap();
+    home_node.start().unwrap();
+    override_shard(&fixture, home_index).await;
 
     let is_intact = |&id: &u64| get_item_shard(&id.into(), &layout.shard_indexes) != home_shard;
     let new_session = fixture.open_new_session().with_tenant("acme");
@@ -71,4 +83,38 @@ async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_decl
     let new_session = new_session.with_linearizable_reads();
     let items = retry_until_ok(|| list_items(&new_session)).await;
     assert_eq!(list_ids(&items), Vec::from_iter(0..70));
+}
+
+#[tokio::test]
+async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_a_creation() {
+    let mut fixture = start_fixture().await;
+    retry_until_ok(|| fixture.session.set_tenant_policy(true)).await;
+    let (session, home_shard) = (
+        fixture.session.with_tenant("acme").with_timeout(TIMEOUT),
+        get_home_shard("acme", 3),
+    );
+    let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
+    retry_until_ok(|| session.upsert(build_items(0..60, 0, &["v1"]))).await;
+    session.delete_tenant().await.unwrap();
+
+    let home_index = find_node_index(&fixture, home_shard).await;
+    let home_node = &mut fixture.cluster.nodes[home_index];
+    home_node.kill().unwrap();
+    let disk_copy = home_node.copy_disk().unwrap();
+    fixture.start_stopped_nodes().await;
+    retry_until_ok(|| session.create_tenant()).await;
+    retry_until_ok(|| session.upsert(build_items(60..120, 0, &["v1"]))).await;
+    let home_node = &mut fixture.cluster.nodes[home_index];
+    home_node.kill().unwrap();
+    home_node.restore_disk(&disk_copy).unwrap();
+    home_node.start().unwrap();
+    override_shard(&fixture, home_index).await;
+
+    let is_intact = |&id: &u64| get_item_shard(&id.into(), &layout.shard_indexes) != home_shard;
+    let new_session = fixture.open_new_session().with_tenant("acme");
+    let items = retry_until_ok(|| list_items(&new_session)).await;
+    assert_eq!(
+        list_ids(&items),
+        Vec::from_iter((60..120).filter(is_intact))
+    );
 }

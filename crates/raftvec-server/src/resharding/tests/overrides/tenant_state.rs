@@ -1,5 +1,7 @@
 //! Checks that a recovery keeps the deletions, activations and generations that some shard has.
 
+use raftvec_resharding::list_lost_creations;
+
 use super::*;
 
 const ITEM_COUNT: u64 = 24;
@@ -54,6 +56,30 @@ impl TestShards {
         let plan = shards.plan_recovery(&Vec::from_iter(kept_counts.iter().map(|pair| pair.0)));
         recover_tenant(&shards, &plan).await.unwrap();
         shards
+    }
+
+    /// Applies the command that the leader of `shard_index` proposes for the override with epoch 1.
+    fn recover_creations(&self, shard_index: u32, overridden_shards: &[u32]) {
+        let mut placements = self.list_placements();
+        for &index in overridden_shards {
+            placements[index as usize].is_overridden = true;
+        }
+        let creations = LostCreations {
+            override_epoch: 1,
+            tenants: list_lost_creations(&placements, shard_index),
+        };
+        self.apply_kind(
+            shard_index,
+            shard_command::Kind::RecoverCreations(creations),
+        );
+    }
+
+    fn apply_kind(&self, shard_index: u32, kind: shard_command::Kind) {
+        let command = ShardCommand {
+            format_version: MAX_CLUSTER_VERSION,
+            kind: Some(kind),
+        };
+        self.0.lock().apply_command(shard_index, &command).unwrap();
     }
 
     fn get_partition(&self, shard_index: u32) -> PartitionState {
@@ -130,6 +156,109 @@ async fn recovery_keeps_the_deletion_mark_of_a_source() {
     let kept_counts = [(source, count), (target, count)];
     let shards = shards.override_shards(&kept_counts).await;
     assert!(shards.get_partition(target).is_deleted);
+}
+
+/// Deletes an explicit tenant with three shards, and creates it again. Returns the entry counts before
+/// and after the deletion.
+async fn recreate_tenant(is_deleted_before_move: bool) -> (TestShards, [usize; 2]) {
+    let shards = TestShards::new();
+    shards.upsert_items(0..ITEM_COUNT);
+    shards.write_to_all_shards(create_policy(true));
+    if !is_deleted_before_move {
+        shards.move_tenant(&list_shard_indexes()).await;
+    }
+    let count_before = shards.count_entries();
+    shards.write_to_members(create_deletion());
+    if is_deleted_before_move {
+        shards.move_tenant(&list_shard_indexes()).await;
+    }
+    let count_after = shards.count_entries();
+    shards.write_to_members(Operation::CreateTenant(CreateTenant::default()));
+    shards.upsert_items(50..50 + ITEM_COUNT);
+    (shards, [count_before, count_after])
+}
+
+#[tokio::test]
+async fn recovery_keeps_the_creation_that_follows_a_deletion() {
+    let [home, first, second] = list_shard_indexes();
+    for is_deleted_before_move in [true, false] {
+        let (intact, [_, count]) = recreate_tenant(is_deleted_before_move).await;
+        let expected_ids = intact.list_shard_ids(second).await;
+        // With 0 entries, `first` gets the mark from the recovery of its layout.
+        for first_count in [count, 0] {
+            for order in [[home, first], [first, home]] {
+                let kept_counts = [(home, count), (first, first_count)];
+                let shards = intact.override_shards(&kept_counts).await;
+                shards.recover_creations(order[0], &order);
+                shards.recover_creations(order[1], &order[1..]);
+                assert_eq!(
+                    list_shard_indexes().map(|index| shards.get_partition(index).is_deleted),
+                    [false; 3],
+                    "{is_deleted_before_move}, {first_count}, {order:?}"
+                );
+                assert_eq!(shards.list_routed_ids().await, expected_ids);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn recovery_keeps_a_deletion_mark_that_no_later_creation_contradicts() {
+    let [home, first, second] = list_shard_indexes();
+    let (intact, [count_before, count_after]) = recreate_tenant(false).await;
+    // The other members precede the deletion, and one of them has finished its recovery.
+    let kept_counts = [
+        (home, count_after),
+        (first, count_before),
+        (second, count_before),
+    ];
+    let shards = intact.override_shards(&kept_counts).await;
+    shards.recover_creations(home, &[home, first]);
+    assert!(shards.get_partition(home).is_deleted);
+
+    // An intact member has a second deletion.
+    let count = intact.count_entries();
+    intact.write_to_members(create_deletion());
+    let shards = (intact.override_shards(&[(home, count_after), (first, count)])).await;
+    shards.recover_creations(home, &[home, first]);
+    assert!(shards.get_partition(home).is_deleted);
+}
+
+#[tokio::test]
+async fn delayed_recovery_of_a_creation_has_no_effect() {
+    let [home, ..] = list_shard_indexes();
+    let (intact, [_, count]) = recreate_tenant(false).await;
+    let shards = intact.override_shards(&[(home, count)]).await;
+    assert_eq!(
+        list_lost_creations(&shards.list_placements(), home),
+        [TENANT]
+    );
+    shards.apply_kind(home, shard_command::Kind::FinishOverrideEpoch(1));
+    shards.recover_creations(home, &[home]);
+    assert!(shards.get_partition(home).is_deleted);
+}
+
+#[test]
+fn recovery_finds_the_lost_creation_of_a_declared_tenant() {
+    let [home, first, second] = list_shard_indexes();
+    for layout in [[first, home], [first, second]] {
+        let intact = declare_tenant(&layout, ITEM_COUNT);
+        intact.write_to_all_shards(create_policy(true));
+        let write = |index, operation| intact.0.lock().write(index, TENANT, operation).unwrap();
+        for index in layout {
+            write(index, create_deletion());
+        }
+        // A home shard outside the layout has a record without the mark.
+        let mut placements = intact.list_placements();
+        placements[layout[1] as usize].is_overridden = true;
+        assert!(list_lost_creations(&placements, first).is_empty());
+
+        write(layout[1], Operation::CreateTenant(CreateTenant::default()));
+        assert_eq!(
+            list_lost_creations(&intact.list_placements(), first),
+            [TENANT]
+        );
+    }
 }
 
 #[tokio::test]
