@@ -1,6 +1,6 @@
-"""The recovery after `force-rejoin` never finishes if its target is nearly full, and the target refuses deletions.
+"""The recovery after `force-rejoin` never finishes if the rows do not fit into its target, and the target refuses deletions.
 
-Trigger: shard 2 is nearly full. The operator deletes a large tenant there and moves a small one to it. The disks of the
+Trigger: shard 2 is nearly full. The operator deletes a large tenant there and moves one of 48 MB to it. The disks of the
 source and of shard 2 are then restored from before that.
 `--control` omits the move.
 """
@@ -20,6 +20,13 @@ from single_replica_setup import (
     restore_disk,
 )
 
+TEXT = random.randbytes(4000).hex()
+
+
+def build_points(first_id):
+    ids = range(first_id, first_id + 50)
+    return [{"id": i, "vector": [i, 1], "payload": {"text": TEXT}} for i in ids]
+
 
 def find_problems():
     with Cluster(5, rack_count=5, options=["--memory-limit-mib=400"]) as cluster:
@@ -31,19 +38,12 @@ def find_problems():
             values = dict(re.findall(r"(?m)^raftvec_node_memory_(\w+)_bytes\S* (\S+)", metrics))
             return float(values["used"]) / float(values["growth_limit"])
 
-        cluster.call(
-            "PUT",
-            POINTS,
-            {"shard_key": small, "points": [{"id": i, "vector": [i, 1]} for i in range(10)]},
-        )
+        for start in range(0, 6000, 50):
+            cluster.call("PUT", POINTS, {"shard_key": small, "points": build_points(start)})
         move_tenant(cluster, small, [3])
         refusal_count = 0
-        text = random.randbytes(4000).hex()
         for start in range(0, 100_000, 50):
-            points = [
-                {"id": i, "vector": [i, 1], "payload": {"text": text}}
-                for i in range(start, start + 50)
-            ]
+            points = build_points(start)
             if cluster.send(entry, "PUT", POINTS, {"shard_key": large, "points": points})[0] == 503:
                 if (refusal_count := refusal_count + 1) == 5:
                     break
@@ -54,7 +54,7 @@ def find_problems():
         for shard_index in (2, 3):
             copy_disk(cluster, nodes[shard_index])
         cluster.call("DELETE", f"{ROUTES}/tenants/{large}")
-        wait_until(lambda: get_memory_share() < 0.7)
+        wait_until(lambda: get_memory_share() < 0.5)
         cluster.call("PUT", POINTS, {"shard_key": small, "points": [{"id": 10, "vector": [1, 1]}]})
         if not IS_CONTROL:
             move_tenant(cluster, small, [2])

@@ -69,10 +69,13 @@ pub fn admit_move_request(
 ) -> Result<()> {
     match operation {
         Operation::MoveTenant(request) => check_move_targets(cluster, shard, request),
+        // A recovery cannot abort, and its shard serves no client that needs the reserve.
         Operation::MoveStep(MoveStep {
             kind: Some(move_step::Kind::Import(import)),
             ..
-        }) if !import.is_final && !import.items.is_empty() => check_import_memory(shard),
+        }) if !import.is_final && !import.is_recovery && !import.items.is_empty() => {
+            check_import_memory(shard)
+        }
         _ => Ok(()),
     }
 }

@@ -1,6 +1,7 @@
 //! Nodes that reach their memory limit.
 
 mod backup_streams;
+mod recovery_imports;
 mod requests;
 mod small_tenants;
 mod stored_data;

@@ -88,6 +88,13 @@ impl TestShards {
     }
 }
 
+fn find_tenant_name(home_shard: u32) -> String {
+    (0..)
+        .map(|number| format!("tenant{number}"))
+        .find(|name| sharding::get_home_shard(name, SHARD_COUNT) == home_shard)
+        .unwrap()
+}
+
 fn create_deletion() -> Operation {
     Operation::DeleteTenant(DeleteTenant::default())
 }
@@ -300,10 +307,7 @@ async fn recovery_keeps_the_activations_of_a_source() {
 #[tokio::test]
 async fn recovery_keeps_the_vectors_of_a_generation_that_the_target_has_lost() {
     let [_, source, target] = list_shard_indexes();
-    let other_tenant = (0..)
-        .map(|number| format!("tenant{number}"))
-        .find(|name| sharding::get_home_shard(name, SHARD_COUNT) == target)
-        .unwrap();
+    let other_tenant = find_tenant_name(target);
     for is_first_dropped in [true, false] {
         let shards = TestShards::new();
         (shards
@@ -350,5 +354,54 @@ async fn recovery_keeps_the_vectors_of_a_generation_that_the_target_has_lost() {
             }
             other => panic!("unexpected result {other:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn recovery_at_the_generation_limit_repeats_a_lost_drop_that_deletes_no_only_vector() {
+    let [_, source, target] = list_shard_indexes();
+    let other_tenant = find_tenant_name(target);
+    for (dropped_names, expected_name) in [
+        // The other tenant has only `v1`, and `v2` is active.
+        (&["v1", "v2", "v3"][..], "v3"),
+        (&["v1", "v2"], "v2"),
+    ] {
+        let shards = TestShards::new();
+        let write_other = |operation| shards.0.lock().write(target, &other_tenant, operation);
+        let change_all = |change| shards.write_to_all_shards(change_generation(change));
+        write_other(create_upsert(1)).unwrap();
+        change_all(Change::Rename("v1".into()));
+        for number in 2..=limits::MAX_GENERATION_COUNT {
+            change_all(Change::Add(create_spec(&format!("v{number}"))));
+        }
+        for operation in [
+            Operation::CreateTenant(CreateTenant::default()),
+            change_generation(Change::Activate("v2".into())),
+        ] {
+            shards.0.lock().write(target, "empty", operation).unwrap();
+        }
+        let target_count = shards.count_entries();
+
+        change_all(Change::Deactivate("v1".into()));
+        change_all(Change::Deactivate("v2".into()));
+        for name in dropped_names {
+            change_all(Change::ForceDrop((*name).into()));
+        }
+        change_all(Change::Add(create_spec("new")));
+        let items = Vec::from_iter((0..ITEM_COUNT).map(|id| Item {
+            id: Some(id.into()),
+            vectors: vec![Vector::new("new", &[2.0])],
+            ..Item::default()
+        }));
+        shards.write_to_members(Operation::Upsert(Upsert { items }));
+        shards.move_tenant(&[source]).await;
+        let expected_items = shards.list_shard_items(source).await;
+        let count = shards.count_entries();
+        shards.move_tenant(&[target]).await;
+        let kept_counts = [(source, count), (target, target_count)];
+        let shards = shards.override_shards(&kept_counts).await;
+        assert_eq!(shards.list_shard_items(target).await, expected_items);
+        let schema = shards.list_placements().remove(target as usize).schema;
+        assert_eq!(schema.unwrap().dropped_generations, [expected_name]);
     }
 }
