@@ -204,7 +204,9 @@ async fn write_id_deduplicates_only_within_a_tenant() -> Result<()> {
         admin_session
             .write(build_upsert(), write_id.clone())
             .await?;
-        assert_eq!(admin_session.count(None).await, Ok(0), "{key}");
+        // The retry's token is that of the first attempt, which precedes the deletion.
+        let linearizable_session = admin_session.with_linearizable_reads();
+        assert_eq!(linearizable_session.count(None).await, Ok(0), "{key}");
         assert_eq!(session.count(None).await, Ok(0), "{key}");
     }
     Ok(())
