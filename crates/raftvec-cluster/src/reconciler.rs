@@ -250,6 +250,13 @@ impl<S: ShardMachine> Reconciler<S> {
             self.publish_view(member, state, Freshness::ConfirmedByLeader);
         }
         for group_id in removed_ids {
+            // The earlier deletions took time, in which the group may have moved back.
+            let is_assigned = member.context.get_state().is_ok_and(|latest| {
+                (latest.list_groups_on_node(self.node_id)).any(|group| group.id == group_id)
+            });
+            if is_assigned || !self.may_delete(state, group_id).await {
+                continue;
+            }
             self.delete_replica(member, state, group_id).await;
             member.context.contact_wakeup.notify_one();
         }

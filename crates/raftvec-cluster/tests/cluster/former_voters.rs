@@ -1,4 +1,6 @@
-//! Overrides while a node runs whose intact replica the catalog no longer lists.
+//! Overrides and moves while a node runs whose intact replica the catalog no longer lists.
+
+use std::time::Duration;
 
 use tokio::time::sleep;
 
@@ -70,4 +72,39 @@ async fn catalog_resumes_if_a_former_voter_wins_the_election_after_an_override()
         cluster.wait_until_healthy().await;
         cluster.create_collection("items", 1, 3).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_voter_keeps_a_replica_that_is_promoted_while_its_deletion_is_queued() {
+    let mut cluster = TestCluster::start_initialized(4).await;
+    // Its groups have lower ids, so their deletions come first.
+    cluster.create_collection("older", 128, 3).await;
+    let collection = cluster.create_collection("items", 1, 3).await;
+    let voters = convert_to_indexes(&collection.shards[0].node_ids);
+    let former_voter = voters[2];
+    cluster.kill_nodes([former_voter]).await;
+    sleep(SETTLING_TIME).await;
+    cluster.delete_collection("older").await.unwrap();
+    cluster.drain_node(former_voter).await;
+    cluster.start_nodes();
+    let node = &cluster.nodes[former_voter];
+    node.set_max_fsync_ms(1_000);
+    let log_count = node.count_shard_logs();
+    let has_started = async || node.count_shard_logs() < log_count;
+    cluster.wait_until("a log is deleted", has_started).await;
+
+    cluster.set_draining(former_voter, false).await.unwrap();
+    cluster.set_draining(voters[1], true).await.unwrap();
+    let is_voter = async || {
+        let topology = cluster.get_process(voters[0]).get_topology().unwrap();
+        convert_to_indexes(&topology.collections[0].shards[0].node_ids).contains(&former_voter)
+    };
+    cluster.wait_until("the shard moves back", is_voter).await;
+    assert!(node.count_shard_logs() > 1, "the queue is already empty");
+    for _ in 0..120_000 {
+        assert_ne!(node.count_shard_logs(), 0, "a voter's log is deleted");
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(node.count_shard_logs(), 1);
+    cluster.wait_until_healthy().await;
 }

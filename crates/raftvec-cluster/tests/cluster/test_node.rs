@@ -172,6 +172,10 @@ impl TestNode {
         }
     }
 
+    pub fn set_max_fsync_ms(&self, max_fsync_ms: u64) {
+        self.log_disk.set_max_fsync_ms(max_fsync_ms);
+    }
+
     pub fn count_shard_logs(&self) -> usize {
         self.log_store
             .list_groups()
