@@ -133,6 +133,42 @@ impl UncoveredRows {
     }
 }
 
+/// The rows of a loaded graph whose edges may never have been checked. Searches use no part of the
+/// graph while any remain.
+#[derive(Default)]
+pub(crate) struct UncheckedRows {
+    /// The slots of the batches that have not started.
+    pending_batches: Vec<Vec<u32>>,
+    /// Includes `pending_batches`.
+    unfinished_batch_count: usize,
+}
+
+impl UncheckedRows {
+    /// A batch has consecutive rows, as a screening does, because rows that were linked at the same
+    /// time may have missed each other.
+    pub fn new(source: &Slots, mut slots: Vec<u32>) -> Self {
+        slots.sort_by_cached_key(|&slot| source.get_row(slot));
+        let batches = Vec::from_iter(slots.chunks(MAX_CHECKED_ROW_COUNT).map(<[u32]>::to_vec));
+        Self {
+            unfinished_batch_count: batches.len(),
+            pending_batches: batches,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unfinished_batch_count == 0
+    }
+
+    /// Returns the slots of the next batch. The caller checks them and calls `finish_batch`.
+    pub fn start_batch(&mut self) -> Option<Vec<u32>> {
+        self.pending_batches.pop()
+    }
+
+    pub fn finish_batch(&mut self) {
+        self.unfinished_batch_count -= 1;
+    }
+}
+
 fn get_deferred_limit(node_count: usize) -> usize {
     SCREENING_ROW_COUNT.max(node_count / NODES_PER_DEFERRED_ROW)
 }

@@ -338,6 +338,16 @@ impl GenerationIndex {
         })
     }
 
+    /// Returns whether searches scan a calibrated graph of an earlier release because maintenance has
+    /// yet to check its edges, in time proportional to the number of tenants.
+    pub fn has_unchecked_graph(&self) -> bool {
+        self.tenants.load().values().any(|tenant| {
+            let table = tenant.get_tables().current;
+            let state = table.state.lock();
+            !state.unchecked.is_empty() && state.calibrations.allows_graph_search()
+        })
+    }
+
     /// Returns the number of the tenant's rows that were loaded or appended, and not removed.
     pub fn get_row_count(&self, tenant: u32) -> u64 {
         self.get_tenant(tenant)

@@ -12,7 +12,7 @@ use hashbrown::HashSet;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::calibration::Calibrations;
-use crate::coverage::UncoveredRows;
+use crate::coverage::{UncheckedRows, UncoveredRows};
 use crate::graph::{EntryPoints, GraphState};
 use crate::in_place::InPlaceView;
 use crate::pin::Pin;
@@ -49,6 +49,7 @@ pub(crate) struct TableState {
     /// Taken from `link_queue` by a thread that has not finished linking them.
     pub linking_slots: Vec<u32>,
     pub uncovered: UncoveredRows,
+    pub unchecked: UncheckedRows,
     pub entry_points: Arc<EntryPoints>,
     /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
     pub change_count: u64,
@@ -105,6 +106,10 @@ impl TableState {
     pub fn is_graph_usable(&self) -> bool {
         self.has_graph && self.get_unlinked_count() < self.slot_count as usize / 2
     }
+
+    fn is_graph_searchable(&self) -> bool {
+        self.is_graph_usable() && self.unchecked.is_empty()
+    }
 }
 
 /// The fields of a [`TableState`] that rarely change. Holding it is holding a [`Pin`].
@@ -122,7 +127,7 @@ impl SearchState {
             pin: state.pin.clone(),
             in_place_view: state.in_place_view.clone(),
             calibrations: state.calibrations.clone(),
-            is_graph_usable: state.is_graph_usable(),
+            is_graph_usable: state.is_graph_searchable(),
         }
     }
 
@@ -131,7 +136,7 @@ impl SearchState {
         self.pin.is_same(&state.pin)
             && get_address(&self.in_place_view) == get_address(&state.in_place_view)
             && Arc::ptr_eq(&self.calibrations, &state.calibrations)
-            && self.is_graph_usable == state.is_graph_usable()
+            && self.is_graph_usable == state.is_graph_searchable()
     }
 }
 

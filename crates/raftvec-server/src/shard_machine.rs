@@ -44,7 +44,8 @@ pub struct ShardMachine {
     pub read_usage: ReadUsage,
     pub read_latency: LatencyCounts,
     pub write_latency: LatencyCounts,
-    /// Set from a restore until the index, and the vectors that fit, are in memory.
+    /// Set from a restore until the index, and the vectors that fit, are in memory, and any graph of an
+    /// earlier release is checked.
     pub is_cold: AtomicBool,
 }
 

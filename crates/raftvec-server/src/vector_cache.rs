@@ -83,7 +83,11 @@ fn load_vectors(cluster: &ClusterNode) -> bool {
     shards.iter().any(|shard| {
         let machine = &shard.machine;
         let did_work = machine.shard.cache_vectors(&mut available_bytes);
-        if !did_work && machine.is_cold.load(Relaxed) && !machine.shard.is_index_in_files() {
+        if !did_work
+            && machine.is_cold.load(Relaxed)
+            && !machine.shard.is_index_in_files()
+            && !machine.shard.has_unchecked_graph()
+        {
             machine.is_cold.store(false, Relaxed);
         }
         did_work

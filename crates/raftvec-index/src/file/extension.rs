@@ -7,7 +7,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::calibration::{GraphVersion, Profiles};
-use crate::coverage::{MAX_CHECKED_ROW_COUNT, UncoveredRow, UncoveredRows, find_norm_limit};
+use crate::coverage::{
+    MAX_CHECKED_ROW_COUNT, UncheckedRows, UncoveredRow, UncoveredRows, find_norm_limit,
+};
 use crate::metric::Metric;
 use crate::slots::Slots;
 use crate::table::Table;
@@ -22,8 +24,12 @@ pub(super) struct TableExtension {
 }
 
 impl TableExtension {
-    /// Returns `None` if the table has no calibration. Its first one covers all saved rows.
+    /// Returns `None` if the table has no calibration of this release. After a load, all its rows are
+    /// then checked and calibrated.
     pub fn new(state: &TableState) -> Option<Self> {
+        if state.calibrations.lacks_profiles {
+            return None;
+        }
         let uncovered = &state.uncovered;
         let unscreened_slots = uncovered.unscreened.iter().map(|row| row.slot);
         Some(Self {
@@ -58,7 +64,11 @@ pub(super) fn restore_extension(table: &Table, extension: Option<TableExtension>
             norm_limit: extension.norm_limit,
         },
         None => {
-            infer_uncovered_rows(table.context.config.metric, source, state).unwrap_or_default()
+            let slots =
+                Vec::from_iter((0..state.slot_count).filter(|&slot| source.is_linked(slot)));
+            state.unchecked = UncheckedRows::new(source, slots.clone());
+            let metric = table.context.config.metric;
+            infer_uncovered_rows(metric, source, state, slots).unwrap_or_default()
         }
     };
     for row in state
@@ -78,6 +88,7 @@ fn infer_uncovered_rows(
     metric: Metric,
     source: &Slots,
     state: &TableState,
+    mut linked_slots: Vec<u32>,
 ) -> Option<UncoveredRows> {
     let count_changes =
         |version: GraphVersion| state.change_count.saturating_sub(version.change_count) as usize;
@@ -85,8 +96,8 @@ fn infer_uncovered_rows(
     // The screenings of those releases checked no edges.
     let unscreened_count =
         count_changes(state.calibrations.get_screened_version()?).max(MAX_CHECKED_ROW_COUNT);
-    let mut slots = Vec::from_iter((0..state.slot_count).filter(|&slot| source.is_linked(slot)));
-    let (uncalibrated, calibrated) = split_newest_slots(source, &mut slots, uncalibrated_count);
+    let (uncalibrated, calibrated) =
+        split_newest_slots(source, &mut linked_slots, uncalibrated_count);
     let (unscreened, screened) = split_newest_slots(source, uncalibrated, unscreened_count);
     // If no row remains of the calibration, every norm counts as high.
     let norm_limit = find_norm_limit(metric, source, calibrated.iter().copied())

@@ -20,7 +20,7 @@ const OLDEST_ROW_COUNT: usize = 2 * SCREENING_ROW_COUNT;
 const MAX_COMPONENT_SLOTS_PER_SLOT: usize = 2;
 
 pub(super) struct EdgeCheck {
-    /// A sample in random order, followed by the oldest rows that it lacks.
+    /// Of unscreened rows, a sample in random order, followed by the oldest rows that it lacks.
     pub slots: Vec<u32>,
     /// The rest of `slots`, and of `component_slots` at the front.
     unchecked_slots: VecDeque<u32>,
@@ -33,7 +33,7 @@ pub(super) struct EdgeCheck {
 }
 
 impl EdgeCheck {
-    fn new(slots: Vec<u32>) -> Self {
+    pub fn new(slots: Vec<u32>) -> Self {
         Self {
             unchecked_slots: slots.clone().into(),
             component_slots: HashSet::new(),
@@ -49,16 +49,6 @@ impl EdgeCheck {
         let mut listed_slots = HashSet::new();
         let slots = indexes.map(|index| rows[index].slot);
         Self::new(slots.filter(|&slot| listed_slots.insert(slot)).collect())
-    }
-
-    /// Returns the check of the rows whose scans a calibration ends. Releases 0.1.0 and 0.2.0 checked no
-    /// edges, so the first calibration of their graph checks a sample of all slots.
-    pub fn for_calibration(state: &TableState) -> Self {
-        if !state.calibrations.lacks_profiles {
-            return Self::from_unscreened_rows(state);
-        }
-        let indexes = sample_indexes(state, state.slot_count as usize);
-        Self::new(indexes.map(|index| index as u32).collect())
     }
 
     /// Returns whether all slots are checked.
@@ -116,7 +106,7 @@ mod tests {
             row.slot = slot;
             state.uncovered.unscreened.push_back(row);
         }
-        let slots = EdgeCheck::for_calibration(&state).slots;
+        let slots = EdgeCheck::from_unscreened_rows(&state).slots;
         let is_waiting = |&&slot: &&u32| (slot as usize) < SCREENING_ROW_COUNT;
         assert_eq!(slots.iter().filter(is_waiting).count(), SCREENING_ROW_COUNT);
         assert!(slots.len() <= MAX_CHECKED_ROW_COUNT + OLDEST_ROW_COUNT);

@@ -81,6 +81,10 @@ pub(super) struct Measurement {
 impl Measurement {
     pub fn start_if_due(table: &Table, is_loading: bool) -> Option<Self> {
         let state = table.state.lock();
+        // The margins would be fitted to edges that are about to be repaired.
+        if !state.unchecked.is_empty() {
+            return None;
+        }
         let follows_load = state.has_uncalibrated_load || state.calibrations.is_provisional();
         let has_many_deferred_rows = state.uncovered.is_calibration_due(state.get_node_count());
         let is_old = (state.calibrations)
@@ -152,7 +156,7 @@ impl Measurement {
         let (series, max_width) = if source == QuerySource::Probes {
             let cost_model = table.context.cost_model;
             let max_width = cost_model.get_break_even_width(state.get_live_count());
-            let edge_check = EdgeCheck::for_calibration(state);
+            let edge_check = EdgeCheck::from_unscreened_rows(state);
             let series = ProbeSeries::new(version, max_width, is_loading, edge_check);
             (Series::Probes(series.into()), max_width)
         } else {

@@ -1,12 +1,13 @@
 //! Background work on one tenant, in steps of a few milliseconds.
 //!
-//! Any number of threads link rows, sweep and run an urgent calibration at once. The other jobs run on
-//! one thread at a time. Each is triggered by a count of changes or queries in proportion to its own
-//! cost, which bounds its share of the CPU.
+//! Any number of threads link rows, sweep, check a loaded graph and run an urgent calibration at once.
+//! The other jobs run on one thread at a time. Each is triggered by a count of changes or queries in
+//! proportion to its own cost, which bounds its share of the CPU.
 
 mod copy_filter;
 mod edge_check;
 mod factor_series;
+mod graph_check;
 mod linking;
 mod load_status;
 mod measurement;
@@ -24,6 +25,7 @@ mod sweep_task;
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use graph_check::GraphCheck;
 pub(crate) use linking::link_batch;
 use load_status::LoadStatus;
 use measurement::Measurement;
@@ -85,6 +87,7 @@ pub(crate) struct MaintainedTenant {
     has_sweep_tasks: AtomicBool,
     /// Likewise for the measurement.
     has_probe_tasks: AtomicBool,
+    graph_check: GraphCheck,
 }
 
 impl Deref for MaintainedTenant {
@@ -104,15 +107,17 @@ impl MaintainedTenant {
             sweep: Mutex::default(),
             has_sweep_tasks: AtomicBool::new(false),
             has_probe_tasks: AtomicBool::new(false),
+            graph_check: GraphCheck::default(),
         }
     }
 
-    /// Returns whether rows wait to be linked, swept or calibrated, or loaded blocks to be copied.
+    /// Returns whether rows wait to be linked, swept, checked or calibrated, or loaded blocks to be copied.
     pub fn has_parallel_work(&self) -> bool {
         !self.is_removed()
             && (self.has_unlinked_rows()
                 || self.has_sweep_tasks.load(Ordering::Relaxed)
                 || self.has_probe_tasks.load(Ordering::Relaxed)
+                || self.graph_check.has_batches()
                 || self
                     .pin_tables()
                     .current
@@ -148,7 +153,9 @@ impl MaintainedTenant {
                 break;
             }
         }
-        progress.max(link_batch(&tenant.get_tables().current))
+        let table = tenant.get_tables().current;
+        progress = progress.max(self.graph_check.run_step(&table));
+        progress.max(link_batch(&table))
     }
 
     fn run_serial_steps(&self, tenant: &Tenant, rows: &impl RowSource) -> Progress {

@@ -35,7 +35,7 @@ fn measure_saved_recall(shared: &RwLock<Fixture>, queries: &[Vec<f32>]) -> f64 {
     thread::yield_now();
     let saved = capture.save(&*captured.store).unwrap();
     drop(capture);
-    let loaded = captured.load(&saved.root).unwrap();
+    let loaded = captured.load(&saved.encode_root()).unwrap();
     assert_eq!(
         loaded.index.get_row_count(TENANT),
         loaded.rows.iter_live().count() as u64

@@ -10,11 +10,6 @@ use crate::{Metric, normalize_vector};
 const DIMENSION: usize = 128;
 const DOCUMENT_COUNT: usize = 1500;
 
-/// Returns the index as a load finds it after release 0.2.0 has saved it.
-fn reload_without_extension(fixture: &Fixture) -> Fixture {
-    fixture.load(&fixture.save().root).unwrap()
-}
-
 /// Returns the number of rows that every graph search also scans.
 fn count_scanned_rows(fixture: &Fixture) -> usize {
     fixture.get_current_table().unlinked.list_slots().len()
@@ -45,7 +40,7 @@ fn recall_holds_for_a_k_that_exceeds_the_cluster_of_the_query() {
     assert_recall_beyond_documents(&fixture, &queries);
     assert!(fixture.get_beam_width(30).is_some());
 
-    let loaded = reload_without_extension(&fixture);
+    let loaded = fixture.reload_without_graph_check();
     assert_eq!(loaded.index.get_unindexed_count(), 0);
     assert_eq!(loaded.get_beam_width(11), loaded.get_beam_width(100));
     assert_recall_beyond_documents(&loaded, &queries);
@@ -73,7 +68,9 @@ fn dot_product_finds_new_rows_with_a_greater_norm() {
         fixture.assert_recall(&queries, 10, None);
         assert!(count_scanned_rows(&fixture) <= max_scanned_count);
         fixture.reload().assert_recall(&queries, 10, None);
-        reload_without_extension(&fixture).assert_recall(&queries, 10, None);
+        fixture
+            .reload_without_graph_check()
+            .assert_recall(&queries, 10, None);
     }
 }
 
@@ -120,7 +117,7 @@ fn new_topic_that_was_linked_in_two_components_is_found_before_and_after_its_scr
     };
     fixture.finish_maintenance();
     assert_topic_is_found(&fixture.reload());
-    assert_topic_is_found(&reload_without_extension(&fixture));
+    assert_topic_is_found(&fixture.reload_without_graph_check());
     fixture.assert_recall(&queries, 10, None);
 
     fixture.append_vectors(sample_source(100, 100));
@@ -169,15 +166,47 @@ fn calibration_joins_the_components_of_a_topic_that_no_screening_has_checked() {
     assert_eq!(separate_slots, [0; 0]);
 }
 
-#[test]
-fn calibration_joins_the_components_of_a_topic_that_an_earlier_release_has_calibrated() {
+/// Returns a loaded index of release 0.2.0, whose measurements have covered a split topic.
+fn load_released_split_topic() -> (Fixture, Vec<Vec<f32>>) {
     let (fixture, queries) = build_split_topic(8);
-    let released = reload_without_extension(&fixture);
+    let released = fixture.reload_without_extension();
     let table = released.get_current_table();
     (table.state.lock().uncovered).finish_calibration(u64::MAX, &table.unlinked);
-    // Only a fifth of the rows are sampled, so a few of the 50 may remain.
-    let separate_slots = calibrate_split_topic(&released, &queries, 8);
-    assert!(separate_slots.len() <= 5, "{separate_slots:?}");
+    (released, queries)
+}
+
+#[test]
+fn split_topic_of_an_earlier_release_is_found_from_the_first_query_and_joined() {
+    let (released, queries) = load_released_split_topic();
+    assert!(released.index.has_unchecked_graph());
+    released.assert_recall(&queries, 10, None);
+    assert_eq!(released.index.get_statistics().graph_search_count, 0);
+    assert_eq!(calibrate_split_topic(&released, &queries, 8), [0; 0]);
+    assert!(released.index.get_statistics().graph_search_count > 0);
+    assert!(!released.index.has_unchecked_graph());
+    assert!(!released.reload().index.has_unchecked_graph());
+}
+
+#[test]
+fn graph_check_restarts_after_a_load_and_finishes_on_several_threads() {
+    let (released, queries) = load_released_split_topic();
+    let loaded = released.reload();
+    assert!(loaded.index.has_unchecked_graph());
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| while loaded.run_maintenance() {});
+        }
+    });
+    assert_eq!(calibrate_split_topic(&loaded, &queries, 8), [0; 0]);
+    assert!(!loaded.index.has_unchecked_graph());
+}
+
+#[test]
+fn split_topic_that_was_saved_before_the_first_calibration_is_joined() {
+    let (fixture, queries) = build_split_topic(8);
+    fixture.get_current_table().state.lock().calibrations = Default::default();
+    let loaded = fixture.reload();
+    assert_eq!(calibrate_split_topic(&loaded, &queries, 8), [0; 0]);
 }
 
 #[test]

@@ -63,7 +63,7 @@ fn file_holds_the_captured_rows_whatever_follows_the_capture() {
         fixture.index.remove_tenant(TENANT);
 
         let saved = capture.save(&*captured.store).unwrap();
-        let mut loaded = captured.load(&saved.root).unwrap();
+        let mut loaded = captured.load(&saved.encode_root()).unwrap();
         assert_eq!(loaded.index.get_row_count(TENANT), 1000);
         assert_eq!(loaded.list_unfindable_rows(0..1100), [0; 0]);
         replay(&mut loaded);

@@ -157,6 +157,18 @@ impl Fixture {
         self.load(&self.save().encode_root()).unwrap()
     }
 
+    /// Returns the index as a load finds it after release 0.2.0 has saved it.
+    pub fn reload_without_extension(&self) -> Self {
+        self.load(&self.save().root).unwrap()
+    }
+
+    /// Like `reload_without_extension`, but searches use the graph and its calibration at once.
+    pub fn reload_without_graph_check(&self) -> Self {
+        let loaded = self.reload_without_extension();
+        loaded.get_current_table().state.lock().unchecked = Default::default();
+        loaded
+    }
+
     fn prepare_vector(&self, vector: &[f32]) -> Vec<f32> {
         let mut vector = vector.to_vec();
         if self.config.metric == Metric::Cosine {

@@ -163,7 +163,7 @@ fn missing_graph_file_costs_only_its_rows() {
     for &file in &saved.graph_files {
         *fixture.store.files.lock() = original_files.clone();
         fixture.store.files.lock().remove(&file);
-        let loaded = match fixture.load(&saved.root) {
+        let loaded = match fixture.load(&saved.encode_root()) {
             Err(LoadError::Unreadable(_)) => continue,
             result => result.unwrap(),
         };
@@ -254,7 +254,7 @@ fn new_files_have_no_code_of_a_deleted_row_and_keep_the_recall() {
             let mut windows = bytes.windows(table.slots.records.get_bytes_per_slot());
             assert!(!windows.any(|window| deleted_records.contains(window)));
         }
-        let loaded = fixture.load(&saved.root).unwrap();
+        let loaded = fixture.load(&saved.encode_root()).unwrap();
         loaded.assert_recall(&generator.sample_clustered(200), 10, None);
     }
 }

@@ -40,6 +40,12 @@ impl Shard {
         (view.generations.iter()).any(|generation| generation.index.is_in_files())
     }
 
+    /// Returns whether searches scan until the edges of an earlier release's graph are checked.
+    pub fn has_unchecked_graph(&self) -> bool {
+        let view = self.published_view.load();
+        (view.generations.iter()).any(|generation| generation.index.has_unchecked_graph())
+    }
+
     /// Loads one segment of a generation whose remaining vectors fit into `available_bytes`, and
     /// subtracts their size. Returns whether there was any work.
     ///
