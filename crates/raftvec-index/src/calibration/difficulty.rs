@@ -1,5 +1,7 @@
 //! What the first, narrow search for a query observes about how hard that query is.
 
+use serde::{Deserialize, Serialize};
+
 /// The length of [`Difficulty::get_region_signals`].
 pub(crate) const REGION_SIGNAL_COUNT: usize = 2;
 pub(super) const SPARSENESS_INDEX: usize = 0;
@@ -27,12 +29,32 @@ impl Difficulty {
     }
 }
 
-/// The signals of a query within both limits also stand for its farthest results. See
+/// The factors by which a query's farthest result is farther than its others. Both are finite and at
+/// least 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DistanceGrowth {
+    /// Over the distance of the nearest nodes.
+    pub from_nearest: f32,
+    /// Over the mean distance of the results, at which a margin starts. It also depends on the share of
+    /// the results that are in the query's own cluster.
+    pub from_mean: f32,
+}
+
+impl Default for DistanceGrowth {
+    fn default() -> Self {
+        Self {
+            from_nearest: 1.0,
+            from_mean: 1.0,
+        }
+    }
+}
+
+/// The signals of a query within all limits also stand for its farthest results. See
 /// [`BeamSearch::reassess_tail`](crate::graph::BeamSearch::reassess_tail).
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct TailLimits {
     /// See [`FittedProfile::growth_limit`](super::FittedProfile::growth_limit).
-    pub distance_growth: f32,
+    pub distance_growth: DistanceGrowth,
     /// For [`Difficulty::sparseness`].
     pub sparseness: f32,
 }

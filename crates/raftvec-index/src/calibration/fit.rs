@@ -198,7 +198,7 @@ mod tests {
             difficulty: create_difficulty(distance_ratio),
             observations: observations.into(),
             is_saturated: true,
-            distance_growth: 1.0,
+            distance_growth: Default::default(),
         };
         vec![curve; 100]
     }

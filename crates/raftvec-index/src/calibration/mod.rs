@@ -9,6 +9,7 @@ mod difficulty;
 mod evaluation;
 mod factor_fit;
 mod fit;
+mod growth_limit;
 mod margin_profile;
 mod merged_fit;
 mod recall_curve;
@@ -19,10 +20,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use difficulty::SPARSENESS_INDEX;
-pub(crate) use difficulty::{Difficulty, REGION_SIGNAL_COUNT, TailLimits};
+pub(crate) use difficulty::{Difficulty, DistanceGrowth, REGION_SIGNAL_COUNT, TailLimits};
 use evaluation::Evaluation;
 pub(crate) use factor_fit::{fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_unusual_rows};
 pub(crate) use fit::{ExtremeRows, fit_profile, fit_region_margin, get_quantile};
+use growth_limit::find_growth_limit;
 pub(crate) use margin_profile::{MarginProfile, Ramp};
 pub(crate) use merged_fit::MergedCurves;
 pub(crate) use recall_curve::{Observation, RecallCurve};
@@ -71,8 +73,6 @@ const OVERDUE_AGE: f32 = 0.6;
 /// Margins hardly depend on a graph's size or churn (journal 207). But from this age on they grow with
 /// its square, so that queries soon scan, and all threads take part in the next calibration.
 const OBSOLETE_AGE: f32 = 1.0;
-/// The probes with a greater distance growth are too few for the mean recall to show their misses.
-const COVERED_GROWTH_QUANTILE: f32 = 0.9;
 
 /// One per `CALIBRATED_KS`. `None` if a scan is cheaper, or if that k was not measured.
 pub(crate) type Profiles = [Option<FittedProfile>; CALIBRATED_KS.len()];
@@ -147,21 +147,25 @@ pub(crate) struct FittedProfile {
     pub mean_width: f32,
     pub recall: f32,
     /// The greatest [distance growth](crate::graph::BeamSearch::compute_distance_growth) that the
-    /// margins cover. At least 1.
-    pub growth_limit: f32,
+    /// margins cover.
+    pub growth_limit: DistanceGrowth,
 }
 
 impl FittedProfile {
     /// Returns `None` if a scan, which costs as much as a beam of `max_width`, is cheaper.
     fn new(rows: &[RecallCurve], margins: MarginProfile, max_width: f32) -> Option<Self> {
         let evaluation = Evaluation::new(rows, margins, max_width);
-        let mut growths = Vec::from_iter(rows.iter().map(|row| row.distance_growth));
-        growths.sort_unstable_by(f32::total_cmp);
+        let growths = rows.iter().map(|row| row.distance_growth);
         (evaluation.mean_width <= max_width).then_some(Self {
             margins,
             mean_width: evaluation.mean_width,
             recall: evaluation.mean_recall,
-            growth_limit: get_quantile(&growths, COVERED_GROWTH_QUANTILE)?,
+            growth_limit: DistanceGrowth {
+                from_nearest: find_growth_limit(
+                    growths.clone().map(|growth| growth.from_nearest).collect(),
+                )?,
+                from_mean: find_growth_limit(growths.map(|growth| growth.from_mean).collect())?,
+            },
         })
     }
 }

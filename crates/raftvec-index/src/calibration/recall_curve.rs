@@ -1,6 +1,6 @@
 //! One query's recall at every beam width, from which a search with any margins can be replayed.
 
-use super::{Difficulty, MarginProfile, estimate_width_factor};
+use super::{Difficulty, DistanceGrowth, MarginProfile, estimate_width_factor};
 
 /// The state of a search for one k at one beam width.
 #[derive(Clone, Copy)]
@@ -30,7 +30,7 @@ pub(crate) struct RecallCurve {
     /// search that goes beyond them scans.
     pub is_saturated: bool,
     /// The [distance growth](crate::graph::BeamSearch::compute_distance_growth) at the last observation.
-    pub distance_growth: f32,
+    pub distance_growth: DistanceGrowth,
 }
 
 impl RecallCurve {
@@ -39,7 +39,7 @@ impl RecallCurve {
             difficulty,
             observations: Vec::new(),
             is_saturated: false,
-            distance_growth: 1.0,
+            distance_growth: DistanceGrowth::default(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{FittedProfile, MarginProfile, Profiles, find_k_index};
+use super::{DistanceGrowth, FittedProfile, MarginProfile, Profiles, find_k_index};
 
 const RELEASED_KS: [usize; 4] = [1, 10, 100, 1000];
 
@@ -25,12 +25,15 @@ impl ReleasedProfile {
     /// Estimates the growth limit, which those releases did not measure. The near margin reaches
     /// the end of a typical row's narrowest beam, so it spans about two units of the rank's logarithm.
     fn convert_to_fitted(self, k: usize) -> FittedProfile {
-        let growth_limit = (1.0 + self.margins.near_margin).powf((k as f32).ln() / 2.0);
+        let from_mean = (1.0 + self.margins.near_margin).max(1.0);
         FittedProfile {
             margins: self.margins,
             mean_width: self.mean_width,
             recall: self.recall,
-            growth_limit: growth_limit.max(1.0),
+            growth_limit: DistanceGrowth {
+                from_nearest: from_mean.powf((k as f32).ln() / 2.0),
+                from_mean,
+            },
         }
     }
 }

@@ -29,3 +29,32 @@ fn recall_holds_for_new_small_clusters_before_and_after_their_screening() {
         released.assert_recall(&queries, 70, None);
     }
 }
+
+/// Calibrates `ROW_COUNT` rows that include `group_count` groups of six near duplicates, and then
+/// appends and queries clusters of 20 rows.
+fn assert_recall_beside_near_duplicates(group_count: usize) {
+    let mut generator = Generator::new(DIMENSION, 2);
+    let topics = generator.sample_gaussian(30);
+    let mut vectors = generator.sample_around(&topics, ROW_COUNT - 5 * group_count, 0.9);
+    let originals = vectors.split_off(vectors.len() - group_count);
+    vectors.extend(generator.sample_around(&originals, 6 * group_count, 0.2));
+    let mut fixture = Fixture::build(Metric::Cosine, vectors);
+    let centers = generator.sample_gaussian(50);
+    fixture.append_vectors(generator.sample_around(&centers, 20 * centers.len(), 0.5));
+    fixture.finish_maintenance();
+    let queries = generator.sample_around(&centers, 50, 0.5);
+    for k in [30, 45, 70, 100] {
+        fixture.assert_recall(&queries, k, None);
+    }
+    fixture.assert_recall(&queries, 15, Some(&|row| row % 7 == 0));
+}
+
+#[test]
+fn recall_holds_for_new_small_clusters_if_a_fifth_of_the_rows_are_near_duplicates() {
+    assert_recall_beside_near_duplicates(ROW_COUNT / 30);
+}
+
+#[test]
+fn recall_holds_for_new_small_clusters_if_all_rows_are_near_duplicates() {
+    assert_recall_beside_near_duplicates(ROW_COUNT / 6);
+}

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 use super::{BeamSearch, Entry, Extent, get_min_beam_width};
-use crate::calibration::{Difficulty, TailLimits};
+use crate::calibration::{Difficulty, DistanceGrowth, TailLimits};
 use crate::graph::frontier::{MAX_OUTLIER_COUNT, MEAN_SAMPLE_COUNT, Margin};
 use crate::graph::{Edge, MAX_DEGREE};
 use crate::query::{EncodedQuery, Estimates};
@@ -37,18 +37,25 @@ impl BeamSearch<'_> {
             && std::mem::replace(ratio, f32::MAX) != f32::MAX
     }
 
-    /// Returns the factor by which the node at `rank` of the non-empty beam is farther than the nearest
-    /// nodes. It is finite and at least 1.
-    pub fn compute_distance_growth(&self, rank: usize) -> f32 {
+    /// Returns the growth up to the node at `rank` of the non-empty beam.
+    pub fn compute_distance_growth(&self, rank: usize) -> DistanceGrowth {
         let neighborhood = self.neighborhood.unwrap_or_default();
-        let [head, tail] = [MAX_OUTLIER_COUNT + 1, rank].map(|rank| {
-            let distance = self.frontier.get_distance_at_rank(rank) - neighborhood.ideal_distance;
-            distance.max(neighborhood.error)
-        });
-        if tail > head {
-            (tail / head).min(f32::MAX)
-        } else {
-            1.0
+        let [head, mean, tail] = [
+            self.frontier.get_distance_at_rank(MAX_OUTLIER_COUNT + 1),
+            self.frontier.compute_mean_distance(rank),
+            self.frontier.get_distance_at_rank(rank),
+        ]
+        .map(|distance| (distance - neighborhood.ideal_distance).max(neighborhood.error));
+        let compute_factor = |start: f32| {
+            if tail > start {
+                (tail / start).min(f32::MAX)
+            } else {
+                1.0
+            }
+        };
+        DistanceGrowth {
+            from_nearest: compute_factor(head),
+            from_mean: compute_factor(mean),
         }
     }
 
@@ -61,21 +68,21 @@ impl BeamSearch<'_> {
     /// the distance ratio is measured again there.
     pub fn reassess_tail(&mut self, rank: usize, limits: TailLimits) -> bool {
         let (growth, mut difficulty) = (self.compute_distance_growth(rank), self.assess_query());
-        let is_ordinary =
-            growth <= limits.distance_growth && difficulty.sparseness <= limits.sparseness;
+        let growth_limit = limits.distance_growth;
+        let weight = f32::max(
+            compute_tail_weight(growth.from_nearest, growth_limit.from_nearest),
+            compute_tail_weight(growth.from_mean, growth_limit.from_mean),
+        );
+        let is_ordinary = weight == 0.0 && difficulty.sparseness <= limits.sparseness;
         if is_ordinary || rank < MEAN_SAMPLE_COUNT {
             return false;
         }
-        let mut is_raised = false;
-        if growth > limits.distance_growth {
-            let weight = (growth.ln() / limits.distance_growth.ln() - 1.0).min(1.0);
-            is_raised = weight > self.tail_weight;
-            self.tail_weight = weight.max(self.tail_weight);
-        }
+        let mut is_raised = weight > self.tail_weight;
+        self.tail_weight = weight.max(self.tail_weight);
         let distance = self.frontier.get_distance_at_rank(rank);
         if let Some((tail_ratio, _)) = self.compute_distance_ratio(rank, distance) {
             // The ratio of every query grows with the rank, and the margins cover that much.
-            let ratio = (tail_ratio / limits.distance_growth).min(f32::MAX);
+            let ratio = (tail_ratio / growth_limit.from_nearest).min(f32::MAX);
             is_raised |= ratio > difficulty.distance_ratio;
             difficulty.distance_ratio = ratio.max(difficulty.distance_ratio);
             self.difficulty = Some(difficulty);
@@ -189,6 +196,15 @@ impl BeamSearch<'_> {
         }
         let ratio = product.powf((RADIUS_NODE_COUNT as f32).recip());
         Some((ratio, distance_sum / RADIUS_NODE_COUNT as f32))
+    }
+}
+
+/// Returns 0 if `growth` is at most `limit`, and 1 from the square of `limit` on.
+fn compute_tail_weight(growth: f32, limit: f32) -> f32 {
+    if growth > limit {
+        (growth.ln() / limit.ln() - 1.0).min(1.0)
+    } else {
+        0.0
     }
 }
 
