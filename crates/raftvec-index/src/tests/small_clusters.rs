@@ -31,7 +31,7 @@ fn recall_holds_for_new_small_clusters_before_and_after_their_screening() {
 }
 
 /// Calibrates `ROW_COUNT` rows that include `group_count` groups of six near duplicates, and then
-/// appends and queries clusters of 20 rows.
+/// appends and queries clusters of 16 rows.
 fn assert_recall_beside_near_duplicates(group_count: usize) {
     let mut generator = Generator::new(DIMENSION, 2);
     let topics = generator.sample_gaussian(30);
@@ -40,7 +40,7 @@ fn assert_recall_beside_near_duplicates(group_count: usize) {
     vectors.extend(generator.sample_around(&originals, 6 * group_count, 0.2));
     let mut fixture = Fixture::build(Metric::Cosine, vectors);
     let centers = generator.sample_gaussian(50);
-    fixture.append_vectors(generator.sample_around(&centers, 20 * centers.len(), 0.5));
+    fixture.append_vectors(generator.sample_around(&centers, 16 * centers.len(), 0.5));
     fixture.finish_maintenance();
     let queries = generator.sample_around(&centers, 50, 0.5);
     for k in [30, 45, 70, 100] {
