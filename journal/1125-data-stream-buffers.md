@@ -14,4 +14,4 @@ make unary calls. To end a stream later would leave the outcome of its writes un
 **Open.** The windows and the outbox. To reserve 16 MiB for each connection would refuse ordinary clients, and hyper
 cannot change the window of an open connection. Streams that opened before the node filled also keep their reservations.
 
-**Test.** `open_streams_are_limited_by_the_memory`. `tests/known_issues/clients/unread_data_streams_abort_node.py` shows the open part.
+**Test.** `open_streams_are_limited_by_the_memory`. Journal 1170 fixes the open part.

@@ -220,7 +220,7 @@ impl StreamState {
                 _ = sender.send(Ok(response));
             }
             if let Some(last_call_id) = last_call_id {
-                let status = Status::unavailable("the node is stopping");
+                let status = Status::unavailable("the node is stopping, or is short of memory");
                 self.calls.lock().refuse_calls_after(last_call_id, &status);
                 self.sender_wakeup.notify_one();
             }

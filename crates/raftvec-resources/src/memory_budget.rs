@@ -24,6 +24,16 @@ const MAX_SMALL_REQUEST_BYTES: u64 = 128 << 10;
 /// Responses up to this size have a share of their own too. Those above
 /// [`MAX_SMALL_REQUEST_BYTES`] get half of it.
 const MAX_SMALL_RESPONSE_BYTES: u64 = 512 << 10;
+/// A connection may always have this backlog, so stalled connections cannot block the others.
+const GUARANTEED_BACKLOG_BYTES: u64 = 128 << 10;
+/// Connections with a greater backlog get half of the memory for backlogs.
+const MAX_SMALL_BACKLOG_BYTES: u64 = 1 << 20;
+/// The buffers of an idle HTTP/2 connection.
+const CONNECTION_BYTES: u64 = 96 << 10;
+/// A port accepts this many connections at any usage.
+const GUARANTEED_CONNECTION_COUNT: u64 = 256;
+/// Open streams get at least this fraction of the limit. So do backlogs, and a port's connections.
+const MIN_BUFFER_SHARE_DIVISOR: u64 = 32;
 /// The default of the standard library and of tokio.
 const THREAD_STACK_BYTES: u64 = 2 << 20;
 /// Derived data leaves the rest of the growth limit to writes.
@@ -90,6 +100,12 @@ impl MemoryStatus {
     pub fn get_loadable_bytes(&self) -> u64 {
         let headroom_bytes = self.limit_bytes - self.growth_limit_bytes;
         (self.growth_limit_bytes + headroom_bytes / 4).saturating_sub(self.used_bytes)
+    }
+
+    /// Returns the capacity for the buffers of streams, and that for the backlogs of connections.
+    fn get_buffer_capacity(&self) -> u64 {
+        self.get_loadable_bytes()
+            .max(self.limit_bytes / MIN_BUFFER_SHARE_DIVISOR)
     }
 
     /// Returns whether half of the headroom is used too.
@@ -166,6 +182,8 @@ pub struct MemoryBudget {
     restore_bytes: AtomicU64,
     /// It reduces no other capacity, because most streams are idle and never use their part.
     stream_bytes: AtomicU64,
+    /// It can exceed its capacity, and like `stream_bytes` it reduces no other.
+    backlog_bytes: AtomicU64,
 }
 
 impl MemoryBudget {
@@ -187,6 +205,7 @@ impl MemoryBudget {
             growth_bytes: 0.into(),
             restore_bytes: 0.into(),
             stream_bytes: 0.into(),
+            backlog_bytes: 0.into(),
         }
     }
 
@@ -216,6 +235,7 @@ impl MemoryBudget {
             &self.growth_bytes,
             &self.restore_bytes,
             &self.stream_bytes,
+            &self.backlog_bytes,
         ];
         totals.iter().map(|total| total.load(Relaxed)).sum()
     }
@@ -256,9 +276,35 @@ impl MemoryBudget {
     /// Reserves the buffers of a long-lived stream. All streams together get
     /// [`MemoryStatus::get_loadable_bytes`], or a 32nd of the limit if that is more.
     pub fn reserve_stream(&self, byte_count: u64) -> Result<Reservation<'_>, MemoryRefusal> {
-        let status = self.get_status();
-        let capacity = status.get_loadable_bytes().max(status.limit_bytes / 32);
+        let capacity = self.get_status().get_buffer_capacity();
         reserve_bytes(&self.stream_bytes, byte_count, capacity, 0)
+    }
+
+    /// Counts `byte_count` of a connection's backlog: its waiting requests and unsent responses.
+    pub fn charge_backlog(&self, byte_count: u64) -> Reservation<'_> {
+        let total = &self.backlog_bytes;
+        total.fetch_add(byte_count, Relaxed);
+        Reservation { total, byte_count }
+    }
+
+    /// Returns whether a connection for which [`Self::charge_backlog`] has counted
+    /// `connection_bytes` may continue. All backlogs together get as much as the streams do.
+    pub fn has_memory_for_backlog(&self, connection_bytes: u64) -> bool {
+        let weighted_bytes = match connection_bytes {
+            ..=GUARANTEED_BACKLOG_BYTES => return true,
+            _ if connection_bytes <= MAX_SMALL_BACKLOG_BYTES => self.backlog_bytes.load(Relaxed),
+            _ => 2 * self.backlog_bytes.load(Relaxed),
+        };
+        // The first comparison takes no lock.
+        weighted_bytes <= self.limit_bytes.load(Relaxed) / MIN_BUFFER_SHARE_DIVISOR
+            || weighted_bytes <= self.get_status().get_buffer_capacity()
+    }
+
+    /// Returns whether a port that has `connection_count` connections may accept another.
+    pub fn has_memory_for_connection(&self, connection_count: u64) -> bool {
+        let share = self.limit_bytes.load(Relaxed) / MIN_BUFFER_SHARE_DIVISOR;
+        connection_count < GUARANTEED_CONNECTION_COUNT.max(share / CONNECTION_BYTES)
+            || !self.measure_status(CONNECTION_BYTES).is_exhausted()
     }
 
     /// Returns whether an optional thread may start. `RLIMIT_DATA` and `RLIMIT_AS` count its whole
@@ -604,6 +650,28 @@ mod tests {
             let streams = Vec::from_iter(std::iter::from_fn(|| budget.reserve_stream(MIB).ok()));
             assert_eq!(streams.len(), expected_count);
         }
+    }
+
+    #[test]
+    fn large_backlogs_are_refused_first_and_the_smallest_never() {
+        let budget = create_budget(576, 800);
+        for (total_mib, expected) in [
+            (28, [true, true, true]),
+            (29, [true, true, false]),
+            (57, [true, false, false]),
+        ] {
+            let _charge = budget.charge_backlog(total_mib * MIB);
+            let results = [MIB / 8, MIB, 2 * MIB].map(|bytes| budget.has_memory_for_backlog(bytes));
+            assert_eq!(results, expected, "total_mib={total_mib}");
+        }
+    }
+
+    #[test]
+    fn connections_get_half_of_the_headroom_or_a_minimum_share() {
+        assert!(create_budget(688, 800).has_memory_for_connection(100_000));
+        assert!(create_budget(689, 800).has_memory_for_connection(265));
+        assert!(!create_budget(689, 800).has_memory_for_connection(266));
+        assert!(create_budget(300, 256).has_memory_for_connection(255));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use async_trait::async_trait;
+use prost::Message;
 use raftvec_api as api;
 use raftvec_api::admin_server::Admin;
 use raftvec_auth::{Action, Caller};
@@ -12,6 +13,7 @@ use raftvec_cluster::RequestId;
 use tonic::{Request, Response};
 
 use crate::ClusterNode;
+use crate::connection_backlog::ConnectionBacklog;
 
 pub type GrpcResult<T> = tonic::Result<Response<T>>;
 
@@ -38,6 +40,12 @@ pub async fn read_topology(
 pub fn authorize_request<T>(request: Request<T>, action: Action) -> api::Result<T> {
     Caller::from_extensions(request.extensions())?.authorize(action)?;
     Ok(request.into_inner())
+}
+
+/// Refuses the result of a read if its encoding does not fit into `backlog`. Admission then charges it.
+fn admit_response<T: Message>(backlog: &ConnectionBacklog, message: T) -> GrpcResult<T> {
+    drop(backlog.reserve_bytes(message.encoded_len())?);
+    Ok(Response::new(message))
 }
 
 impl AdminService {
@@ -84,27 +92,31 @@ impl Admin for AdminService {
         &self,
         request: Request<api::GetTopologyRequest>,
     ) -> GrpcResult<api::Topology> {
+        let backlog = ConnectionBacklog::from_extensions(request.extensions());
         let request = authorize_request(request, Action::ReadTopology)?;
-        Ok(read_topology(&self.cluster, request).await?.into())
+        admit_response(&backlog, read_topology(&self.cluster, request).await?)
     }
 
     async fn get_cluster_status(
         &self,
         request: Request<api::GetClusterStatusRequest>,
     ) -> GrpcResult<api::ClusterStatus> {
+        let backlog = ConnectionBacklog::from_extensions(request.extensions());
         authorize_request(request, Action::Monitor)?;
-        Ok(self.cluster.get_cluster_status().await?.into())
+        admit_response(&backlog, self.cluster.get_cluster_status().await?)
     }
 
     async fn get_node_status(
         &self,
         request: Request<api::GetNodeStatusRequest>,
     ) -> GrpcResult<api::NodeStatus> {
+        let backlog = ConnectionBacklog::from_extensions(request.extensions());
         authorize_request(request, Action::Monitor)?;
-        Ok(Response::new(api::NodeStatus {
+        let status = api::NodeStatus {
             uptime_ms: PROCESS_START_TIME.elapsed().as_millis() as u64,
             ..self.cluster.get_node_status()
-        }))
+        };
+        admit_response(&backlog, status)
     }
 
     async fn create_collection(

@@ -7,6 +7,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::CONNECTION;
+use axum::http::{Method, Version};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
@@ -16,6 +17,7 @@ use raftvec_http::HttpError;
 use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 use tokio::sync::Semaphore;
 
+use crate::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::memory::{create_overload_error, reserve_request};
 use crate::request_size::has_request_stream;
 use crate::stream_admission::charge_request_stream;
@@ -25,7 +27,9 @@ const MAX_REQUEST_COUNT: usize = 8_192;
 /// A body is held as received, as parsed, as a log entry and in messages to peers.
 pub const MEMORY_PER_BODY_BYTE: usize = 4;
 /// The entry of a chunk in the lists of a body's chunks, which exceeds a very short chunk.
-const MIN_CHUNK_MEMORY_BYTES: usize = 256;
+pub const MIN_CHUNK_MEMORY_BYTES: usize = 256;
+/// The HTTP/2 stream of an unsent response, and tonic's initial buffer.
+pub const RESPONSE_OVERHEAD_BYTES: usize = 12 << 10;
 /// Limits the time for which a stalled upload holds its part of the budget.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -53,16 +57,12 @@ impl Protocol {
 #[derive(Clone)]
 pub struct BodyReservation(pub Arc<Reservation<'static>>);
 
-fn attach_body_reservation(mut response: Response) -> Response {
+/// Keeps `guard` until the body of `response` has been sent.
+fn attach_body_guard(response: Response, guard: Arc<impl Send + Sync + 'static>) -> Response {
     use http_body_util::BodyExt;
-    let Some(BodyReservation(reservation)) = response.extensions_mut().remove() else {
-        return response;
-    };
     response.map(|body| {
         Body::new(
-            body.map_frame(move |frame| {
-                frame.map_data(|data| attach_guard(data, reservation.clone()))
-            }),
+            body.map_frame(move |frame| frame.map_data(|data| attach_guard(data, guard.clone()))),
         )
     })
 }
@@ -100,6 +100,14 @@ impl Admission {
             ))
         })?;
         let (head, body) = request.into_parts();
+        let (backlog, method) = (
+            ConnectionBacklog::from_extensions(&head.extensions),
+            head.method.clone(),
+        );
+        // An HTTP/1 connection has one response at a time.
+        let charge = (head.version == Version::HTTP_2)
+            .then(|| backlog.reserve_bytes(RESPONSE_OVERHEAD_BYTES))
+            .transpose()?;
         let (body, _reservation) = match self.protocol {
             Protocol::Grpc if has_request_stream(head.uri.path()) => {
                 (charge_request_stream(body)?, None)
@@ -111,9 +119,30 @@ impl Admission {
                 })?
                 .map(|(body, reservation)| (body, Some(reservation)))?,
         };
-        Ok(attach_body_reservation(
-            next.run(Request::from_parts(head, body)).await,
-        ))
+        let mut response = next.run(Request::from_parts(head, body)).await;
+        Ok(match (response.extensions_mut().remove(), charge) {
+            (Some(BodyReservation(reservation)), _) => attach_body_guard(response, reservation),
+            (None, Some(charge)) => self.charge_response(response, &method, backlog, charge),
+            (None, None) => response,
+        })
+    }
+
+    /// Adds to `backlog` what no reservation of the handler covers, until it has been sent.
+    fn charge_response(
+        &self,
+        response: Response,
+        method: &Method,
+        backlog: ConnectionBacklog,
+        charge: BacklogCharge,
+    ) -> Response {
+        match self.protocol {
+            // The HTTP handlers reserve the bodies of reads, and those of writes are short.
+            Protocol::Http if response.status().is_success() => match *method {
+                Method::GET => response,
+                _ => attach_body_guard(response, Arc::new(charge)),
+            },
+            _ => response.map(|body| backlog.charge_body(body, Arc::new(charge))),
+        }
     }
 
     /// Buffers `body`, charging each chunk to the budget as it arrives.

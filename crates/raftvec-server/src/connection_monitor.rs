@@ -10,17 +10,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
+use axum::{BoxError, Router};
 use bytes::Bytes;
 use futures::TryFutureExt;
-use hyper::body::{Frame, Incoming, SizeHint};
+use hyper::body::{Frame, SizeHint};
 use hyper::service::{Service, service_fn};
 use hyper::{Request, Response};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use raftvec_resources::attach_guard;
 use tokio_util::sync::CancellationToken;
+
+use crate::connection_backlog::ConnectionBacklog;
 
 /// The timeouts count these intervals, so a pause of the process does not expire them.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,22 +45,27 @@ pub struct ConnectionMonitor {
     /// Each request holds a clone until its response body has ended.
     request_token: Arc<()>,
     has_new_request: AtomicBool,
+    pub backlog: ConnectionBacklog,
 }
 
 impl ConnectionMonitor {
     /// Returns the service of the connection.
-    pub fn create_service(
+    pub fn create_service<B>(
         self: &Arc<Self>,
         routes: Router,
     ) -> impl Service<
-        Request<Incoming>,
+        Request<B>,
         Response = Response<MonitoredBody>,
         Error = Infallible,
         Future: Send + 'static,
     > + Send
-    + use<> {
+    + use<B>
+    where
+        B: hyper::body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+    {
         let (monitor, service) = (self.clone(), TowerToHyperService::new(routes));
-        service_fn(move |request: Request<Incoming>| {
+        service_fn(move |mut request: Request<B>| {
+            request.extensions_mut().insert(monitor.backlog.clone());
             let wrap_body = monitor.clone().start_request();
             service
                 .call(request)

@@ -9,6 +9,7 @@ use axum::Router;
 use futures::{Stream, StreamExt};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use raftvec_resources::get_memory_budget;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -38,6 +39,9 @@ pub async fn serve_connections(
     let mut incoming = Box::pin(incoming.take_until(stop.cancelled()));
     while let Some(result) = incoming.next().await {
         match result {
+            Ok(_) if !get_memory_budget().has_memory_for_connection(connections.len() as u64) => {
+                tracing::debug!("closed a new connection, because the memory is exhausted");
+            }
             Ok(stream) => {
                 connections.spawn(serve_connection(
                     protocol,

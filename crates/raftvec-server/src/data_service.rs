@@ -13,7 +13,7 @@ use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
 
-use crate::admission::BodyReservation;
+use crate::admission::{BodyReservation, RESPONSE_OVERHEAD_BYTES};
 use crate::connector::ForwardingConnector;
 use crate::memory::reserve_response;
 use crate::shard_service::ShardService;
@@ -73,9 +73,6 @@ impl DataService {
         self.shards.read(request, arrival_time).await
     }
 }
-
-/// The HTTP/2 stream of an unsent response, and tonic's initial buffer.
-const RESPONSE_OVERHEAD_BYTES: usize = 12 << 10;
 
 #[async_trait]
 impl Data for DataService {

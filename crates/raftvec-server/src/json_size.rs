@@ -9,8 +9,14 @@ use raftvec_api::limits::MAX_PAYLOAD_BYTES;
 
 use crate::request_size::{MEMORY_PER_ELEMENT_BYTES, MIN_JSON_KEY_BYTES};
 
-/// A point, a vector, a retrieved id or a shard key, in all the copies that routing makes.
+/// A point, a vector or a shard key, in all the copies that routing makes.
 const MEMORY_PER_ITEM_BYTES: usize = 640;
+/// The same for an id that selects a point. The router reserves for the points that a read returns.
+const MEMORY_PER_ID_BYTES: usize = 256;
+/// The copies of an id's text in a read, beyond those that the size of the body covers.
+const COPIES_PER_READ_ID: usize = 2;
+/// The same in a write, which the log and its messages copy too.
+const COPIES_PER_WRITTEN_ID: usize = 7;
 /// A query of a batch as parsed, and with its session.
 const MEMORY_PER_SEARCH_BYTES: usize = 2 << 10;
 /// Two bytes of text become a float32, which is encoded for the leader, the log and the peers.
@@ -79,9 +85,14 @@ impl<'a> Scanner<'a> {
             self.take_byte(b':');
             match (level, key, self.peek_byte()) {
                 (Level::Root, b"points", Some(b'[')) => self.scan_list(|scanner| {
-                    scanner.retained_bytes += MEMORY_PER_ITEM_BYTES;
-                    scanner.scan_record(Level::Nested);
+                    if matches!(scanner.peek_byte(), Some(b'{' | b'[')) {
+                        scanner.retained_bytes += MEMORY_PER_ITEM_BYTES;
+                        scanner.scan_record(Level::Nested);
+                    } else {
+                        scanner.scan_ids(COPIES_PER_WRITTEN_ID);
+                    }
                 }),
+                (Level::Root, b"ids", _) => self.scan_ids(COPIES_PER_READ_ID),
                 (Level::Root, b"searches", Some(b'[')) => self.scan_list(|scanner| {
                     scanner.retained_bytes += MEMORY_PER_SEARCH_BYTES;
                     scanner.scan_record(Level::Nested);
@@ -105,7 +116,7 @@ impl<'a> Scanner<'a> {
 
     fn scan_list(&mut self, scan_element: impl Fn(&mut Self)) {
         if let Some(count) = self.take_number_list() {
-            self.retained_bytes += count * MEMORY_PER_ITEM_BYTES;
+            self.retained_bytes += count * MEMORY_PER_ID_BYTES;
             return;
         }
         self.take_byte(b'[');
@@ -113,6 +124,12 @@ impl<'a> Scanner<'a> {
             scan_element(self);
             self.take_byte(b',');
         }
+    }
+
+    fn scan_ids(&mut self, copy_count: usize) {
+        let initial_length = self.rest.len();
+        self.scan_value(MEMORY_PER_ID_BYTES, MEMORY_PER_ID_BYTES);
+        self.retained_bytes += (initial_length - self.rest.len()) * copy_count;
     }
 
     fn scan_payload(&mut self) {
@@ -129,6 +146,10 @@ impl<'a> Scanner<'a> {
             _ if key.contains(&b'\\') => (MEMORY_PER_ITEM_BYTES, MEMORY_PER_ITEM_BYTES),
             _ => (MEMORY_PER_ELEMENT_BYTES, MEMORY_PER_ELEMENT_BYTES),
         };
+        self.scan_value(value_bytes, number_bytes)
+    }
+
+    fn scan_value(&mut self, value_bytes: usize, number_bytes: usize) -> Contents {
         let contents = self.take_value();
         self.retained_bytes += contents.value_count * value_bytes
             + contents.number_count * number_bytes

@@ -11,6 +11,7 @@ mod backup_service;
 mod bulk_runtime;
 mod command_scope;
 mod config;
+mod connection_backlog;
 mod connection_monitor;
 mod connections;
 mod connector;

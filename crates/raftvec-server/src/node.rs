@@ -43,7 +43,7 @@ use crate::scheduler::Scheduler;
 use crate::scheduling_layer::{add_element_layer, add_scheduling_layer};
 use crate::shard_machine::ShardMachine;
 use crate::shard_service::ShardService;
-use crate::stream_service::create_stream_service;
+use crate::stream_service::build_stream_routes;
 use crate::vector_cache::start_vector_cache;
 use crate::{ClusterNode, NodeConfig, get_core_count};
 
@@ -324,15 +324,15 @@ impl Node {
         let admin_routes = add_element_layer(Routes::new(admin_server).into_axum_router());
         let routes = routes.merge(admin_routes.reset_fallback());
         let routes = add_admission_layer(routes, Protocol::Grpc);
-        let stream_server = create_stream_service(
+        let stream_routes = build_stream_routes(
             self.data_service.clone(),
             self.scheduler.clone(),
             stop.clone(),
         );
         let backup_routes = build_backup_routes(self.cluster.clone());
         let routes = routes.merge(backup_routes.reset_fallback());
-        let routes = Routes::from(routes).add_service(stream_server);
-        add_authentication_layer(routes.into_axum_router(), Protocol::Grpc, keys)
+        let routes = routes.merge(stream_routes.reset_fallback());
+        add_authentication_layer(routes, Protocol::Grpc, keys)
     }
 
     fn build_http_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {

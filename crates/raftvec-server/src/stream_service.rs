@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use async_trait::async_trait;
+use axum::Router;
+use axum::middleware::{Next, from_fn};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use raftvec_api::data_stream_server::{DataStream, DataStreamServer};
 use raftvec_api::{
@@ -19,10 +22,13 @@ use raftvec_multiplex::{
 use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::data_service::DataService;
 use crate::get_core_count;
+use crate::grpc_server::WindowRefusal;
 use crate::memory::{create_overload_error, reserve_request, reserve_response};
 use crate::request_size::estimate_call_element_bytes;
 use crate::scheduler::{Flow, Job, Scheduler, Work};
@@ -35,6 +41,8 @@ const MAX_STREAM_COUNT: usize = 8_192;
 const STREAM_BUFFER_BYTES: u64 = 2 * MAX_CALL_BATCH_BYTES as u64;
 /// Approximate memory of a call in progress, besides its request.
 const CALL_OVERHEAD_BYTES: usize = 4 << 10;
+/// A refusal or the response to a write, with its entry in the outbox.
+const REPLY_OVERHEAD_BYTES: usize = 512;
 
 pub struct StreamService {
     data_service: DataService,
@@ -44,21 +52,33 @@ pub struct StreamService {
     stream_permits: Arc<Semaphore>,
 }
 
-/// Creates the service for one port. Its streams end after `stop` is cancelled.
-pub fn create_stream_service(
+/// Creates the routes for one port. Their streams end after `stop` is cancelled.
+pub fn build_stream_routes(
     data_service: DataService,
     scheduler: Arc<Scheduler>,
     stop: CancellationToken,
-) -> DataStreamServer<StreamService> {
+) -> Router {
     let mut overhead_meter = OverheadMeter::default();
-    DataStreamServer::new(StreamService {
+    let server = DataStreamServer::new(StreamService {
         data_service,
         stop,
         scheduler,
         batch_advisor: BatchAdvisor::new(get_core_count(), move || overhead_meter.measure_share()),
         stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
-    })
-    .max_decoding_message_size(MAX_CALL_BATCH_BYTES)
+    });
+    let routes = Routes::new(server.max_decoding_message_size(MAX_CALL_BATCH_BYTES));
+    routes
+        .into_axum_router()
+        .layer(from_fn(charge_unsent_batches))
+}
+
+/// The HTTP/2 library buffers several encoded batches for a client that does not read.
+async fn charge_unsent_batches(
+    request: axum::extract::Request,
+    next: Next,
+) -> axum::response::Response {
+    let backlog = ConnectionBacklog::from_extensions(request.extensions());
+    (next.run(request).await).map(|body| backlog.charge_body(body, ()))
 }
 
 #[async_trait]
@@ -70,7 +90,10 @@ impl DataStream for StreamService {
         request: Request<Streaming<CallBatch>>,
     ) -> Result<Response<ReplyStream>, Status> {
         let stream_permit = self.stream_permits.clone().try_acquire_owned();
+        let backlog = ConnectionBacklog::from_extensions(request.extensions());
+        let WindowRefusal(refusal) = request.extensions().get().cloned().unwrap_or_default();
         let handler = Arc::new(CallHandler {
+            backlog: backlog.clone(),
             caller: Caller::from_extensions(request.extensions())?,
             data_service: self.data_service.clone(),
             scheduler: self.scheduler.clone(),
@@ -81,8 +104,11 @@ impl DataStream for StreamService {
                 .reserve_stream(STREAM_BUFFER_BYTES)
                 .map_err(create_overload_error)?,
         });
+        // The end of `batches` tells the client that its later calls have not started.
+        let batches = (request.into_inner().take_until(refusal.cancelled_owned()))
+            .try_take_while(move |batch| ready(Ok(has_memory_for_replies(&backlog, batch))));
         Ok(Response::new(serve_calls(
-            request.into_inner(),
+            batches,
             self.stop.child_token(),
             self.batch_advisor.clone(),
             move |calls| handler.schedule_calls(calls),
@@ -90,8 +116,14 @@ impl DataStream for StreamService {
     }
 }
 
+fn has_memory_for_replies(backlog: &ConnectionBacklog, batch: &CallBatch) -> bool {
+    let byte_count = batch.calls.len() * REPLY_OVERHEAD_BYTES;
+    byte_count == 0 || backlog.reserve_bytes(byte_count).is_ok()
+}
+
 /// Answers the calls of one stream.
 struct CallHandler {
+    backlog: ConnectionBacklog,
     caller: Caller,
     data_service: DataService,
     scheduler: Arc<Scheduler>,
@@ -107,7 +139,8 @@ impl CallHandler {
             match reserve_request(call.request.len() + CALL_OVERHEAD_BYTES) {
                 Ok(reservation) => Some(self.clone().create_job(call, reservation, arrival_time)),
                 Err(error) => {
-                    call.answer(|_| ready(encode_response(Err(error))));
+                    let charge = self.backlog.charge_bytes(REPLY_OVERHEAD_BYTES);
+                    call.answer(|_| ready(self.encode_response(Err(error), charge)));
                     None
                 }
             }
@@ -128,13 +161,15 @@ impl CallHandler {
         } else {
             Work::CheapRead
         };
+        let charge = self.backlog.charge_bytes(REPLY_OVERHEAD_BYTES);
         Job::new(Flow::new(tenant, work), move |admission| {
             call.answer(|request| async move {
                 let _reservation = reservation;
-                encode_response(match admission {
+                let result = match admission {
                     Ok(()) => catch_future_panic(self.run_call(request, arrival_time)).await,
                     Err(error) => Err(error),
-                })
+                };
+                self.encode_response(result, charge)
             })
         })
     }
@@ -159,19 +194,20 @@ impl CallHandler {
             }
         })
     }
-}
 
-/// The response to a read holds a reservation until its last fragment has left the outbox.
-fn encode_response(result: Result<data_response::Kind>) -> Bytes {
-    let is_read = matches!(result, Ok(data_response::Kind::Read(_)));
-    let kind = Some(result.unwrap_or_else(data_response::Kind::Error));
-    let response = DataResponse { kind };
-    if !is_read {
-        return response.encode_to_vec().into();
-    }
-    match reserve_response(response.encoded_len()) {
-        Ok(reservation) => attach_guard(response.encode_to_vec().into(), reservation),
-        Err(error) => encode_response(Err(error)),
+    /// A response is charged until its last fragment has left the outbox. Only that to a read can be refused.
+    fn encode_response(&self, result: Result<data_response::Kind>, charge: BacklogCharge) -> Bytes {
+        let is_read = matches!(result, Ok(data_response::Kind::Read(_)));
+        let kind = Some(result.unwrap_or_else(data_response::Kind::Error));
+        let response = DataResponse { kind };
+        if !is_read {
+            let guard = (charge, self.backlog.charge_bytes(response.encoded_len()));
+            return attach_guard(response.encode_to_vec().into(), guard);
+        }
+        match reserve_response(response.encoded_len()) {
+            Ok(reservation) => attach_guard(response.encode_to_vec().into(), (charge, reservation)),
+            Err(error) => self.encode_response(Err(error), charge),
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod connection_task;
 mod deferred_flush;
+mod request_prefetch;
 
 use std::io;
 use std::pin::pin;
@@ -12,8 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use futures::Stream;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::rt::Executor;
 use hyper::server::conn::http2::Builder;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -22,10 +28,13 @@ use tokio_util::sync::CancellationToken;
 
 use self::connection_task::{StreamExecutor, run_connection};
 use self::deferred_flush::DeferredFlush;
+pub use self::request_prefetch::WindowRefusal;
+use self::request_prefetch::prefetch_body;
 use crate::admission::Protocol;
 use crate::connection_monitor::ConnectionMonitor;
 use crate::connections::serve_connections;
 
+const DATA_STREAM_PATH: &str = "/raftvec.v1.DataStream/Exchange";
 /// The windows and the frame size apply to requests. The client sets those for responses.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -53,6 +62,17 @@ pub async fn serve_http2(
 ) -> io::Result<()> {
     let (executor, stream) = (StreamExecutor::default(), DeferredFlush::new(stream));
     let monitor = Arc::<ConnectionMonitor>::default();
+    let service = {
+        let (service, backlog) = (monitor.create_service(routes), monitor.backlog.clone());
+        let executor = executor.clone();
+        service_fn(move |request: Request<Incoming>| {
+            let mut request = request.map(Body::new);
+            if request.uri().path() == DATA_STREAM_PATH {
+                executor.execute(prefetch_body(&mut request, backlog.clone()));
+            }
+            service.call(request)
+        })
+    };
     let connection = Builder::new(executor.clone())
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -61,7 +81,7 @@ pub async fn serve_http2(
         .max_concurrent_streams(None)
         .keep_alive_interval(KEEPALIVE_INTERVAL)
         .max_pending_accept_reset_streams(MAX_CANCELLED_STREAM_COUNT)
-        .serve_connection(TokioIo::new(stream.clone()), monitor.create_service(routes));
+        .serve_connection(TokioIo::new(stream.clone()), service);
     let connection = pin!(connection);
     let serve = monitor.supervise_connection(connection, stop, |connection| {
         connection.graceful_shutdown()

@@ -86,6 +86,13 @@ pub fn list_http_requests() -> Vec<HttpRequest> {
         add_request("ids", "POST", "", 200, json!({"ids": ids}));
         add_request("ids", "POST", "/delete", 200, json!({"points": ids}));
         add_request("ids", "POST", "/payload/clear", 404, json!({"points": ids}));
+        for (name, ids) in [
+            ("string ids", list_names(ELEMENT_COUNT, 36)),
+            ("long ids", list_names(5_000, 1_024)),
+        ] {
+            add_request(name, "POST", "", 200, json!({"ids": ids}));
+            add_request(name, "POST", "/delete", 200, json!({"points": ids}));
+        }
         add_request(
             "id filter",
             "POST",

@@ -1,11 +1,13 @@
 //! Nodes that reach their memory limit.
 
 mod backup_streams;
+mod connections;
 mod recovery_imports;
 mod requests;
 mod small_tenants;
 mod stored_data;
 mod unread_responses;
+mod unread_streams;
 
 use std::time::Duration;
 
@@ -121,6 +123,24 @@ async fn fill_memory(session: &Session) -> Result<(u64, Error)> {
     }
 }
 
+/// Returns a function that sets the `RLIMIT_DATA` of `node` to its present usage plus `available_mib`.
+fn create_data_limit_setter(node: &LocalNode) -> Result<impl Fn(u64) -> Result<()> + use<>> {
+    let pid = node.get_pid().context("the node is not running")?;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let data_kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmData:")?.split_whitespace().next());
+    let data_bytes = data_kib.context("no VmData")?.parse::<u64>()? << 10;
+    Ok(move |available_mib: u64| {
+        let limit = Rlimit {
+            current: Some(data_bytes + (available_mib << 20)),
+            maximum: None,
+        };
+        prlimit(Pid::from_raw(pid as i32), Resource::Data, limit)?;
+        Ok(())
+    })
+}
+
 async fn is_leader(node: &LocalNode) -> Result<bool> {
     Ok(node
         .get_status()
@@ -226,19 +246,7 @@ async fn follower_near_its_resource_limit_stops_growth_and_survives() -> Result<
     upsert_batch(&session, 0).await?;
     let follower_index = usize::from(is_leader(&cluster.nodes[0]).await?);
     let follower = &mut cluster.nodes[follower_index];
-    let pid = follower.get_pid().context("the node is not running")?;
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let data_kib = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmData:")?.split_whitespace().next());
-    let data_bytes = data_kib.context("no VmData")?.parse::<u64>()? << 10;
-    let set_limit = |available_mib: u64| {
-        let limit = Rlimit {
-            current: Some(data_bytes + (available_mib << 20)),
-            maximum: None,
-        };
-        prlimit(Pid::from_raw(pid as i32), Resource::Data, limit)
-    };
+    let set_limit = create_data_limit_setter(follower)?;
     set_limit(LIMIT_MIB)?;
 
     let (item_count, error) = fill_memory(&session).await?;

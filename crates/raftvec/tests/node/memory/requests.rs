@@ -20,15 +20,15 @@ use serde_json::{Value, json};
 use tonic::transport::Channel;
 
 use super::{
-    PAYLOAD_BYTES, TIMEOUT, check_peak_usage, start_limited_cluster, start_nodes, upsert_batch,
-    upsert_payloads,
+    PAYLOAD_BYTES, TIMEOUT, check_peak_usage, fill_memory, start_limited_cluster, start_nodes,
+    upsert_batch, upsert_payloads,
 };
 
 pub(super) fn connect_channel(node: &LocalNode) -> Result<Channel> {
     Ok(build_channel(&node.grpc_address.to_string(), None, None)?)
 }
 
-fn create_target() -> Option<Target> {
+pub(super) fn create_target() -> Option<Target> {
     Some(Target {
         collection: "a".into(),
         ..Target::default()
@@ -365,4 +365,31 @@ async fn concurrent_pages_of_small_items_stay_within_the_limit() -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_node_retrieves_and_deletes_the_maximum_number_of_ids() -> Result<()> {
+    let (cluster, session) = start_limited_cluster(1).await?;
+    let (item_count, _) = fill_memory(&session).await?;
+    let ids = Value::from_iter(0..100_000);
+    let string_ids = Value::from_iter((0..100_000).map(|id| format!("{id:036}")));
+    let mut results = Vec::new();
+    for (path, body) in [
+        ("a/points", json!({"ids": ids, "with_payload": false})),
+        ("a/points/delete", json!({"points": string_ids})),
+        ("a/points/delete", json!({"points": ids})),
+    ] {
+        let mut body: Value = wait_until(TIMEOUT, || async {
+            let response = send_json(&cluster.nodes[0], Method::POST, path, &body).await?;
+            Ok(response.error_for_status()?.json().await?)
+        })
+        .await?;
+        results.push(body["result"].take());
+    }
+    assert_eq!(
+        results[0].as_array().map(Vec::len),
+        Some(item_count as usize)
+    );
+    assert_eq!(session.count(None).await?, 0);
+    check_peak_usage(&cluster)
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use anyhow::{Result, bail, ensure};
 use prost::Message;
 use raftvec_api::read_request::Operation;
-use raftvec_api::{Count, ReadRequest, Target};
+use raftvec_api::{Count, IdList, PingRequest, ReadRequest, WriteRequest, write_request};
 use raftvec_harness::{LocalCluster, wait_until};
 use reqwest::Method;
 use serde_json::json;
@@ -16,8 +16,8 @@ use tonic::codegen::http::{Request, Response};
 use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 
-use super::requests::send_json;
-use super::{TIMEOUT, check_peak_usage, start_limited_cluster, upsert_payloads};
+use super::requests::{create_target, send_json};
+use super::{TIMEOUT, check_peak_usage, fill_memory, start_limited_cluster, upsert_payloads};
 
 /// Below the server's limit on the streams of one connection.
 const REQUESTS_PER_CONNECTION: usize = 100;
@@ -48,6 +48,14 @@ async fn send_until_refusal(
 
 fn create_get_request(path: &str) -> Result<Request<Body>> {
     Ok(Request::get(path).body(Body::empty())?)
+}
+
+fn create_grpc_request(method: &str, message: &impl Message) -> Result<Request<Body>> {
+    let message = message.encode_to_vec();
+    let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+    let request =
+        Request::post(format!("/raftvec.v1.{method}")).header("content-type", "application/grpc");
+    Ok(request.body(Body::new(reqwest::Body::from(frame)))?)
 }
 
 /// Takes all memory for responses except the part for the smallest ones.
@@ -91,20 +99,35 @@ async fn unread_unary_reads_stay_within_the_limit() -> Result<()> {
     let (cluster, _) = start_limited_cluster(1).await?;
     let _responses = stall_point_reads(&cluster).await?;
     let request = ReadRequest {
-        target: Some(Target {
-            collection: "a".into(),
-            ..Target::default()
-        }),
+        target: create_target(),
         operation: Some(Operation::Count(Count::default())),
         ..ReadRequest::default()
     };
-    let message = request.encode_to_vec();
-    let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
-    let create_request = || {
-        let request =
-            Request::post("/raftvec.v1.Data/Read").header("content-type", "application/grpc");
-        Ok(request.body(Body::new(reqwest::Body::from(frame.clone())))?)
-    };
+    let create_request = || create_grpc_request("Data/Read", &request);
     send_until_refusal(cluster.nodes[0].grpc_address, 15_000, create_request).await?;
+    check_peak_usage(&cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_admin_calls_and_writes_stay_within_the_limit_and_admit_a_delete() -> Result<()> {
+    let (cluster, session) = start_limited_cluster(1).await?;
+    fill_memory(&session).await?;
+    let node = &cluster.nodes[0];
+    let create_ping = || create_grpc_request("Admin/Ping", &PingRequest::default());
+    let _pings = send_until_refusal(node.grpc_address, 15_000, create_ping).await?;
+    let write = WriteRequest {
+        target: create_target(),
+        operation: Some(write_request::Operation::Delete(IdList::from_iter([0_u64]))),
+        timeout_ms: Some(120_000),
+        ..WriteRequest::default()
+    };
+    let create_write = || create_grpc_request("Data/Write", &write);
+    let _writes = send_until_refusal(node.grpc_address, 15_000, create_write).await?;
+    let create_http_write = || {
+        let body = Body::new(reqwest::Body::from(r#"{"points":[0]}"#));
+        Ok(Request::post("/collections/a/points/delete?timeout=120").body(body)?)
+    };
+    let _http_writes = send_until_refusal(node.http_address, 15_000, create_http_write).await?;
+    assert_eq!(session.delete(vec![1_u64.into()]).await?.affected_count, 1);
     check_peak_usage(&cluster)
 }
