@@ -16,6 +16,7 @@ drop loses its vectors of that generation.
 The vectors are still discarded if every such generation has some tenant's only vectors
 (`override_discards_vectors_at_generation_limit.py`): a row key has 8 bits for generations, so one of the two tenants must lose them.
 They are also discarded if the target has the name with another specification. A name is never reused, and a move needs equal schemas,
-so this should need a disk from before an earlier override. It was not reproduced.
+so the reproduction needs a disk from before an earlier override (`override_discards_vectors_of_redefined_generation.py`). No fix was
+attempted: replacing the target's generation would delete its other tenants' vectors.
 
 **Test.** `recovery_at_the_generation_limit_repeats_a_lost_drop_that_deletes_no_only_vector`.
