@@ -94,7 +94,10 @@ async fn create_declared_tenant(
             "the tenant is declared, but its creation failed; repeat the request: {error}"
         ))
     })?;
-    Ok(response.layout.unwrap_or_default().shard_indexes)
+    Ok(match response.tenant_move {
+        Some(resize) => resize.target_shard_indexes,
+        None => response.layout.unwrap_or_default().shard_indexes,
+    })
 }
 
 pub async fn create_shard_key(context: Context) -> HttpResult {

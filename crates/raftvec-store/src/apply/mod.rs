@@ -289,6 +289,8 @@ impl State {
             }
             Operation::DeclareTenant(declaration) => {
                 response.layout = Some(self.view.declare_tenant(tenant, declaration)?);
+                let resize = self.view.find_resize(tenant, declaration);
+                response.tenant_move = resize.cloned().map(Box::new);
                 0
             }
             Operation::MergeDeletedTenant(merge) => {

@@ -89,13 +89,7 @@ impl View {
         if self.format_version < CLUSTER_VERSION_3 {
             return Ok(false);
         }
-        let reason = format!(
-            "declared with expected_item_count={}",
-            request.expected_item_count
-        );
-        if (self.find_last_move(name))
-            .is_some_and(|known| known.reason == reason && known.state() != TenantMoveState::Failed)
-        {
+        if self.find_resize(name, request).is_some() {
             return Ok(true);
         }
         if !self.is_tenant_deleted(name, request.deleted_layout_version) {
@@ -109,12 +103,27 @@ impl View {
         } else if check_repetition(name, &self.get_tenant(name), request).is_ok() {
             return Ok(true);
         }
-        let request = MoveTenant {
+        let resize = MoveTenant {
             shard_indexes,
-            reason,
+            reason: format_resize_reason(request),
             ..MoveTenant::default()
         };
-        self.request_move(name, &request).map(|_| true)
+        self.request_move(name, &resize)?;
+        let mut tenant = self.get_tenant(name).into_owned();
+        if let Some(declaration) = &mut tenant.declaration {
+            declaration.expected_item_count = request.expected_item_count;
+            self.tenants.insert(name, tenant);
+        }
+        Ok(true)
+    }
+
+    /// Returns the tenant's last move if a declaration like `request` started it, unless it failed.
+    pub(super) fn find_resize(&self, name: &str, request: &DeclareTenant) -> Option<&TenantMove> {
+        self.find_last_move(name).filter(|known| {
+            self.format_version >= CLUSTER_VERSION_3
+                && known.reason == format_resize_reason(request)
+                && known.state() != TenantMoveState::Failed
+        })
     }
 
     pub(super) fn merge_deleted_tenant(
@@ -176,6 +185,11 @@ impl View {
         }
         Ok(())
     }
+}
+
+fn format_resize_reason(request: &DeclareTenant) -> String {
+    let item_count = request.expected_item_count;
+    format!("declared with expected_item_count={item_count}")
 }
 
 /// A router chooses the shards anew for each attempt, so only the size identifies a repetition.

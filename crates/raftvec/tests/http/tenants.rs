@@ -281,3 +281,20 @@ async fn creation_during_a_resize_gets_its_own_size() {
         assert_eq!(wait_for_final_shards(&api).await.len(), shard_counts[2]);
     }
 }
+
+#[tokio::test]
+async fn declaration_of_a_deleted_tenant_replaces_its_size() {
+    let api = start_with_tenants().await;
+    api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
+        .await;
+    let declare_tenant = async |item_count: u64| {
+        let body = json!({"expected_item_count": item_count});
+        api.call(&format!("PUT {R}/tenants/a"), body).await["shard_indexes"].clone()
+    };
+    declare_tenant(5).await;
+    api.call(&format!("DELETE {R}/tenants/a"), "").await;
+    let reported_shards = declare_tenant(2_000_000).await;
+    assert_eq!(reported_shards, json!(wait_for_final_shards(&api).await));
+    api.move_tenant("a", &[0, 1, 2]).await;
+    assert_eq!(declare_tenant(2_000_000).await, json!([0, 1, 2]));
+}
