@@ -3,8 +3,8 @@
 //! The first rows of a distant topic attach to different old nodes, and so do rows that are linked
 //! at the same time. Each later row joins only the component that its own search enters.
 
-use super::link::has_duplicate;
-use super::{Candidate, Edge, Graph, MAX_DEGREE};
+use super::link::{ANCHOR_BEAM_WIDTH, has_duplicate};
+use super::{BeamSearch, Candidate, Edge, Graph, MAX_DEGREE};
 use crate::query::EncodedQuery;
 
 /// A search for a node must find the new nodes among this many of its nearest.
@@ -43,6 +43,45 @@ impl Graph<'_> {
             }
         }
         connectivity
+    }
+
+    /// Anchors the best of the linked `new_slots` that a narrow search for `query` misses, if it belongs
+    /// among the first results.
+    ///
+    /// Edges follow Euclidean distances. The greatest dot products are at the border of a cluster, where
+    /// a row may have no edge from the other results although a search for its own position finds it.
+    pub fn anchor_missed_result(&self, query: &EncodedQuery, new_slots: &[u32]) {
+        let mut search = BeamSearch::new(self, query, &[]);
+        search.expand_beam(ANCHOR_BEAM_WIDTH);
+        let mut found = Vec::from_iter(search.iter_slots());
+        found.retain(|&slot| self.slots.is_linked(slot));
+        let Some(&last_checked) = found.get(CHECKED_NEIGHBOR_COUNT - 1) else {
+            return;
+        };
+        let (mut found_distances, mut limit, mut missed) = (Vec::new(), 0.0, None);
+        self.slots
+            .estimate_distances(query, found.iter().copied(), |slots, estimates| {
+                for (&slot, &distance) in slots.iter().zip(&estimates.distances) {
+                    found_distances.push(distance);
+                    if slot == last_checked {
+                        limit = distance;
+                    }
+                }
+            });
+        self.slots
+            .estimate_near_distances(query, new_slots, limit, |slots, estimates| {
+                for (&slot, &distance) in slots.iter().zip(&estimates.distances) {
+                    // Distances are compared, so that a copy of a result does not count as missed.
+                    if distance < limit && !found_distances.contains(&distance) {
+                        (limit, missed) = (distance, Some(slot));
+                    }
+                }
+                limit
+            });
+        if let Some(slot) = missed.filter(|slot| !found.contains(slot)) {
+            let anchor = Edge::new(slot, true);
+            found.iter().any(|&owner| self.add_edge(owner, anchor));
+        }
     }
 
     /// Returns [`Connectivity::component_slots`]. A few edges between two components already let a

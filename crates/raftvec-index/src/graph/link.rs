@@ -9,7 +9,7 @@ use crate::query::EncodedQuery;
 
 const LINK_BEAM_WIDTH: usize = 64;
 /// Narrower than any query's beam, so a query expands every node that this search does.
-const ANCHOR_BEAM_WIDTH: usize = 16;
+pub(super) const ANCHOR_BEAM_WIDTH: usize = 16;
 /// Finds the neighbors that are outside the clusters from which the hints come.
 const HINT_BEAM_WIDTH: usize = 40;
 /// More than the beam, because the search may order its nodes by imprecise distances.

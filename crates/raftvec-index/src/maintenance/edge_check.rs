@@ -5,9 +5,12 @@ use std::collections::VecDeque;
 use hashbrown::HashSet;
 use rand::prelude::*;
 
+use super::probe::ProbeQuery;
 use super::reachability::ensure_reachable;
 use super::{SEARCH_COST, process_within_budget};
 use crate::coverage::{MAX_CHECKED_ROW_COUNT, SCREENING_ROW_COUNT};
+use crate::metric::Metric;
+use crate::row_source::RowSource;
 use crate::table::Table;
 use crate::table_state::TableState;
 
@@ -52,7 +55,7 @@ impl EdgeCheck {
     }
 
     /// Returns whether all slots are checked.
-    pub fn check_next_slots(&mut self, table: &Table) -> bool {
+    pub fn check_next_slots(&mut self, table: &Table, rows: &impl RowSource) -> bool {
         if self.unchecked_slots.is_empty() {
             return true;
         }
@@ -72,7 +75,15 @@ impl EdgeCheck {
                 ensure_reachable(table, slot);
             }
             component_slots.extend(connectivity.component_slots);
-            SEARCH_COST + linked_slots.len() / RECORDS_PER_COST_UNIT
+            let mut search_count = 1;
+            if table.context.config.metric == Metric::Dot
+                && let Some(query) = ProbeQuery::from_slot(table, rows, slot)
+            {
+                let query = table.quantizer.encode_query(&query.vector);
+                graph.anchor_missed_result(&query, &linked_slots);
+                search_count += 1;
+            }
+            search_count * (SEARCH_COST + linked_slots.len() / RECORDS_PER_COST_UNIT)
         });
         let max_count = MAX_COMPONENT_SLOTS_PER_SLOT * self.slots.len();
         for slot in component_slots {
@@ -93,7 +104,6 @@ fn sample_indexes(state: &TableState, length: usize) -> impl Iterator<Item = usi
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Metric;
     use crate::coverage::UncoveredRow;
     use crate::tests::fixture::Fixture;
 

@@ -82,7 +82,7 @@ impl FactorSeries {
     /// Returns `None` if it needs another step.
     fn select_queries(&mut self, table: &Table, rows: &impl RowSource) -> Option<Vec<ProbeQuery>> {
         if let Some(check) = &mut self.edge_check
-            && !check.check_next_slots(table)
+            && !check.check_next_slots(table, rows)
         {
             return None;
         }

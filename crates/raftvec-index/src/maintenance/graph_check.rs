@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::Progress;
 use super::edge_check::EdgeCheck;
+use crate::row_source::RowSource;
 use crate::table::Table;
 
 #[derive(Default)]
@@ -23,14 +24,14 @@ impl GraphCheck {
         self.has_batches.load(Ordering::Relaxed)
     }
 
-    pub fn run_step(&self, table: &Table) -> Progress {
+    pub fn run_step(&self, table: &Table, rows: &impl RowSource) -> Progress {
         let batch = self.take_batch(table);
         self.has_batches.store(batch.is_some(), Ordering::Relaxed);
         let Some(mut batch) = batch else {
             // The thread that runs the last batch schedules the tenant again.
             return Progress::Idle;
         };
-        if batch.check_next_slots(table) {
+        if batch.check_next_slots(table, rows) {
             table.state.lock().unchecked.finish_batch();
         } else {
             self.suspended_batches.lock().push((table.id, batch));

@@ -154,7 +154,7 @@ impl MaintainedTenant {
             }
         }
         let table = tenant.get_tables().current;
-        progress = progress.max(self.graph_check.run_step(&table));
+        progress = progress.max(self.graph_check.run_step(&table, rows));
         progress.max(link_batch(&table))
     }
 

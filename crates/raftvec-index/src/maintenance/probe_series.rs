@@ -110,7 +110,7 @@ impl ProbeSeries {
         results: Vec<ProbeResult>,
     ) -> SeriesStep {
         match self.stage {
-            Stage::Start if !self.edge_check.check_next_slots(table) => {
+            Stage::Start if !self.edge_check.check_next_slots(table, rows) => {
                 return SeriesStep::Continue;
             }
             Stage::Screening if !self.screening.assess_next_slots(table, rows) => {

@@ -74,6 +74,34 @@ fn dot_product_finds_new_rows_with_a_greater_norm() {
     }
 }
 
+#[test]
+fn dot_product_finds_the_best_row_of_a_new_topic_after_its_screening() {
+    const ROW_COUNT: usize = 20_000;
+    let mut generator = Generator::new(DIMENSION, 7);
+    let topics = generator.sample_gaussian(20);
+    let vectors = generator.sample_around(&topics, ROW_COUNT, 0.7);
+    let mut fixture = Fixture::build(Metric::Dot, vectors);
+    let center = map_components(topics[..1].to_vec(), |_, value| 0.9 * value);
+    let center = generator.sample_around(&center, 1, 0.7);
+    fixture.append_vectors(generator.sample_around(&center, 1000, 0.3));
+    let table = fixture.get_current_table();
+    while table.state.lock().get_unlinked_count() > 0 {
+        crate::maintenance::link_batch(&table);
+    }
+    // The best row keeps only its edges from rows outside the first results.
+    let results = fixture.search_exact(&center[0], 60, None);
+    let best_slot = results[0].row as u32;
+    for result in &results {
+        let list = table.adjacency.lock_list(result.row as u32);
+        let mut edges = list.to_vec();
+        edges.retain(|edge| edge.get_target() != best_slot);
+        list.set_edges(&edges);
+    }
+    fixture.finish_maintenance();
+    assert!(!table.unlinked.list_slots().contains(&best_slot));
+    fixture.assert_recall(&generator.sample_around(&center, 100, 0.3), 1, None);
+}
+
 fn sample_with_offset(
     generator: &mut Generator,
     count: usize,
