@@ -1,8 +1,6 @@
 //! One embedding generation: its vector table, the map from items to vectors, and its index.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use raftvec_api::{Error, GenerationSpec, Metric, Result, Vector};
@@ -14,11 +12,10 @@ use crate::item::{ItemRecord, ItemTable};
 use crate::prefetch::prefetch_value;
 use crate::rows::{Location, ParseResult, Record, Rewrite, Segment, Table, ensure};
 use crate::stored_vector::StoredVector;
+use crate::vector_row_map::VectorRowMap;
 
 /// Covers a text id and a typical payload.
 const PREFETCHED_ITEM_BYTES: usize = 256;
-/// A row number that no table reaches.
-const UNSET_CELL: u64 = u64::MAX;
 
 /// The fixed-size part of a vector row. The row's data is the values, in the generation's datatype.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -120,7 +117,7 @@ pub(crate) struct Generation {
     ///
     /// Views share the cells without copying. A cell is set at most once, and a view from before
     /// that finds no such row in its own `vectors`.
-    vector_row_numbers: Vec<Arc<OnceLock<Box<[AtomicU64]>>>>,
+    vector_row_numbers: Vec<Arc<VectorRowMap>>,
     /// Shared by all views. It refers to rows of `vectors` by number.
     pub index: Arc<GenerationIndex>,
 }
@@ -170,24 +167,23 @@ impl Generation {
 
     /// Must follow every rewrite of item segments.
     pub fn track_rewrite(&mut self, rewrite: &Rewrite<ItemRecord>) {
-        let old_cells = &self.vector_row_numbers[rewrite.segment_indexes.clone()];
-        let mut values = std::iter::zip(&rewrite.old_segments, old_cells)
-            .flat_map(|(segment, cells)| {
-                let get_value = |offset: usize| {
-                    cells
-                        .get()
-                        .map_or(UNSET_CELL, |cells| cells[offset].load(Relaxed))
-                };
-                segment.iter_live_offsets().map(get_value)
-            })
-            .peekable();
-        let has_live_rows = values.peek().is_some();
-        let has_cells = old_cells.iter().any(|cells| cells.get().is_some());
-        let merged: Option<Box<[_]>> = has_cells.then(|| values.map(AtomicU64::new).collect());
-        let replacement = Arc::new(merged.map(OnceLock::from).unwrap_or_default());
+        let old_maps = &self.vector_row_numbers[rewrite.segment_indexes.clone()];
+        let row_count = rewrite.count_live_rows();
+        let merged = VectorRowMap::default();
+        if old_maps.iter().any(|map| !map.is_empty()) {
+            let row_numbers =
+                std::iter::zip(&rewrite.old_segments, old_maps).flat_map(|(segment, map)| {
+                    (segment.iter_live_offsets()).map(|offset| map.get_row_number(offset))
+                });
+            for (offset, row_number) in row_numbers.enumerate() {
+                if let Some(row_number) = row_number {
+                    merged.set_row_number(offset, row_number, row_count);
+                }
+            }
+        }
         self.vector_row_numbers.splice(
             rewrite.segment_indexes.clone(),
-            has_live_rows.then_some(replacement),
+            (row_count > 0).then(|| Arc::new(merged)),
         );
     }
 
@@ -201,10 +197,8 @@ impl Generation {
 
     /// Returns the number of the only vector row that can belong to an item, without reading a row.
     pub fn get_candidate_row_number(&self, item: Location, item_row_number: u64) -> u64 {
-        let cells = self.vector_row_numbers[item.segment_index].get();
-        cells
-            .map(|cells| cells[item.offset].load(Relaxed))
-            .filter(|&row_number| row_number != UNSET_CELL)
+        self.vector_row_numbers[item.segment_index]
+            .get_row_number(item.offset)
             .unwrap_or(item_row_number)
     }
 
@@ -259,18 +253,14 @@ impl Generation {
         if row_number == items.get_row_number(item) {
             return;
         }
-        let cells = self.vector_row_numbers[item.segment_index].get_or_init(|| {
-            let segment = items.get_segment(item);
-            let cell_count = if segment.is_sealed {
-                segment.get_row_count()
-            } else {
-                ItemRecord::MAX_SEGMENT_ROW_COUNT
-            };
-            (0..cell_count)
-                .map(|_| AtomicU64::new(UNSET_CELL))
-                .collect()
-        });
-        cells[item.offset].store(row_number, Relaxed);
+        let segment = items.get_segment(item);
+        let max_row_count = if segment.is_sealed {
+            segment.get_row_count()
+        } else {
+            ItemRecord::MAX_SEGMENT_ROW_COUNT
+        };
+        let map = &self.vector_row_numbers[item.segment_index];
+        map.set_row_number(item.offset, row_number, max_row_count);
     }
 }
 

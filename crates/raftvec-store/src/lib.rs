@@ -30,6 +30,7 @@ mod snapshot;
 mod stored_vector;
 mod tenant;
 mod vector_reads;
+mod vector_row_map;
 mod view;
 mod worker;
 mod write_plan;

@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytemuck::Pod;
 use bytes::Bytes;
-use memmap2::{Advice, MmapMut, MmapRaw};
+use memmap2::{Advice, MmapMut, MmapRaw, RemapOptions};
 use raftvec_snapshot::HUGE_PAGE_BYTES;
+
+use super::capacity::choose_capacity;
 
 /// The value of [`Buffer::released_length`] while a column has the claim.
 const CLAIMED: usize = usize::MAX;
@@ -54,8 +56,11 @@ impl Memory {
     fn allocate(byte_count: usize) -> Self {
         if byte_count >= HUGE_PAGE_BYTES
             // Linux aligns a mapping for huge pages only if its length is a multiple of their size.
-            && let Ok(mapping) = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES))
+            && let Ok(mut mapping) = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES))
         {
+            // `RLIMIT_DATA` would count the excess. A failure leaves the mapping unchanged.
+            // SAFETY: the mapping is anonymous, and nothing refers to it yet.
+            _ = unsafe { mapping.remap(byte_count, RemapOptions::new()) };
             // A partly used huge page would be resident as a whole. The advice fails only where the
             // kernel has no transparent huge pages.
             _ = mapping.advise(Advice::NoHugePage);
@@ -182,7 +187,8 @@ impl<T: Pod> Column<T> {
 
     #[cold]
     fn reallocate_and_extend(&mut self, elements: &[T]) {
-        let mut larger = Self::with_capacity((self.len() + elements.len()).next_power_of_two());
+        let capacity = choose_capacity::<T>(self.len(), self.len() + elements.len());
+        let mut larger = Self::with_capacity(capacity);
         larger.extend_from_slice(self);
         larger.extend_from_slice(elements);
         *self = larger;
@@ -224,6 +230,18 @@ impl AsRef<[u8]> for Column<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl<T> Column<T> {
+        pub fn get_allocated_bytes(&self) -> usize {
+            match &self.owner {
+                Owner::File { _bytes: bytes } => bytes.len(),
+                Owner::Buffer(buffer) => match &buffer.memory {
+                    Memory::Heap(lines) => size_of_val(&**lines),
+                    Memory::Mapped(mapping) => mapping.len(),
+                },
+            }
+        }
+    }
 
     #[test]
     fn clones_share_memory_until_both_append() {

@@ -21,6 +21,14 @@ pub(crate) struct Rewrite<R> {
     pub old_segments: Vec<TableSegment<R>>,
 }
 
+impl<R> Rewrite<R> {
+    /// Returns the row count of the replacement.
+    pub fn count_live_rows(&self) -> usize {
+        let segments = self.old_segments.iter();
+        segments.map(|segment| segment.live.row_count).sum()
+    }
+}
+
 impl<R: Record> TableSegment<R> {
     fn get_dead_bytes(&self) -> usize {
         self.rows.get_total_bytes() - self.live.bytes

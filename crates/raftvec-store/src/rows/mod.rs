@@ -1,6 +1,7 @@
 //! Append-only tables of numbered rows. Items and each generation's vectors are such tables.
 
 mod cache;
+mod capacity;
 mod column;
 mod column_file;
 mod compaction;

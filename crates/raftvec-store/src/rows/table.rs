@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
+use super::capacity::can_preallocate;
 use super::column::Column;
 use super::segment_directory::SegmentDirectory;
 use super::spare_columns::take_column;
@@ -319,13 +320,11 @@ impl<R: Record> Table<R> {
         self.live -= totals.sum();
     }
 
-    /// The first segment grows by doubling, so a small table stays small. Later ones expect to
-    /// resemble their predecessor, which avoids the copying.
+    /// A segment without a preallocation grows with its rows, so a small table stays small.
     fn open_segment(&mut self) {
-        let rows = self.segments.last().map_or_else(
-            || Segment::with_capacity(0, Column::with_capacity(0)),
-            |previous| self.allocate_successor(&previous.rows),
-        );
+        let rows = (self.segments.last())
+            .and_then(|previous| self.preallocate_successor(&previous.rows))
+            .unwrap_or_else(|| Segment::with_capacity(0, Column::with_capacity(0)));
         self.segments.push(TableSegment {
             first_row_number: self.next_row_number,
             rows: Arc::new(rows),
@@ -340,16 +339,33 @@ impl<R: Record> Table<R> {
         self.directory = build_directory(&self.segments);
     }
 
-    fn allocate_successor(&self, previous: &Segment<R>) -> Segment<R> {
-        let Some(length) = previous.data.get_uniform_length() else {
-            let data = Column::with_capacity(previous.get_data_bytes().next_power_of_two());
-            return Segment::with_capacity(previous.get_row_count().next_power_of_two(), data);
+    /// Expects a segment to resemble `previous`, which avoids the copying. Returns `None` if that
+    /// takes over twice the size of `previous`, as after a purge, or if memory is scarce.
+    fn preallocate_successor(&self, previous: &Segment<R>) -> Option<Segment<R>> {
+        let uniform_length = previous.data.get_uniform_length();
+        let (row_count, data_bytes) = match uniform_length {
+            Some(length) => {
+                let row_count = self
+                    .segment_bytes
+                    .div_ceil(Segment::<R>::FIXED_ROW_BYTES + length)
+                    .min(R::MAX_SEGMENT_ROW_COUNT);
+                (row_count, row_count * length)
+            }
+            None => (
+                previous.get_row_count().next_power_of_two(),
+                previous.get_data_bytes().next_power_of_two(),
+            ),
         };
-        let row_count = self
-            .segment_bytes
-            .div_ceil(Segment::<R>::FIXED_ROW_BYTES + length)
-            .min(R::MAX_SEGMENT_ROW_COUNT);
-        Segment::with_capacity(row_count, take_column(row_count * length))
+        if row_count > 2 * previous.get_row_count()
+            || !can_preallocate(row_count * Segment::<R>::FIXED_ROW_BYTES + data_bytes)
+        {
+            return None;
+        }
+        let data = match uniform_length {
+            Some(_) => take_column(data_bytes),
+            None => Column::with_capacity(data_bytes),
+        };
+        Some(Segment::with_capacity(row_count, data))
     }
 }
 
