@@ -47,6 +47,8 @@ pub struct GenerationIndex {
     tenants: ArcSwap<OrdMap<u32, Arc<MaintainedTenant>>>,
     /// Tenants that may need maintenance, served in round-robin order.
     maintenance_queue: Mutex<VecDeque<Arc<MaintainedTenant>>>,
+    /// The loaded tenants that [`Self::is_in_files`] has yet to find copied from their files.
+    pub(crate) loaded_tenant_ids: Mutex<VecDeque<u32>>,
     /// Locked for the duration of a save.
     save_history: Arc<Mutex<SaveHistory>>,
 }
@@ -63,6 +65,7 @@ impl GenerationIndex {
             tenants: ArcSwap::default(),
             save_history: Arc::default(),
             maintenance_queue: Mutex::default(),
+            loaded_tenant_ids: Mutex::default(),
         }
     }
 
@@ -113,6 +116,7 @@ impl GenerationIndex {
         for (id, tenant) in tenants {
             let tenant = Arc::new(MaintainedTenant::new(tenant));
             self.schedule_tenant(&tenant);
+            self.loaded_tenant_ids.lock().push_back(id);
             self.tenants
                 .rcu(|tenants| tenants.update(id, tenant.clone()));
         }
@@ -329,13 +333,22 @@ impl GenerationIndex {
         self.get_unlinked_count() + self.context.overdue_count.load(Ordering::Relaxed)
     }
 
-    /// Returns whether maintenance has yet to copy a loaded table from its files, in time proportional
-    /// to the number of tenants.
+    /// Returns whether maintenance has yet to copy a loaded table from its files, in amortized
+    /// constant time.
     pub fn is_in_files(&self) -> bool {
-        self.tenants.load().values().any(|tenant| {
+        let is_tenant_in_files = |tenant: Arc<MaintainedTenant>| {
             (tenant.get_tables().iter())
                 .any(|table| table.state.pin_search_state().in_place_view.is_some())
-        })
+        };
+        let mut tenant_ids = self.loaded_tenant_ids.lock();
+        while let Some(&id) = tenant_ids.front() {
+            if self.get_tenant(id).is_some_and(is_tenant_in_files) {
+                return true;
+            }
+            tenant_ids.pop_front();
+        }
+        tenant_ids.shrink_to_fit();
+        false
     }
 
     /// Returns whether searches scan a calibrated graph of an earlier release because maintenance has

@@ -186,3 +186,23 @@ fn loaded_index_is_in_its_files_until_maintenance_has_copied_them() {
     loaded.finish_maintenance();
     assert!(!loaded.index.is_in_files());
 }
+
+#[test]
+fn tenants_that_have_left_their_files_are_not_checked_again() {
+    let mut fixture = Fixture::new(16, Metric::Euclidean);
+    fixture.append_vectors(Generator::new(16, 1).sample_clustered(1));
+    for tenant in 100..110 {
+        let (row, vector) = (fixture.rows.0.len() as u64, vec![tenant as f32; 16]);
+        fixture.index.append(tenant, row, &vector);
+        fixture.rows.0.push(Some(vector.into()));
+    }
+    let loaded = fixture.reload();
+    loaded.index.remove_tenant(104);
+    let mut remaining_counts = Vec::new();
+    while loaded.index.is_in_files() {
+        remaining_counts.push(loaded.index.loaded_tenant_ids.lock().len());
+        assert!(loaded.run_maintenance());
+    }
+    remaining_counts.dedup();
+    assert_eq!(remaining_counts, [11, 10, 9, 8, 7, 5, 4, 3, 2, 1]);
+}
