@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -36,6 +38,9 @@ pub struct ShardReplica<S> {
     pub machine: Arc<S>,
     /// The rate of the reads that `machine` counts.
     pub load_meter: LoadMeter,
+    /// Set while readiness does not cover the replica, and afterwards until it has been warm. An
+    /// activation or a promotion does not wait for that, and must not make a ready node unready.
+    pub(crate) may_be_cold: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -139,22 +144,34 @@ impl<S: ShardMachine> LocalView<S> {
     }
 
     /// Returns whether every replica that the topology lists on this node `is_exempt`, or serves
-    /// and is not cold.
+    /// and is not cold, unless it may be.
     pub fn are_shards_serving(&self, is_exempt: impl Fn(&Replica) -> bool) -> bool
     where
         S: ShardMachine,
     {
         self.freshness >= Freshness::MembershipVerified
-            && self
-                .collections
-                .values()
-                .filter(|collection| !collection.is_creating)
-                .flat_map(|collection| collection.shards.values())
-                .all(|hosted| {
-                    hosted.is_incoming
-                        || (hosted.shard.replica.is_serving() && !hosted.shard.machine.is_cold())
-                        || is_exempt(&hosted.shard.replica)
-                })
+            && self.list_active_voters().all(|shard| {
+                let is_warm_enough = shard.may_be_cold.load(Relaxed) || !shard.machine.is_cold();
+                (shard.replica.is_serving() && is_warm_enough) || is_exempt(&shard.replica)
+            })
+    }
+
+    /// Clears `may_be_cold` of the replicas that no longer need it.
+    pub fn end_cold_exemptions(&self) {
+        for shard in self.list_active_voters() {
+            if shard.replica.is_serving() && !shard.machine.is_cold() {
+                shard.may_be_cold.store(false, Relaxed);
+            }
+        }
+    }
+
+    /// Lists the replicas that readiness covers.
+    fn list_active_voters(&self) -> impl Iterator<Item = &ShardReplica<S>> {
+        (self.collections.values())
+            .filter(|collection| !collection.is_creating)
+            .flat_map(|collection| collection.shards.values())
+            .filter(|hosted| !hosted.is_incoming)
+            .map(|hosted| &*hosted.shard)
     }
 }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -114,6 +115,7 @@ impl<S: ShardMachine> Reconciler<S> {
         if ends_deferral || (view.state.version, view.freshness) != (state.version, freshness) {
             self.publish_view(member, state, freshness);
         }
+        member.view.load().end_cold_exemptions();
     }
 
     fn publish_view(
@@ -214,13 +216,14 @@ impl<S: ShardMachine> Reconciler<S> {
                 tracing::info!(group_id = group.id, collection = ?record.spec.0.name, shard_index, "opening a replica");
                 let machine = (self.shard_factory)(&collection, shard_index);
                 let replica = self.host.open_replica(group.id, group.get_voter_set(), may_initialize, machine.clone());
-                Arc::new(ShardReplica { collection: collection.clone(), shard_index, replica, machine, load_meter: Default::default() })
+                Arc::new(ShardReplica { collection: collection.clone(), shard_index, replica, machine, load_meter: Default::default(), may_be_cold: false.into() })
             });
             shard
                 .replica
                 .update_placement(group.get_voter_set(), may_initialize);
             shard.replica.set_being_created(is_creating);
             let is_incoming = !group.voters.contains(&self.node_id);
+            (shard.may_be_cold).fetch_or(record.is_creating || is_incoming, Relaxed);
             shards.insert(
                 shard_index,
                 HostedShard {

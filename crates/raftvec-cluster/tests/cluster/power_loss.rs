@@ -5,7 +5,7 @@ use std::time::Duration;
 use raftvec_api::{Collection, ErrorCode, ForceRejoinRequest};
 use tokio::time::sleep;
 
-use crate::test_cluster::TestCluster;
+use crate::test_cluster::{TestCluster, create_spec};
 use crate::test_node::DiskImage;
 
 /// Returns 6 nodes after a power loss on all of them. The catalog has 3 voters in 2 racks, and 6
@@ -184,6 +184,46 @@ async fn node_with_a_cold_replica_serves_but_is_not_ready() {
         assert!(shard.replica.is_serving());
         assert_eq!([process.is_ready(), process.is_recovered()], [!is_cold; 2]);
     }
+}
+
+/// Makes the first replica that node `index` opens during `change` cold, and checks the readiness.
+async fn check_new_cold_replica(cluster: &TestCluster, index: usize, change: impl Future) {
+    let process = cluster.get_process(index);
+    let make_cold = async {
+        while process.list_replicas().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let shard = process.list_replicas()[0].clone();
+        *shard.machine.is_cold.lock() = true;
+        shard
+    };
+    let (_, shard) = tokio::join!(change, make_cold);
+    // Once the replica has been warm, the load of a snapshot counts again.
+    for (is_cold, is_ready) in [(true, true), (false, true), (true, false)] {
+        *shard.machine.is_cold.lock() = is_cold;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!([process.is_ready(), process.is_recovered()], [is_ready; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_of_a_cold_collection_leaves_its_nodes_ready() {
+    let cluster = TestCluster::start_initialized(3).await;
+    let creation = async {
+        let (process, spec) = (cluster.get_any_process(), create_spec("items", 1, 3));
+        process.create_collection(spec).await.unwrap();
+    };
+    check_new_cold_replica(&cluster, 1, creation).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn promotion_of_a_cold_replica_leaves_its_node_ready() {
+    let (cluster, _) = TestCluster::start_with_collection(4, 1).await;
+    cluster.wait_until_healthy().await;
+    let (spare_indexes, voter_indexes): (Vec<_>, Vec<_>) =
+        (0..4).partition(|&index| cluster.get_process(index).list_replicas().is_empty());
+    let drain = cluster.drain_node(voter_indexes[0]);
+    check_new_cold_replica(&cluster, spare_indexes[0], drain).await;
 }
 
 #[tokio::test(start_paused = true)]
