@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use raftvec_api::{ClusterStatus, Collection, Error, ErrorCode, NodeStatus, RestoreMemoryRequest};
+use raftvec_api::{
+    CLUSTER_VERSION_3, ClusterStatus, Collection, Error, ErrorCode, NodeStatus,
+    RestoreMemoryRequest,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::ClusterConnection;
 use crate::restore::{POLL_INTERVAL, is_transient};
 
-/// For a replica that is still being opened, and for memory that others have reserved.
+/// For a replica that is still being opened, for memory that others have reserved, and for an eviction.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct RestoreMemory<'a> {
@@ -98,9 +101,11 @@ impl RestoreMemory<'_> {
             .map(|(shard_index, (_, &byte_count))| (shard_index, byte_count))
     }
 
-    /// This is the only check of a node of an earlier release, which cannot reserve.
+    /// Checks the nodes of earlier releases, which cannot reserve. The usage of the others includes
+    /// vectors that they evict for a reservation.
     fn check_available_memory(&self, status: &ClusterStatus) -> Result<(), Error> {
-        for status in &status.nodes {
+        let nodes = status.nodes.iter();
+        for status in nodes.filter(|status| status.max_cluster_version < CLUSTER_VERSION_3) {
             let (Some(node), Some(memory)) = (&status.node, &status.memory) else {
                 continue;
             };

@@ -167,7 +167,10 @@ impl Backup for BackupService {
                 .get_restore_target(&collection_uuid, shard_index)?;
             shards.extend(shard.map(|shard| (shard, byte_count)));
         }
-        reserve_restore_memory(shards)?;
+        let cached_vector_bytes = (self.cluster.list_replicas().iter())
+            .map(|shard| shard.machine.shard.get_cached_vector_bytes() as u64)
+            .sum();
+        reserve_restore_memory(shards, cached_vector_bytes)?;
         Ok(RestoreMemoryResponse {}.into())
     }
 
@@ -297,10 +300,9 @@ async fn create_seed(
     })
     .await?;
     // The commands of earlier releases neither reserve memory nor set `max_item_version`.
-    reserve_restore_memory(vec![(
-        shard.clone(),
-        metadata.estimate_resident_bytes(&manifest),
-    )])?;
+    // They would not retry after an eviction.
+    let byte_count = metadata.estimate_resident_bytes(&manifest);
+    reserve_restore_memory(vec![(shard.clone(), byte_count)], 0)?;
     let log_index = select_first_log_index(
         snapshot
             .max_item_version

@@ -1,21 +1,46 @@
 //! The memory that a voter holds for a shard of a restore, until it has loaded that shard.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use raftvec_api::{Error, ErrorCode, Result};
-use raftvec_resources::{MemoryRefusal, Reservation, get_memory_budget};
+use raftvec_resources::{Reservation, get_memory_budget};
 use raftvec_store::Shard;
 
 use crate::ShardReplica;
 
+/// How long the vector cache leaves memory to a refused reservation, for its retry.
+const EVICTION_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
+
+enum Claim {
+    /// The reservation fits once cached vectors have been evicted.
+    EvictionRequest {
+        byte_count: u64,
+        expiry_time: Instant,
+    },
+    Held(Reservation<'static>),
+}
+
 /// The deletion of the collection drops it with its replica.
 #[derive(Default)]
-pub struct RestoreReservation(Mutex<Option<Reservation<'static>>>);
+pub struct RestoreReservation(Mutex<Option<Claim>>);
 
 impl RestoreReservation {
     pub fn is_held(&self) -> bool {
-        self.0.lock().is_some()
+        matches!(*self.0.lock(), Some(Claim::Held(_)))
+    }
+
+    /// Returns the memory that cached vectors must leave to the restore.
+    pub fn get_claimed_bytes(&self) -> u64 {
+        match *self.0.lock() {
+            Some(Claim::Held(ref reservation)) => reservation.get_byte_count(),
+            Some(Claim::EvictionRequest {
+                byte_count,
+                expiry_time,
+            }) if Instant::now() < expiry_time => byte_count,
+            _ => 0,
+        }
     }
 
     pub fn release_memory(&self) {
@@ -24,9 +49,17 @@ impl RestoreReservation {
 
     /// A load publishes its state before it releases the memory, so no reservation outlasts it.
     fn hold_until_loaded(&self, shard: &Shard, reservation: Reservation<'static>) {
-        let mut held_reservation = self.0.lock();
-        if !is_loaded(shard) {
-            *held_reservation = Some(reservation);
+        let mut claim = self.0.lock();
+        *claim = (!is_loaded(shard)).then_some(Claim::Held(reservation));
+    }
+
+    fn request_eviction(&self, byte_count: u64) {
+        let mut claim = self.0.lock();
+        if !matches!(*claim, Some(Claim::Held(_))) {
+            *claim = Some(Claim::EvictionRequest {
+                byte_count,
+                expiry_time: Instant::now() + EVICTION_REQUEST_LIFETIME,
+            });
         }
     }
 }
@@ -35,8 +68,12 @@ fn is_loaded(shard: &Shard) -> bool {
     shard.get_applied_index() > 0
 }
 
-/// Reserves the byte count of each of `shards` that is neither reserved nor loaded, or nothing.
-pub fn reserve_restore_memory(mut shards: Vec<(Arc<ShardReplica>, u64)>) -> Result<()> {
+/// Reserves the byte count of each of `shards` that is neither reserved nor loaded, or nothing. If they
+/// fit only without `cached_vector_bytes`, it requests an eviction and fails with `OVERLOADED`.
+pub fn reserve_restore_memory(
+    mut shards: Vec<(Arc<ShardReplica>, u64)>,
+    cached_vector_bytes: u64,
+) -> Result<()> {
     shards.retain(|(shard, _)| {
         !shard.machine.restore_reservation.is_held() && !is_loaded(&shard.machine.shard)
     });
@@ -47,7 +84,7 @@ pub fn reserve_restore_memory(mut shards: Vec<(Arc<ShardReplica>, u64)>) -> Resu
         (shards.iter().map(|&(_, byte_count)| byte_count)).fold(0, u64::saturating_add);
     let mut reservation = get_memory_budget()
         .reserve_restore(total_bytes)
-        .map_err(|refusal| create_refusal_error(refusal, total_bytes))?;
+        .map_err(|_| handle_refusal(&shards, total_bytes, cached_vector_bytes))?;
     for (shard, byte_count) in shards {
         let machine = &shard.machine;
         (machine.restore_reservation)
@@ -56,18 +93,40 @@ pub fn reserve_restore_memory(mut shards: Vec<(Arc<ShardReplica>, u64)>) -> Resu
     Ok(())
 }
 
-fn create_refusal_error(refusal: MemoryRefusal, required_bytes: u64) -> Error {
+/// Requests an eviction if that lets a retry succeed, and returns the error for this attempt.
+fn handle_refusal(
+    shards: &[(Arc<ShardReplica>, u64)],
+    required_bytes: u64,
+    cached_vector_bytes: u64,
+) -> Error {
+    let budget = get_memory_budget();
+    let status = budget.get_status();
+    let unevictable_bytes = status.used_bytes.saturating_sub(cached_vector_bytes);
+    let available_bytes = status.growth_limit_bytes.saturating_sub(unevictable_bytes);
+    if required_bytes <= available_bytes.saturating_sub(budget.get_reserved_growth_bytes()) {
+        for (shard, byte_count) in shards {
+            (shard.machine.restore_reservation).request_eviction(*byte_count);
+        }
+    }
+    // Evicted vectors remain in `used_bytes` until their last reader has finished.
+    let is_evicting =
+        (shards.iter()).any(|(shard, _)| shard.machine.restore_reservation.get_claimed_bytes() > 0);
     let required_mib = required_bytes.div_ceil(1 << 20);
-    match refusal {
-        MemoryRefusal::Busy => Error::overloaded(format!(
+    if is_evicting {
+        Error::overloaded(format!(
+            "the restore needs {required_mib} MiB, and the node is still evicting original vectors from its memory"
+        ))
+    } else if required_bytes <= available_bytes {
+        Error::overloaded(format!(
             "the restore needs {required_mib} MiB, and the node's available memory is reserved for writes in progress or for another unfinished restore"
-        )),
-        MemoryRefusal::Full { available_bytes } => Error::new(
+        ))
+    } else {
+        Error::new(
             ErrorCode::MemoryFull,
             format!(
                 "the memory of the node is full: the restore needs {required_mib} MiB, and {} MiB are available; delete items, or add memory or nodes",
                 available_bytes >> 20
             ),
-        ),
+        )
     }
 }

@@ -45,15 +45,21 @@ pub fn start_vector_cache(cluster: &ClusterNode, stop: &CancellationToken) -> st
     Ok(())
 }
 
-/// Returns the used bytes, and `percent` of the growth limit.
-fn measure_memory(percent: u64) -> (usize, usize) {
+/// Returns the bytes that are used or that restores need, and `percent` of the growth limit.
+fn measure_memory(cluster: &ClusterNode, percent: u64) -> (usize, usize) {
+    let restore_bytes: u64 = (cluster.list_replicas().iter())
+        .map(|shard| shard.machine.restore_reservation.get_claimed_bytes())
+        .sum();
     let status = get_memory_budget().get_status();
     let threshold_bytes = status.growth_limit_bytes / 100 * percent;
-    (status.used_bytes as usize, threshold_bytes as usize)
+    (
+        (status.used_bytes + restore_bytes) as usize,
+        threshold_bytes as usize,
+    )
 }
 
 fn evict_vectors(cluster: &ClusterNode) {
-    let (used_bytes, threshold_bytes) = measure_memory(EVICTION_PERCENT);
+    let (used_bytes, threshold_bytes) = measure_memory(cluster, EVICTION_PERCENT);
     let mut excess_bytes = used_bytes.saturating_sub(threshold_bytes);
     let shards = cluster.list_replicas();
     for shard in &shards {
@@ -75,7 +81,7 @@ fn evict_vectors(cluster: &ClusterNode) {
 
 /// Returns whether there was any work.
 fn load_vectors(cluster: &ClusterNode) -> bool {
-    let (used_bytes, threshold_bytes) = measure_memory(LOADING_PERCENT);
+    let (used_bytes, threshold_bytes) = measure_memory(cluster, LOADING_PERCENT);
     let mut available_bytes = threshold_bytes.saturating_sub(used_bytes);
     // A recovering replica needs the disk and the cores more.
     let mut shards = cluster.list_replicas();

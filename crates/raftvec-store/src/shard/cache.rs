@@ -129,13 +129,18 @@ impl Shard {
     pub fn has_evictable_segments(&self) -> bool {
         let view = self.published_view.load();
         let mut item_segments = view.items.segments.iter().map(|segment| &segment.rows);
-        let mut tables = view
-            .generations
-            .iter()
-            .map(|generation| &generation.vectors);
-        tables.any(|vectors| vectors.get_uncached_bytes() < vectors.get_evictable_bytes())
+        self.get_cached_vector_bytes() > 0
             || self.config.keeps_payloads_on_disk
                 && item_segments.any(|segment| segment.is_sealed && segment.is_data_resident())
+    }
+
+    /// Returns the size of the vectors in memory that [`Self::evict_vectors`] can drop once they are saved.
+    pub fn get_cached_vector_bytes(&self) -> usize {
+        let view = self.published_view.load();
+        (view.generations.iter())
+            .map(|generation| &generation.vectors)
+            .map(|table| (table.get_evictable_bytes()).saturating_sub(table.get_uncached_bytes()))
+            .sum()
     }
 
     /// Queries use a generation that is being backfilled least.

@@ -15,6 +15,9 @@ use crate::{assert_command_fails, run_command};
 /// The index of each tenant takes 0.2 MiB.
 const DIMENSION: usize = 4_096;
 const TENANT_COUNT: usize = 900;
+/// The growth limit is 448 MiB. That suffices for the restore of [`create_backup`], or to cache the
+/// vectors of [`upsert_large_vectors`], but not for both.
+const CACHE_LIMIT_ARGUMENT: &str = "--memory-limit-mib=640";
 
 fn create_item(id: u64) -> Item {
     Item {
@@ -105,6 +108,47 @@ async fn restore_holds_its_memory_until_it_is_loaded_or_deleted() -> Result<()> 
     wait_until(TIMEOUT, || run_command(&second_restore)).await?;
     // With the indexes in memory, a reservation that remained would exceed the rest.
     wait_until(TIMEOUT, || async { Ok(upsert_batch(&session, 0).await?) }).await
+}
+
+/// Stores 192 MiB of vectors, in tenants that are too small for a graph.
+async fn upsert_large_vectors(cluster: &LocalCluster) -> Result<()> {
+    let session = create_tenants(cluster, 0).await?;
+    for tenant_index in 0..192 {
+        let tenant = session.with_tenant(format!("t{tenant_index}"));
+        // A refusal for lack of memory ends with the next snapshot.
+        wait_until(TIMEOUT, || async {
+            Ok(tenant.upsert((0..64).map(create_item).collect()).await?)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_evicts_cached_vectors() -> Result<()> {
+    let directory = create_backup().await?;
+    let (cluster, _) = start_nodes(1, &[CACHE_LIMIT_ARGUMENT.into()]).await?;
+    upsert_large_vectors(&cluster).await?;
+    let arguments = format_arguments(directory.path(), &cluster);
+    let restore = format!("restore {arguments} --collection=b");
+    wait_until(TIMEOUT, || run_command(&restore)).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_vectors_leave_the_memory_of_an_interrupted_restore() -> Result<()> {
+    let directory = create_backup().await?;
+    let (cluster, _) = start_nodes(1, &[CACHE_LIMIT_ARGUMENT.into()]).await?;
+    let arguments = format_arguments(directory.path(), &cluster);
+    let restore = format!("restore {arguments} --collection=b");
+    let (path, bytes) = find_vector_file(directory.path())?;
+    std::fs::write(&path, vec![0; bytes.len()])?;
+    assert_command_fails(&restore, "the backup is damaged").await;
+    std::fs::write(&path, bytes)?;
+
+    upsert_large_vectors(&cluster).await?;
+    run_command(&restore).await?;
+    Ok(())
 }
 
 /// Adds 1 MB to each of the tenants in turn, and returns the MiB that the first refused write needs.
