@@ -2,8 +2,9 @@
 
 **Found by** the independent test of clients.
 
-**Symptom.** All traffic to a leader's peer and gRPC ports is held, and its own connections work. Every write to its shard got 503 for the 40 s of the
-fault in three runs. In four others, writes resumed sooner, after 16 s in the one that was timed. Queries succeeded, and nothing was lost.
+**Symptom.** All traffic to a leader's peer and gRPC ports is held, and its own connections work. While clients also sent queries, which succeeded,
+every write to its shard got 503 until the fault ended after 30 to 40 s. Without queries, the leader changed after 10 to 16 s, so a first script that only wrote
+did not show the bug. Nothing was lost.
 
 **Cause, from reading.** Replication uses the leader's outbound connections, so no election starts, and no follower can pass a write on to it.
 

@@ -1,7 +1,7 @@
 """A leader whose inbound connections fail keeps leading, so no write to its shard succeeds.
 
 Forwarders hold all traffic to the leader's peer and gRPC ports. Its outbound connections work.
-`--control` also pauses the leader, so that it is cut off in both directions.
+Clients keep sending queries. `--control` also pauses the leader, which cuts it off completely.
 """
 
 import signal
@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from harness import FIRST_PORT, IS_CONTROL, PROXY, Cluster, run_check
 
-FAULT_DURATION_S = 9
+FAULT_DURATION_S = 30
 # For each advertised address: the offset of the node's own port, and the first forwarded port.
 PORTS = {"grpc": (1, FIRST_PORT + 90), "peer": (2, FIRST_PORT + 95)}
 
@@ -65,7 +65,10 @@ def find_outages():
         deadline = time.monotonic() + FAULT_DURATION_S
         body = {"points": [{"id": 1, "vector": [1, 1]}]}
         while time.monotonic() < deadline:
-            for name in (PROXY, (leader + 1) % 3):
+            for name in (PROXY, (leader + 1) % 3, (leader + 2) % 3):
+                cluster.send(
+                    name, "POST", "/collections/c/points/query?timeout=3", {"query": [1, 1]}
+                )
                 if cluster.send(name, "PUT", "/collections/c/points?timeout=3", body)[0] == 200:
                     return []
         return [f"no write succeeded in {FAULT_DURATION_S} s"]
