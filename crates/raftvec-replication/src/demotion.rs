@@ -175,6 +175,7 @@ impl Instance {
             {
                 return Ok(());
             }
+            self.catch_up_with_leader().await;
             self.commit_demotion(&current, demotion).await?;
             tracing::warn!(node_id, "demoted a voter that does not answer");
             self.persist_membership_commit(&members.list_voters()).await
@@ -231,6 +232,8 @@ impl Instance {
             let Some(demotion) = current.membership().demotion else {
                 return Ok(());
             };
+            self.catch_up_with_leader().await;
+            // An override may have ended that wait. It would not cover a later entry's demotion.
             if !demotion.is_ending && self.group.get_active_demotion(&current).is_some() {
                 let ending = Demotion {
                     is_ending: true,

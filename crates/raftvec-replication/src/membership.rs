@@ -146,6 +146,7 @@ impl Instance {
         if members == current.membership().0 {
             return Ok(());
         }
+        self.catch_up_with_leader().await;
         self.commit_members(&current, members).await
     }
 
@@ -223,10 +224,10 @@ impl Instance {
         }
     }
 
-    /// Commits `members` as the successor of `current`, unless another change came first.
+    /// Commits `members` as the successor of `current`, unless another change came first. Call
+    /// [`Self::catch_up_with_leader`] before: Raft refuses a change until this leader has a lease and
+    /// has committed an entry.
     pub async fn commit_members(&self, current: &StoredMembership, members: Members) -> Result<()> {
-        // Raft refuses a change until this leader has a lease and has committed an entry.
-        self.catch_up_with_leader().await;
         // A poll that has not seen this joint configuration may have skipped voters. What those count
         // is harmless only once the even half has committed an entry that is newer than that poll.
         let joint = current.membership();

@@ -148,6 +148,31 @@ async fn operator_revokes_a_demotion_that_has_no_arbiter() {
     cluster.assert_converged().await;
 }
 
+/// The leader keeps trying to end the demotion through the log, and pauses its requests every 3.2 s.
+#[tokio::test(start_paused = true)]
+async fn operator_revokes_a_demotion_at_any_point_of_the_leaders_attempt_to_end_it() {
+    for delay_ms in (0..3200).step_by(230) {
+        let mut cluster = Cluster::start().await;
+        let [leader, failed, demoted] = cluster.get_roles().await;
+        kill_and_demote(&mut cluster, demoted).await;
+        cluster.write_commands(1).await;
+        cluster.kill_node(failed).await;
+        cluster.start_node(demoted);
+        let is_blocked = || cluster.get_status(leader).is_blocked_by_rejoin_rule;
+        cluster.wait_until("the replica stalls", is_blocked).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        assert!(cluster.get_replica(leader).vouch_for_disks());
+        sleep(SETTLING_TIME).await;
+        let status = cluster.get_status(leader);
+        assert_eq!(status.demoted_voter, None, "delay_ms={delay_ms}");
+        cluster.write_commands(1).await;
+        cluster.assert_converged().await;
+        for node_id in [leader, demoted] {
+            cluster.kill_node(node_id).await;
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn operator_statement_does_not_cover_a_disk_that_returns_later() {
     let mut cluster = Cluster::start().await;
