@@ -1,6 +1,8 @@
 //! A log entry has the same effect in every release that applies it, before and after an upgrade.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use raftvec_api::MAX_CLUSTER_VERSION;
@@ -40,7 +42,7 @@ async fn check_replay(release: Release) -> Result<()> {
     cluster.initialize().await?;
     let client = cluster.connect()?;
     client.create_collection(build_spec(COLLECTION)).await?;
-    disable_shard_snapshots(&cluster.nodes[0]).await?;
+    disable_shard_snapshots(&cluster.nodes[0], "serving").await?;
     let session = open_session(&cluster)?;
     let change = Kind::Add(build_generation("v2"));
     session.change_generation(change).await?;
@@ -53,9 +55,9 @@ async fn check_replay(release: Release) -> Result<()> {
 
     // Both releases commit revision 1. An upgraded leader proposes revision 2.
     for (revision, node_index) in [(1, 0), (2, 1)] {
-        restart_with_current_binary(&mut cluster, node_index).await?;
-        if node_index == 0 {
-            disable_shard_snapshots(&cluster.nodes[0]).await?;
+        match node_index {
+            0 => upgrade_first_node_without_snapshots(&mut cluster).await?,
+            _ => restart_with_current_binary(&mut cluster, node_index).await?,
         }
         cluster.nodes[node_index + 1].kill()?;
         send_versioned_writes(&session, release.cluster_version, revision).await?;
@@ -94,29 +96,68 @@ async fn check_replay(release: Release) -> Result<()> {
     check_equal_digests(&cluster, &[0, 1, 2]).await
 }
 
-/// Removes the snapshot directories of the node's shards. Their saves then fail until the next
-/// start, so their logs are not trimmed. No option keeps an idle shard from saving its indexes.
-async fn disable_shard_snapshots(node: &LocalNode) -> Result<()> {
+/// Removes the snapshot directories of the node's shards once they are in `phase`, and returns
+/// whether they had no snapshot. Their saves then fail until the next start, so their logs are not
+/// trimmed. No option keeps an idle shard from saving its indexes.
+async fn disable_shard_snapshots(node: &LocalNode, phase: &str) -> Result<bool> {
     wait_until(TIMEOUT, || async {
         let replicas = node.get_status().await?.replicas;
-        let serving_replicas = replicas
+        let open_replicas = replicas
             .iter()
-            .filter(|replica| replica.collection == COLLECTION && replica.phase == "serving");
+            .filter(|replica| replica.collection == COLLECTION && replica.phase == phase);
         ensure!(
-            serving_replicas.count() == SHARD_COUNT as usize,
+            open_replicas.count() == SHARD_COUNT as usize,
             "{replicas:?}"
         );
         Ok(())
     })
     .await?;
     let removed_directory = tempfile::tempdir_in(&node.data_directory)?;
+    let mut has_snapshot = false;
     for (group_id, path) in list_group_directories(&node.data_directory)? {
         if group_id != CATALOG_GROUP_ID {
             // Unlike a recursive removal, a rename cannot race with a save.
-            fs::rename(path, removed_directory.path().join(group_id.to_string()))?;
+            let removed_path = removed_directory.path().join(group_id.to_string());
+            fs::rename(path, &removed_path)?;
+            for entry in removed_path.read_dir()? {
+                has_snapshot |= entry?.path().extension() == Some("manifest".as_ref());
+            }
         }
     }
-    Ok(())
+    Ok(!has_snapshot)
+}
+
+/// A replica that serves purges the deleted tenant, which trims its log if it has or can save a
+/// snapshot. The other nodes are therefore paused until node 0 has none and can save none.
+async fn upgrade_first_node_without_snapshots(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.wait_until_ready().await?;
+    // Node 0 could not install a snapshot in place of entries that the others purge.
+    wait_until(TIMEOUT, || async {
+        let expected_indexes = get_applied_indexes(&cluster.nodes[0]).await?;
+        for node in &cluster.nodes[1..] {
+            ensure!(get_applied_indexes(node).await? == expected_indexes);
+        }
+        Ok(())
+    })
+    .await?;
+    let (node, peers) = cluster.nodes.split_first_mut().unwrap();
+    peers.iter().try_for_each(LocalNode::pause)?;
+    node.binary = BINARY.into();
+    let deadline = Instant::now() + TIMEOUT;
+    node.restart()?;
+    while !disable_shard_snapshots(node, "catching_up").await? {
+        ensure!(Instant::now() < deadline, "every start saved a snapshot");
+        node.restart()?;
+    }
+    peers.iter().try_for_each(LocalNode::resume)?;
+    cluster.wait_until_ready().await
+}
+
+/// Returns the applied index of each of the node's shards, by shard index.
+async fn get_applied_indexes(node: &LocalNode) -> Result<BTreeMap<u32, u64>> {
+    let replicas = node.get_status().await?.replicas.into_iter();
+    let indexes = replicas.map(|replica| (replica.shard_index, replica.applied_index));
+    Ok(indexes.collect())
 }
 
 /// Kills the node, so that it saves no snapshot.
