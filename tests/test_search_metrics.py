@@ -11,7 +11,13 @@ def test_each_search_counts_as_a_scan_or_a_graph_search(http, collection):
     def run_query(**options):
         """Returns the replica's counts of scans and graph searches after the query."""
         body, headers = {"query": [20.3, 30.4], **options}, {"x-raftvec-routing": "local"}
-        http.post(f"{path}/points/query", json=body, headers=headers).raise_for_status()
+
+        def send_query():
+            """Returns `None` if the local replica refuses the query, as it does while it lags."""
+            response = http.post(f"{path}/points/query", json=body, headers=headers)
+            return None if response.status_code == 503 else response.raise_for_status()
+
+        wait_until(send_query)
         metrics = http.get("/metrics").text
         labels = f'{{collection="{collection}",shard="0"}}'
         return [
