@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use raftvec_snapshot::Repository;
-use raftvec_transfer::Progress;
+use raftvec_transfer::{Fetcher, Progress};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -218,6 +218,12 @@ impl Group {
             work()
         };
         self.host.executor.run(tracked_work).await
+    }
+
+    /// Returns a fetcher whose file operations count as blocking work.
+    pub fn create_fetcher(&self) -> Fetcher {
+        let fetcher = self.services.fetcher.clone();
+        fetcher.with_task_tracker(&self.blocking_work)
     }
 
     pub async fn wait_for_blocking_work(&self) {

@@ -11,10 +11,10 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::donor_pool::DonorPool;
-use crate::executor::join_task;
+use crate::executor::{TrackedExecutor, join_task};
 use crate::plan::{FileQueues, FileRequest, separate_local_files};
 use crate::protocol::DonorClient;
-use crate::{BlockingExecutor, Fetcher, Progress};
+use crate::{Fetcher, Progress};
 
 /// Bounds the open files of one queue.
 const MAX_CONCURRENT_FILES: usize = 16;
@@ -52,7 +52,7 @@ pub(crate) async fn download_files(
     let download = Arc::new(Download {
         repository: repository.clone(),
         pool: DonorPool::new(clients),
-        executor: fetcher.executor,
+        executor: fetcher.executor.clone(),
         bulk_runtime: fetcher.transport.get_bulk_runtime(),
         preloads_files: fetcher.preloads_files && fits_twice,
         progress: progress.clone(),
@@ -71,7 +71,7 @@ pub(crate) async fn download_files(
 struct Download {
     repository: Repository,
     pool: Arc<DonorPool>,
-    executor: BlockingExecutor,
+    executor: TrackedExecutor,
     bulk_runtime: Handle,
     preloads_files: bool,
     progress: Progress,

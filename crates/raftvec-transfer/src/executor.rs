@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::task::JoinError;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// Where blocking work runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,25 @@ impl BlockingExecutor {
                 join_task(task).await
             }
         }
+    }
+}
+
+/// An executor whose clones and submitted work each hold a clone of `token`.
+#[derive(Clone)]
+pub(crate) struct TrackedExecutor {
+    pub executor: BlockingExecutor,
+    pub token: Option<TaskTrackerToken>,
+}
+
+impl TrackedExecutor {
+    /// See [`BlockingExecutor::run`].
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let token = self.token.clone();
+        let tracked_work = move || {
+            let _token = token;
+            work()
+        };
+        self.executor.run(tracked_work).await
     }
 }
 

@@ -9,8 +9,10 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use raftvec_snapshot::{FileRef, Repository, Snapshot};
 use raftvec_transport::Transport;
+use tokio_util::task::TaskTracker;
 
 use crate::download::download_files;
+use crate::executor::TrackedExecutor;
 use crate::pacer::Pacer;
 use crate::plan::{OfferCriteria, Offers, plan_files, plan_snapshot};
 use crate::protocol::{DonorClient, OfferRequest, SnapshotId};
@@ -27,7 +29,7 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 #[derive(Clone)]
 pub struct Fetcher {
     pub(crate) transport: Arc<dyn Transport>,
-    pub(crate) executor: BlockingExecutor,
+    pub(crate) executor: TrackedExecutor,
     pub(crate) preloads_files: bool,
     is_optional: bool,
     pacer: Arc<Pacer>,
@@ -38,11 +40,21 @@ impl Fetcher {
     pub fn new(transport: Arc<dyn Transport>, executor: BlockingExecutor) -> Self {
         Self {
             transport,
-            executor,
+            executor: TrackedExecutor {
+                executor,
+                token: None,
+            },
             preloads_files: false,
             is_optional: false,
             pacer: Arc::new(Pacer::new(None)),
         }
+    }
+
+    /// Makes `tracker` wait for this fetcher and for its file operations, which continue after a
+    /// cancellation.
+    pub fn with_task_tracker(mut self, tracker: &TaskTracker) -> Self {
+        self.executor.token = Some(tracker.token());
+        self
     }
 
     /// Limits the sum of all paced transfers, in addition to the pacing by queueing delay.

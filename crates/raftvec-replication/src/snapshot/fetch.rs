@@ -24,9 +24,7 @@ impl Group {
         // A replica with a state has no memory for a second one.
         let is_empty = self.gate.get_applied_index() == 0 && repository.list_snapshots().is_empty();
         let fetcher = self
-            .services
-            .fetcher
-            .clone()
+            .create_fetcher()
             .with_optional_copy(is_optional)
             .with_preloading(is_empty || is_load_deferred);
         let fetch =
@@ -40,10 +38,8 @@ impl Group {
     /// Downloads `files`, and returns whether all of them arrived.
     pub async fn fetch_files(&self, repository: &Repository, files: &[FileRef]) -> bool {
         let donors = self.list_donor_addresses(self.list_reachable_peers().await);
-        let fetch =
-            self.services
-                .fetcher
-                .fetch_files(repository, &donors, files, &self.transfer_progress);
+        let fetcher = self.create_fetcher();
+        let fetch = fetcher.fetch_files(repository, &donors, files, &self.transfer_progress);
         fetch
             .await
             .inspect_err(|error| tracing::warn!(%error, "fetching damaged files failed"))

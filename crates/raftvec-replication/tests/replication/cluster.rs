@@ -52,6 +52,8 @@ pub struct Cluster {
     pub acknowledged: Vec<Bytes>,
     /// Applies to the nodes that are started later.
     pub arbiter: Option<Arc<dyn DemotionArbiter>>,
+    /// Applies to the nodes that are started later.
+    pub executor: BlockingExecutor,
     config: ReplicationConfig,
     may_initialize: bool,
 }
@@ -75,6 +77,7 @@ impl Cluster {
             voters: (1..=voter_count).collect(),
             acknowledged: Vec::new(),
             arbiter: None,
+            executor: BlockingExecutor::Inline,
             config,
             may_initialize: true,
         };
@@ -109,7 +112,7 @@ impl Cluster {
             transport: self.network.create_transport(&node_id.to_string()),
             address_resolver: Arc::new(|node_id: NodeId| Some(node_id.to_string())),
             demotion_arbiter: self.arbiter.clone(),
-            executor: BlockingExecutor::Inline,
+            executor: self.executor,
             config: self.config.clone(),
         };
         let host = start_host(&self.network, options);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raftvec_replication::{RecoveryWork, ReplicationConfig};
 use raftvec_snapshot::FileRef;
+use raftvec_transfer::BlockingExecutor;
 use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::sleep;
 
@@ -35,6 +36,31 @@ async fn follower_behind_the_trimmed_log_installs_a_snapshot() {
     cluster.assert_converged().await;
     assert_eq!(cluster.get_status(follower).snapshots_installed, 1);
     assert_eq!(*cluster.nodes[&follower].state.applied_count.lock(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_is_stopped_during_a_download_changes_no_file_afterwards() {
+    for delay_ms in (0..200).step_by(20) {
+        let mut cluster = Cluster::start().await;
+        let [_, follower, _] = cluster.get_roles().await;
+        cluster.write_until_trimmed().await;
+        cluster.wipe_node(follower).await;
+        cluster.executor = BlockingExecutor::Delayed(Duration::from_millis(20));
+        cluster.start_node(follower);
+        let is_downloading = || !cluster.list_files(follower, "download").is_empty();
+        cluster
+            .wait_until("the download starts", is_downloading)
+            .await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.get_host(follower).abort().await;
+        let expected_paths = cluster.list_files(follower, "");
+        sleep(Duration::from_secs(1)).await;
+        let paths = cluster.list_files(follower, "");
+        assert_eq!(paths, expected_paths, "delay_ms={delay_ms}");
+        for node_id in 1..=3 {
+            cluster.kill_node(node_id).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
