@@ -10,6 +10,10 @@ repetition of the second declaration got 409, and that of the first got 200.
 **Fix.** At cluster version 3 the tenant's declaration takes the new size, and the response carries the move, whose target the HTTP route returns.
 The response's `layout` stays the current one, because routers cache it.
 
+**Open.** The independent test of this fix found that a tenant without an earlier declaration still gets 409 for the repetition after a later move.
+No fix was tried: a declaration that appears after the first write would also change how restores and overrides read the tenant's layout.
+The expected failure is `test_first_declaration_of_a_recreated_tenant_can_be_repeated_after_a_move`.
+
 **Cost.** None.
 
 **Test.** `declaration_of_a_deleted_tenant_replaces_its_size` fails without the fix. The tester's script and its control pass.
