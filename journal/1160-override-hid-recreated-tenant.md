@@ -1,5 +1,7 @@
 # 1160: An override hid a tenant that had been created again
 
+The fix was reverted, with its tests, in [1164](1164-override-cleared-a-deletion-mark.md).
+
 **Found by** the random test of rollbacks, during the work on [1140](1140-override-revived-deleted-tenant.md).
 
 **Symptom.** An explicit tenant was deleted and created again, and one of its shards was rolled back to between the two. The tenant

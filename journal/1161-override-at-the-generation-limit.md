@@ -1,5 +1,7 @@
 # 1161: The recovery after an override discarded vectors at the generation limit
 
+The fix was reverted, with its test, in [1163](1163-recovery-dropped-a-needed-generation.md).
+
 **Found by** the author of [1142](1142-override-discarded-vectors.md), as a limit.
 
 **Symptom.** A collection with 8 generations dropped one and added another. The target of a lost move was rolled back to before that.

@@ -14,6 +14,5 @@ pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
 pub use recovery::{
-    RowSource, TenantRecovery, list_lost_creations, list_lost_declarations, list_outdated_tenants,
-    plan_recoveries,
+    RowSource, TenantRecovery, list_lost_declarations, list_outdated_tenants, plan_recoveries,
 };

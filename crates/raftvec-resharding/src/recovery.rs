@@ -10,7 +10,6 @@
 //! - The shards are read at different times, and several nodes may recover one tenant at once. A plan
 //!   therefore draws no conclusion from a missing step that the shard does not verify.
 
-mod deletion_marks;
 mod row_sources;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +21,6 @@ use raftvec_api::{
     ShardPlacements, ShardSchema, TenantLayout, TenantRecord,
 };
 
-pub use self::deletion_marks::list_lost_creations;
 pub use self::row_sources::RowSource;
 use crate::lost_declaration::infer_shard_indexes;
 

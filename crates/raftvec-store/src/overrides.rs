@@ -1,6 +1,6 @@
 //! Invalidates the item versions and layouts of the entries that `force-rejoin` has lost.
 
-use raftvec_api::{Error, LostCreations, Result, Target};
+use raftvec_api::{Error, Result, Target};
 use serde::{Deserialize, Serialize};
 
 use crate::view::View;
@@ -41,15 +41,6 @@ impl View {
             version_offset: max_offset.saturating_add(VERSION_GAP),
             ..self.last_override
         };
-    }
-
-    /// After the recovery, a mark can belong to a client's later deletion.
-    pub fn recover_creations(&mut self, creations: &LostCreations) {
-        if creations.override_epoch > self.last_override.epoch {
-            for name in &creations.tenants {
-                self.create_tenant(name);
-            }
-        }
     }
 
     pub fn raise_layout_epoch(&mut self, epoch: u64) {

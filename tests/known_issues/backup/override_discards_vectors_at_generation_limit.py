@@ -1,9 +1,9 @@
-"""The recovery after `force-rejoin` discards vectors if its target has 8 generations and needs all of them.
+"""The recovery after `force-rejoin` discards vectors if its target has 8 generations.
 
 Promise: docs/guarantees.md: `force-rejoin` keeps what a reachable replica holds.
 Trigger: a collection with 8 generations drops `v1` and adds `new`, and a tenant moves. The target is rolled back to when
 another tenant had only `v1` vectors, and the source to before the move.
-In `--control`, the other tenant has `v2` vectors too, so the target can drop `v1`.
+In `--control`, the collection has 7 generations.
 """
 
 from operator_cluster import IS_CONTROL, Cluster, run_check
@@ -32,9 +32,9 @@ def find_problems():
     with Cluster(5, rack_count=5) as cluster:
         nodes = create_collection(cluster, {"v1": SPEC})
         moved_tenant, other_tenant = next(list_tenant_names(1)), next(list_tenant_names(2))
-        for number in range(2, 9):
+        for number in range(2, 8 if IS_CONTROL else 9):
             cluster.call("PUT", f"{ROUTES}/generations/v{number}", SPEC)
-        upsert_items(cluster, other_tenant, ["v1", "v2"] if IS_CONTROL else ["v1"])
+        upsert_items(cluster, other_tenant, ["v1"])
         copy_disk(cluster, nodes[2])
 
         upsert_items(cluster, other_tenant, ["v1", "v2"])

@@ -15,14 +15,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use raftvec_api::{
-    CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec, Error, LostCreations, MoveStep,
-    PlacementQuery, Result, ShardPlacements, move_step, read_request, read_response, require_field,
-    shard_command, write_request,
+    CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec, Error, MoveStep, PlacementQuery, Result,
+    ShardPlacements, move_step, read_request, read_response, require_field, shard_command,
+    write_request,
 };
 use raftvec_client::{Client, ShardCaller};
-use raftvec_resharding::{
-    list_lost_creations, list_lost_declarations, list_outdated_tenants, plan_recoveries,
-};
+use raftvec_resharding::{list_lost_declarations, list_outdated_tenants, plan_recoveries};
 use tokio::time::Instant;
 
 use super::shards::RoutedShards;
@@ -225,44 +223,11 @@ async fn recover_shards(
                 recover_tenant(&shards, &plan).await
             })
             .await?;
-        let mut schemas = placements.iter().flat_map(|shard| &shard.schema);
-        if schemas.any(|schema| schema.has_explicit_tenants) {
-            recover_creations(&caller, shard_count, shards).await?;
-        }
     }
     let proposals = Vec::from_iter(shards.iter().map(|(shard, epoch)| {
         propose_command(shard, shard_command::Kind::FinishOverrideEpoch(*epoch))
     }));
     (join_all(proposals).await.into_iter()).try_for_each(|result| result.map(drop))
-}
-
-/// Clears the marks as deleted with which the `shards` would hide the rows of other shards.
-async fn recover_creations(
-    caller: &ShardCaller,
-    shard_count: u32,
-    shards: &[OverriddenShard],
-) -> Result<()> {
-    for (shard, _) in shards {
-        // A large deletion marks its tenant with its last step.
-        let store = &shard.machine.shard;
-        if store.list_bulk_writes().len() > store.list_bulk_edits().len() {
-            return Err(Error::unavailable(format!(
-                "shard {} is finishing a large deletion",
-                shard.shard_index
-            )));
-        }
-    }
-    let placements = read_placements(caller, shard_count, Vec::new()).await?;
-    for (shard, epoch) in shards {
-        let creations = LostCreations {
-            override_epoch: *epoch,
-            tenants: list_lost_creations(&placements, shard.shard_index),
-        };
-        if !creations.tenants.is_empty() {
-            propose_command(shard, shard_command::Kind::RecoverCreations(creations)).await?;
-        }
-    }
-    Ok(())
 }
 
 /// Returns the results in the order of `shard_indexes`.

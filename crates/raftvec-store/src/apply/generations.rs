@@ -152,20 +152,6 @@ impl View {
         Ok(())
     }
 
-    /// Drops one of `names` in which no tenant has its only vectors, if possible an inactive one.
-    pub(super) fn drop_redundant_generation<'a>(
-        &mut self,
-        names: impl Iterator<Item = &'a String>,
-    ) {
-        let indexes = names
-            .filter(|name| self.check_redundant(name).is_ok())
-            .filter_map(|name| self.find_generation(name).ok());
-        if let Some(index) = indexes.min_by_key(|&index| self.find_reason_to_keep(index).is_some())
-        {
-            self.remove_generation(index);
-        }
-    }
-
     fn check_redundant(&self, name: &str) -> Result<()> {
         self.tenants.iter().try_for_each(|(tenant_name, tenant)| {
             let missing_counts = self

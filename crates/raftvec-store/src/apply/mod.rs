@@ -102,10 +102,6 @@ impl State {
                 self.view.finish_override(epoch);
                 Ok(encode_result(Ok(self.create_response())))
             }
-            shard_command::Kind::RecoverCreations(creations) => {
-                self.view.recover_creations(creations);
-                Ok(encode_result(Ok(self.create_response())))
-            }
             shard_command::Kind::ContinueBulkWrite(tenant) => {
                 self.continue_bulk_write(tenant);
                 Ok(encode_result(Ok(self.create_response())))

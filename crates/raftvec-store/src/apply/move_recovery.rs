@@ -178,14 +178,10 @@ impl View {
             let items = self.items.scan_tenant(tenant_id);
             IdHashes::from_ids(items.map(|item| self.items.get_key(item).id.to_message()))
         };
-        Vec::from_iter(tenants.map(|(name, tenant)| {
-            TenantRecord {
-                tenant: name.to_owned(),
-                partition: Some(self.describe_partition_without_schema(name)),
-                id_hashes: (hashed_names.contains(name).then_some(tenant.id)).and_then(hash_ids),
-                declared_shard_indexes: (tenant.declaration.as_ref())
-                    .map_or_else(Vec::new, |declaration| declaration.shard_indexes.clone()),
-            }
+        Vec::from_iter(tenants.map(|(name, tenant)| TenantRecord {
+            tenant: name.to_owned(),
+            partition: Some(self.describe_partition_without_schema(name)),
+            id_hashes: (hashed_names.contains(name).then_some(tenant.id)).and_then(hash_ids),
         }))
     }
 

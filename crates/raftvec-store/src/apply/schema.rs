@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use raftvec_api::limits::MAX_GENERATION_COUNT;
 use raftvec_api::{Error, Result, ShardSchema};
 
 use crate::generation::check_generation_spec;
@@ -33,35 +32,28 @@ impl View {
         }
     }
 
-    /// Adds the generations of `schemas` that this shard has neither stored nor dropped. It
-    /// repeats a drop of theirs only at `MAX_GENERATION_COUNT`.
+    /// Adds the generations of `schemas` that this shard has neither stored nor dropped. It drops
+    /// none, because its other tenants may have their only vectors in them.
     pub(super) fn add_lost_generations(&mut self, schemas: &[ShardSchema]) {
         let specs = schemas.iter().flat_map(|schema| &schema.generations);
         let first_names = schemas.iter().flat_map(|schema| &schema.first_generation);
-        let dropped_names = schemas
-            .iter()
-            .flat_map(|schema| &schema.dropped_generations);
         // A schema does not say which of its dropped generations was the first.
-        let unused_names =
-            (dropped_names.clone()).filter(|&name| specs.clone().all(|spec| spec.name != *name));
+        let dropped_names = (schemas
+            .iter()
+            .flat_map(|schema| &schema.dropped_generations))
+        .filter(|&name| specs.clone().all(|spec| spec.name != *name));
         if self.find_generation("").is_ok()
             && let Some(name) = first_names
-                .chain(unused_names)
+                .chain(dropped_names)
                 .find(|name| !name.is_empty())
             && let Err(error) = self.rename_generation(name)
         {
             tracing::error!(%error, "the recovery cannot rename the unnamed generation");
         }
         for spec in specs.filter(|spec| !spec.name.is_empty()) {
-            if self.dropped_generations.contains(&spec.name) {
-                continue;
-            }
-            if self.generations.len() >= MAX_GENERATION_COUNT
-                && self.find_generation(&spec.name).is_err()
+            if !self.dropped_generations.contains(&spec.name)
+                && let Err(error) = self.add_generation(spec)
             {
-                self.drop_redundant_generation(dropped_names.clone());
-            }
-            if let Err(error) = self.add_generation(spec) {
                 tracing::error!(%error, "the recovery may discard the vectors of a generation");
             }
         }

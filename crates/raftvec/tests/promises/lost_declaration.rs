@@ -86,35 +86,36 @@ async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_the_decl
 }
 
 #[tokio::test]
-async fn items_of_intact_shards_stay_visible_after_the_home_shard_loses_a_creation() {
+async fn tenant_stays_deleted_while_an_overridden_shard_has_its_deletion() {
     let mut fixture = start_fixture().await;
     retry_until_ok(|| fixture.session.set_tenant_policy(true)).await;
-    let (session, home_shard) = (
-        fixture.session.with_tenant("acme").with_timeout(TIMEOUT),
-        get_home_shard("acme", 3),
-    );
-    let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
+    let session = fixture.session.with_tenant("acme").with_timeout(TIMEOUT);
+    let layout = retry_until_ok(|| session.declare_tenant(2 * DECLARED_ITEMS_PER_SHARD)).await;
     retry_until_ok(|| session.upsert(build_items(0..60, 0, &["v1"]))).await;
-    session.delete_tenant().await.unwrap();
 
-    let home_index = find_node_index(&fixture, home_shard).await;
-    let home_node = &mut fixture.cluster.nodes[home_index];
-    home_node.kill().unwrap();
-    let disk_copy = home_node.copy_disk().unwrap();
-    fixture.start_stopped_nodes().await;
-    retry_until_ok(|| session.create_tenant()).await;
-    retry_until_ok(|| session.upsert(build_items(60..120, 0, &["v1"]))).await;
-    let home_node = &mut fixture.cluster.nodes[home_index];
-    home_node.kill().unwrap();
-    home_node.restore_disk(&disk_copy).unwrap();
-    home_node.start().unwrap();
-    override_shard(&fixture, home_index).await;
+    // The first shard loses the deletion. The second loses only a repetition of the policy.
+    assert_eq!(layout.shard_indexes.len(), 2);
+    let mut disk_copies = Vec::new();
+    for shard_index in layout.shard_indexes {
+        let node_index = find_node_index(&fixture, shard_index).await;
+        let node = &mut fixture.cluster.nodes[node_index];
+        node.kill().unwrap();
+        disk_copies.push((node_index, node.copy_disk().unwrap()));
+        fixture.start_stopped_nodes().await;
+        retry_until_ok(|| fixture.session.set_tenant_policy(true)).await;
+        if disk_copies.len() == 1 {
+            session.delete_tenant().await.unwrap();
+        }
+    }
+    for (node_index, disk_copy) in disk_copies {
+        let node = &mut fixture.cluster.nodes[node_index];
+        node.kill().unwrap();
+        node.restore_disk(&disk_copy).unwrap();
+        node.start().unwrap();
+        override_shard(&fixture, node_index).await;
+    }
 
-    let is_intact = |&id: &u64| get_item_shard(&id.into(), &layout.shard_indexes) != home_shard;
     let new_session = fixture.open_new_session().with_tenant("acme");
-    let items = retry_until_ok(|| list_items(&new_session)).await;
-    assert_eq!(
-        list_ids(&items),
-        Vec::from_iter((60..120).filter(is_intact))
-    );
+    let result = list_items(&new_session.with_timeout(TIMEOUT)).await;
+    assert_error(result.map(|items| list_ids(&items)), ErrorCode::NotFound);
 }

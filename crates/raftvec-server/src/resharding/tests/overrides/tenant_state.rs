@@ -1,7 +1,5 @@
 //! Checks that a recovery keeps the deletions, activations and generations that some shard has.
 
-use raftvec_resharding::list_lost_creations;
-
 use super::*;
 
 const ITEM_COUNT: u64 = 24;
@@ -56,30 +54,6 @@ impl TestShards {
         let plan = shards.plan_recovery(&Vec::from_iter(kept_counts.iter().map(|pair| pair.0)));
         recover_tenant(&shards, &plan).await.unwrap();
         shards
-    }
-
-    /// Applies the command that the leader of `shard_index` proposes for the override with epoch 1.
-    fn recover_creations(&self, shard_index: u32, overridden_shards: &[u32]) {
-        let mut placements = self.list_placements();
-        for &index in overridden_shards {
-            placements[index as usize].is_overridden = true;
-        }
-        let creations = LostCreations {
-            override_epoch: 1,
-            tenants: list_lost_creations(&placements, shard_index),
-        };
-        self.apply_kind(
-            shard_index,
-            shard_command::Kind::RecoverCreations(creations),
-        );
-    }
-
-    fn apply_kind(&self, shard_index: u32, kind: shard_command::Kind) {
-        let command = ShardCommand {
-            format_version: MAX_CLUSTER_VERSION,
-            kind: Some(kind),
-        };
-        self.0.lock().apply_command(shard_index, &command).unwrap();
     }
 
     fn get_partition(&self, shard_index: u32) -> PartitionState {
@@ -163,109 +137,6 @@ async fn recovery_keeps_the_deletion_mark_of_a_source() {
     let kept_counts = [(source, count), (target, count)];
     let shards = shards.override_shards(&kept_counts).await;
     assert!(shards.get_partition(target).is_deleted);
-}
-
-/// Deletes an explicit tenant with three shards, and creates it again. Returns the entry counts before
-/// and after the deletion.
-async fn recreate_tenant(is_deleted_before_move: bool) -> (TestShards, [usize; 2]) {
-    let shards = TestShards::new();
-    shards.upsert_items(0..ITEM_COUNT);
-    shards.write_to_all_shards(create_policy(true));
-    if !is_deleted_before_move {
-        shards.move_tenant(&list_shard_indexes()).await;
-    }
-    let count_before = shards.count_entries();
-    shards.write_to_members(create_deletion());
-    if is_deleted_before_move {
-        shards.move_tenant(&list_shard_indexes()).await;
-    }
-    let count_after = shards.count_entries();
-    shards.write_to_members(Operation::CreateTenant(CreateTenant::default()));
-    shards.upsert_items(50..50 + ITEM_COUNT);
-    (shards, [count_before, count_after])
-}
-
-#[tokio::test]
-async fn recovery_keeps_the_creation_that_follows_a_deletion() {
-    let [home, first, second] = list_shard_indexes();
-    for is_deleted_before_move in [true, false] {
-        let (intact, [_, count]) = recreate_tenant(is_deleted_before_move).await;
-        let expected_ids = intact.list_shard_ids(second).await;
-        // With 0 entries, `first` gets the mark from the recovery of its layout.
-        for first_count in [count, 0] {
-            for order in [[home, first], [first, home]] {
-                let kept_counts = [(home, count), (first, first_count)];
-                let shards = intact.override_shards(&kept_counts).await;
-                shards.recover_creations(order[0], &order);
-                shards.recover_creations(order[1], &order[1..]);
-                assert_eq!(
-                    list_shard_indexes().map(|index| shards.get_partition(index).is_deleted),
-                    [false; 3],
-                    "{is_deleted_before_move}, {first_count}, {order:?}"
-                );
-                assert_eq!(shards.list_routed_ids().await, expected_ids);
-            }
-        }
-    }
-}
-
-#[tokio::test]
-async fn recovery_keeps_a_deletion_mark_that_no_later_creation_contradicts() {
-    let [home, first, second] = list_shard_indexes();
-    let (intact, [count_before, count_after]) = recreate_tenant(false).await;
-    // The other members precede the deletion, and one of them has finished its recovery.
-    let kept_counts = [
-        (home, count_after),
-        (first, count_before),
-        (second, count_before),
-    ];
-    let shards = intact.override_shards(&kept_counts).await;
-    shards.recover_creations(home, &[home, first]);
-    assert!(shards.get_partition(home).is_deleted);
-
-    // An intact member has a second deletion.
-    let count = intact.count_entries();
-    intact.write_to_members(create_deletion());
-    let shards = (intact.override_shards(&[(home, count_after), (first, count)])).await;
-    shards.recover_creations(home, &[home, first]);
-    assert!(shards.get_partition(home).is_deleted);
-}
-
-#[tokio::test]
-async fn delayed_recovery_of_a_creation_has_no_effect() {
-    let [home, ..] = list_shard_indexes();
-    let (intact, [_, count]) = recreate_tenant(false).await;
-    let shards = intact.override_shards(&[(home, count)]).await;
-    assert_eq!(
-        list_lost_creations(&shards.list_placements(), home),
-        [TENANT]
-    );
-    shards.apply_kind(home, shard_command::Kind::FinishOverrideEpoch(1));
-    shards.recover_creations(home, &[home]);
-    assert!(shards.get_partition(home).is_deleted);
-}
-
-#[test]
-fn recovery_finds_the_lost_creation_of_a_declared_tenant() {
-    let [home, first, second] = list_shard_indexes();
-    for layout in [[first, home], [first, second]] {
-        let intact = declare_tenant(&layout, ITEM_COUNT);
-        intact.write_to_all_shards(create_policy(true));
-        let write = |index, operation| intact.0.lock().write(index, TENANT, operation).unwrap();
-        for index in layout {
-            write(index, create_deletion());
-        }
-        // A home shard outside the layout has a record without the mark.
-        let mut placements = intact.list_placements();
-        placements[layout[1] as usize].is_overridden = true;
-        assert!(list_lost_creations(&placements, first).is_empty());
-
-        write(layout[1], Operation::CreateTenant(CreateTenant::default()));
-        assert_eq!(
-            list_lost_creations(&intact.list_placements(), first),
-            [TENANT]
-        );
-    }
 }
 
 #[tokio::test]
@@ -358,50 +229,30 @@ async fn recovery_keeps_the_vectors_of_a_generation_that_the_target_has_lost() {
 }
 
 #[tokio::test]
-async fn recovery_at_the_generation_limit_repeats_a_lost_drop_that_deletes_no_only_vector() {
+async fn recovery_at_the_generation_limit_drops_no_generation() {
     let [_, source, target] = list_shard_indexes();
-    let other_tenant = find_tenant_name(target);
-    for (dropped_names, expected_name) in [
-        // The other tenant has only `v1`, and `v2` is active.
-        (&["v1", "v2", "v3"][..], "v3"),
-        (&["v1", "v2"], "v2"),
-    ] {
-        let shards = TestShards::new();
-        let write_other = |operation| shards.0.lock().write(target, &other_tenant, operation);
-        let change_all = |change| shards.write_to_all_shards(change_generation(change));
-        write_other(create_upsert(1)).unwrap();
-        change_all(Change::Rename("v1".into()));
-        for number in 2..=limits::MAX_GENERATION_COUNT {
-            change_all(Change::Add(create_spec(&format!("v{number}"))));
-        }
-        for operation in [
-            Operation::CreateTenant(CreateTenant::default()),
-            change_generation(Change::Activate("v2".into())),
-        ] {
-            shards.0.lock().write(target, "empty", operation).unwrap();
-        }
-        let target_count = shards.count_entries();
-
-        change_all(Change::Deactivate("v1".into()));
-        change_all(Change::Deactivate("v2".into()));
-        for name in dropped_names {
-            change_all(Change::ForceDrop((*name).into()));
-        }
-        change_all(Change::Add(create_spec("new")));
-        let items = Vec::from_iter((0..ITEM_COUNT).map(|id| Item {
-            id: Some(id.into()),
-            vectors: vec![Vector::new("new", &[2.0])],
-            ..Item::default()
-        }));
-        shards.write_to_members(Operation::Upsert(Upsert { items }));
-        shards.move_tenant(&[source]).await;
-        let expected_items = shards.list_shard_items(source).await;
-        let count = shards.count_entries();
-        shards.move_tenant(&[target]).await;
-        let kept_counts = [(source, count), (target, target_count)];
-        let shards = shards.override_shards(&kept_counts).await;
-        assert_eq!(shards.list_shard_items(target).await, expected_items);
-        let schema = shards.list_placements().remove(target as usize).schema;
-        assert_eq!(schema.unwrap().dropped_generations, [expected_name]);
+    let shards = TestShards::new();
+    let change_all = |change| shards.write_to_all_shards(change_generation(change));
+    shards.upsert_with_two_generations();
+    shards.move_tenant(&[source]).await;
+    for number in 3..=limits::MAX_GENERATION_COUNT {
+        change_all(Change::Add(create_spec(&format!("v{number}"))));
     }
+    let get_target_schema =
+        |shards: &TestShards| shards.list_placements().remove(target as usize).schema;
+    let expected_schema = get_target_schema(&shards);
+    let target_count = shards.count_entries();
+
+    change_all(Change::Activate("v2".into()));
+    change_all(Change::Deactivate("v1".into()));
+    change_all(Change::Drop("v1".into()));
+    change_all(Change::Add(create_spec("new")));
+    let expected_items = shards.list_shard_items(source).await;
+    let count = shards.count_entries();
+    shards.move_tenant(&[target]).await;
+    let kept_counts = [(source, count), (target, target_count)];
+    let shards = shards.override_shards(&kept_counts).await;
+    assert_eq!(shards.list_shard_items(target).await, expected_items);
+    // The target has no row with `v1`, but the next recovered tenant may have its only vectors in it.
+    assert_eq!(get_target_schema(&shards), expected_schema);
 }
