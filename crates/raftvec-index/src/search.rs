@@ -259,6 +259,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         let cost_model = self.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
         let max_width = max_width.min(effort.max_width);
+        let is_dot = self.table.context.config.metric == Metric::Dot;
         let mut margin = effort.margin;
         let mut is_complete = search.expand_margin(effort.rank, margin, max_width);
         while is_complete {
@@ -267,7 +268,9 @@ impl<R: RowSource> TableSearch<'_, R> {
                 margin = self
                     .get_calibrated_effort(rank, search.assess_query())?
                     .margin;
-            } else if !search.visit_opposite_region() {
+            } else if !(search.visit_opposite_region()
+                || (is_dot && search.reassess_norms(effort.rank)))
+            {
                 break;
             }
             is_complete = search.expand_margin(effort.rank, margin, max_width);

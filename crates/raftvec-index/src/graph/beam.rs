@@ -2,6 +2,7 @@
 
 mod linking;
 mod margin;
+mod norms;
 mod starts;
 
 use std::cell::RefCell;
@@ -59,6 +60,8 @@ pub(crate) struct BeamSearch<'a> {
     difficulty: Option<Difficulty>,
     /// See `reassess_tail`.
     tail_weight: f32,
+    /// See `reassess_norms`.
+    min_distance: Option<f32>,
     /// The last node whose mirror image was searched for.
     reflected_slot: Option<u32>,
 }
@@ -87,6 +90,7 @@ impl<'a> BeamSearch<'a> {
             has_visited_entry_points: false,
             difficulty: None,
             tail_weight: 0.0,
+            min_distance: None,
             reflected_slot: None,
         }
     }

@@ -43,6 +43,8 @@ pub(super) struct Margin {
     pub factor: f32,
     /// From 0 to 1. Moves the start of the margin from the mean to the last of those entries.
     pub tail_weight: f32,
+    /// The margin ends at this distance or beyond.
+    pub min_distance: Option<f32>,
     pub neighborhood: Neighborhood,
 }
 
@@ -182,6 +184,7 @@ impl Frontier {
             rank,
             factor,
             tail_weight,
+            min_distance,
             neighborhood,
         }) = self.extent.margin
         {
@@ -191,6 +194,7 @@ impl Frontier {
             }
             let margin = factor * self.compute_decay(rank) * neighborhood.get_margin_unit(mean);
             let distance = mean + margin.max(MIN_MARGIN_ERROR_COUNT * neighborhood.error);
+            let distance = min_distance.map_or(distance, |limit| limit.max(distance));
             self.limit = last.max(Entry::new(0, distance));
         }
         while let Some(entry) = self.beam.pop_if(|entry| *entry > self.limit) {

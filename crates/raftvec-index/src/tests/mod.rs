@@ -9,6 +9,7 @@ mod churn;
 mod concurrency;
 mod coverage;
 mod data;
+mod dot_norms;
 mod file;
 pub(crate) mod fixture;
 mod incremental;

@@ -103,6 +103,7 @@ impl BeamSearch<'_> {
                 rank,
                 factor: margin,
                 tail_weight: self.tail_weight,
+                min_distance: self.min_distance,
                 neighborhood,
             }),
         };
