@@ -13,5 +13,5 @@ The best missed row gets an anchor from a result.
 
 **Test.** `dot_product_finds_the_best_row_of_a_new_topic_after_its_screening` had 0.93 without the fix. The script passed four of four runs with it.
 
-**Still open.** An imported dense topic of 1,400 in 135,600 items has about 0.93 at k = 10 in some runs, also with this fix.
-The cause is not confirmed. The check after an import has only a sample of the rows.
+**Not covered.** An imported dense topic of 1,400 in 135,600 items had about 0.93 at k = 10 in some runs, also with this fix.
+Journal 1260 has its cause and fix.
