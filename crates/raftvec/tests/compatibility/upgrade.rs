@@ -220,7 +220,10 @@ async fn check_start_is_refused(node: &mut LocalNode, expected_text: &str) -> Re
         !status.success() && log.contains(expected_text),
         "{status}: {log}"
     );
-    Ok(())
+    // Release 0.1.0 logs a repair if its exit cancels the load of a snapshot.
+    let lines = log.split_inclusive('\n');
+    let lines = lines.filter(|line| !line.contains(": the replica is stopping"));
+    Ok(fs::write(&node.log_path, String::from_iter(lines))?)
 }
 
 async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
