@@ -8,7 +8,9 @@ use std::{fs, future};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use raftvec_api::{CLUSTER_VERSION_1, Filter, MAX_CLUSTER_VERSION, PayloadFieldType};
+use raftvec_api::{
+    CLUSTER_VERSION_1, Error, ErrorCode, Filter, MAX_CLUSTER_VERSION, PayloadFieldType,
+};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 
 use crate::backups::run_directory_command;
@@ -125,9 +127,10 @@ impl Upgrade {
         for node in &self.cluster.connect()?.refresh_topology().await?.nodes {
             let session = open_session(&self.cluster)?.with_read_node(node.id);
             for client in &self.clients {
-                client.check_contents(&session).await?;
+                retry_while_unavailable(|| client.check_contents(&session)).await?;
             }
-            check_recall(&session.with_tenant(GRAPH_TENANT)).await?;
+            let graph_session = session.with_tenant(GRAPH_TENANT);
+            retry_while_unavailable(|| check_recall(&graph_session)).await?;
         }
         check_node_logs(&self.cluster)
     }
@@ -162,6 +165,22 @@ impl Upgrade {
         ensure!(result.await.is_err(), "a datetime index was accepted");
         Ok(())
     }
+}
+
+/// A session with a read node does not retry a read that the node refuses during an election.
+/// Any other error, such as a wrong answer, is returned at once.
+async fn retry_while_unavailable<F>(run_check: impl Fn() -> F) -> Result<()>
+where
+    F: Future<Output = Result<()>>,
+{
+    let get_code = |error: &anyhow::Error| error.downcast_ref().map(Error::code);
+    wait_until(TIMEOUT, || async {
+        match run_check().await {
+            Err(error) if get_code(&error) == Some(ErrorCode::Unavailable) => Err(error),
+            result => Ok(result),
+        }
+    })
+    .await?
 }
 
 fn check_node_logs(cluster: &LocalCluster) -> Result<()> {
