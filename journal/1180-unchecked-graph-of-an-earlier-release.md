@@ -19,3 +19,6 @@ A restart before the next snapshot repeats the check.
 test that allowed 5 of 50 rows to remain separate, and allows none.
 `split_topic_that_was_saved_before_the_first_calibration_is_joined` and
 `graph_check_restarts_after_a_load_and_finishes_on_several_threads` cover the siblings.
+
+The independent test of this fix found that `corrupted_file_is_refused_or_usable_without_a_panic` now scanned instead of traversing the corrupted graph,
+since it loads a root without the extension. It now corrupts both kinds of root, 3,000 times each.

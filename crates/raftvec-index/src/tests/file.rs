@@ -148,8 +148,10 @@ fn corrupted_file_is_refused_or_usable_without_a_panic() {
     let mut generator = Generator::new(DIMENSION, 5);
     let (mut fixture, saved) = save_with_deltas(&mut generator);
     let original_files = fixture.store.files.lock().clone();
-    for iteration in 0..3000 {
-        let (mut root, mut files) = (saved.root.clone(), original_files.clone());
+    // Without the extension, as earlier releases saved it, searches scan until the graph is checked.
+    let roots = [saved.encode_root().to_vec(), saved.root.clone()];
+    for iteration in 0..6000 {
+        let (mut root, mut files) = (roots[iteration / 3000].clone(), original_files.clone());
         let rng = &mut generator.rng;
         // The root, the first headers of a file, a whole file and its length in turn.
         let bytes = match iteration % 4 {
