@@ -300,11 +300,27 @@ impl MemoryBudget {
             || weighted_bytes <= self.get_status().get_buffer_capacity()
     }
 
+    /// Returns how many connections a port accepts and keeps at any usage. Further ones are excess.
+    pub fn get_guaranteed_connection_count(&self) -> u64 {
+        let share = self.limit_bytes.load(Relaxed) / MIN_BUFFER_SHARE_DIVISOR;
+        GUARANTEED_CONNECTION_COUNT.max(share / CONNECTION_BYTES)
+    }
+
     /// Returns whether a port that has `connection_count` connections may accept another.
     pub fn has_memory_for_connection(&self, connection_count: u64) -> bool {
-        let share = self.limit_bytes.load(Relaxed) / MIN_BUFFER_SHARE_DIVISOR;
-        connection_count < GUARANTEED_CONNECTION_COUNT.max(share / CONNECTION_BYTES)
+        connection_count < self.get_guaranteed_connection_count()
             || !self.measure_status(CONNECTION_BYTES).is_exhausted()
+    }
+
+    /// Returns whether excess connections may stay open, which requires a free quarter of the
+    /// headroom. Once the memory is exhausted, each call counts toward a new measurement.
+    pub fn has_memory_for_excess_connections(&self) -> bool {
+        if !self.get_status().is_exhausted() {
+            return true;
+        }
+        let status = self.measure_status(CONNECTION_BYTES);
+        let headroom_bytes = status.limit_bytes - status.growth_limit_bytes;
+        status.used_bytes <= status.limit_bytes - headroom_bytes / 4
     }
 
     /// Returns whether an optional thread may start. `RLIMIT_DATA` and `RLIMIT_AS` count its whole
@@ -672,6 +688,13 @@ mod tests {
         assert!(create_budget(689, 800).has_memory_for_connection(265));
         assert!(!create_budget(689, 800).has_memory_for_connection(266));
         assert!(create_budget(300, 256).has_memory_for_connection(255));
+    }
+
+    #[test]
+    fn excess_connections_leave_a_quarter_of_the_headroom() {
+        assert!(create_budget(0, 800).has_memory_for_excess_connections());
+        assert!(create_budget(744, 800).has_memory_for_excess_connections());
+        assert!(!create_budget(745, 800).has_memory_for_excess_connections());
     }
 
     #[test]

@@ -1,33 +1,174 @@
-//! Connections that send no request.
+//! The memory of many connections, when they are accepted and after they have sent requests.
+
+use std::io;
+use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
-use raftvec_harness::wait_until;
+use raftvec_client::Session;
+use raftvec_harness::{LocalCluster, wait_until};
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::{TIMEOUT, create_data_limit_setter, start_nodes};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn idle_connections_are_refused_before_they_exceed_the_resource_limit() -> Result<()> {
+/// A port accepts and keeps at least this many connections.
+const GUARANTEED_CONNECTION_COUNT: usize = 256;
+/// The responses to this many calls are within a connection's guaranteed backlog.
+const PING_COUNT: u32 = 10;
+const DATA_FRAME: u8 = 0;
+const HEADERS_FRAME: u8 = 1;
+const SETTINGS_FRAME: u8 = 4;
+const END_STREAM_FLAG: u8 = 1;
+const END_HEADERS_FLAG: u8 = 4;
+
+async fn start_limited_node() -> Result<(LocalCluster, Session)> {
     let mut descriptor_limit = getrlimit(Resource::Nofile);
     descriptor_limit.current = descriptor_limit.maximum;
     setrlimit(Resource::Nofile, descriptor_limit)?;
-    let (mut cluster, session) = start_nodes(1, &[]).await?;
+    let (cluster, session) = start_nodes(1, &[]).await?;
     create_data_limit_setter(&cluster.nodes[0])?(128)?;
-    let mut connections = Vec::new();
-    loop {
-        let mut connection = TcpStream::connect(cluster.nodes[0].grpc_address).await?;
-        // The node sends its HTTP/2 settings to each connection that it accepts.
-        if connection.read_u8().await.is_err() {
-            break;
-        }
-        connections.push(connection);
-        ensure!(connections.len() < 10_000, "no connection was refused");
-    }
-    drop(connections);
+    Ok((cluster, session))
+}
+
+async fn check_node_serves(mut cluster: LocalCluster, session: Session) -> Result<()> {
     assert_eq!(session.count(None).await?, 0);
     wait_until(TIMEOUT, || cluster.nodes[0].get_status()).await?;
     assert_eq!(cluster.nodes[0].try_wait()?, None);
     Ok(())
+}
+
+/// Returns the connections on which `initialize` succeeded before the node closed one.
+async fn connect_until_refused(
+    address: SocketAddr,
+    initialize: impl AsyncFn(&mut TcpStream) -> io::Result<()>,
+) -> Result<Vec<TcpStream>> {
+    let mut connections = Vec::new();
+    loop {
+        let mut connection = TcpStream::connect(address).await?;
+        if initialize(&mut connection).await.is_err() {
+            ensure!(connections.len() > GUARANTEED_CONNECTION_COUNT);
+            return Ok(connections);
+        }
+        connections.push(connection);
+        ensure!(connections.len() < 10_000, "no connection was refused");
+    }
+}
+
+/// Returns the type of the next HTTP/2 frame.
+async fn read_frame(connection: &mut TcpStream) -> io::Result<u8> {
+    let prefix = connection.read_u32().await?;
+    let mut remainder = vec![0; 5 + (prefix >> 8) as usize];
+    connection.read_exact(&mut remainder).await?;
+    Ok(prefix as u8)
+}
+
+/// The node sends its HTTP/2 settings to each connection that it accepts.
+async fn read_settings(connection: &mut TcpStream) -> io::Result<()> {
+    read_frame(connection).await.map(drop)
+}
+
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    let length = &(payload.len() as u32).to_be_bytes()[1..];
+    [
+        length,
+        &[frame_type, flags],
+        &stream_id.to_be_bytes(),
+        payload,
+    ]
+    .concat()
+}
+
+/// Sends [`PING_COUNT`] calls with a response window of 0, and reads the headers of the responses.
+async fn send_unread_pings(connection: &mut TcpStream) -> io::Result<()> {
+    let mut header_block = Vec::new();
+    for (name, value) in [
+        (":method", "POST"),
+        (":scheme", "http"),
+        (":path", "/raftvec.v1.Admin/Ping"),
+        ("content-type", "application/grpc"),
+    ] {
+        header_block.push(0);
+        for text in [name, value] {
+            header_block.push(text.len() as u8);
+            header_block.extend(text.bytes());
+        }
+    }
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    // SETTINGS_INITIAL_WINDOW_SIZE has the identifier 4.
+    bytes.extend(encode_frame(SETTINGS_FRAME, 0, 0, &[0, 4, 0, 0, 0, 0]));
+    for id in (0..PING_COUNT).map(|index| 2 * index + 1) {
+        bytes.extend(encode_frame(
+            HEADERS_FRAME,
+            END_HEADERS_FLAG,
+            id,
+            &header_block,
+        ));
+        bytes.extend(encode_frame(DATA_FRAME, END_STREAM_FLAG, id, &[0; 5]));
+    }
+    connection.write_all(&bytes).await?;
+    for _ in 0..PING_COUNT {
+        while read_frame(connection).await? != HEADERS_FRAME {}
+    }
+    Ok(())
+}
+
+/// Sends an HTTP/1 query that is padded to `body_bytes`, and reads the response.
+async fn send_query(connection: &mut TcpStream, body_bytes: usize) -> io::Result<()> {
+    let body = r#"{"query": [1, 1]}"#;
+    let request = format!(
+        "POST /collections/a/points/query HTTP/1.1\r\nhost: localhost\r\ncontent-length: {body_bytes}\r\n\r\n{body:body_bytes$}"
+    );
+    connection.write_all(request.as_bytes()).await?;
+    let mut response = Vec::new();
+    while !response.ends_with(b"}") {
+        if connection.read_buf(&mut response).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}
+
+/// Runs `send_requests` on each connection. Only excess connections may be closed.
+async fn send_on_each_connection(
+    mut connections: Vec<TcpStream>,
+    send_requests: impl AsyncFn(&mut TcpStream) -> io::Result<()>,
+) -> Result<()> {
+    for (index, connection) in connections.iter_mut().enumerate() {
+        let result = send_requests(connection).await;
+        // The session and the harness have some of the guaranteed connections.
+        let is_guaranteed = index < GUARANTEED_CONNECTION_COUNT / 2;
+        ensure!(result.is_ok() || !is_guaranteed, "index={index} {result:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_are_refused_before_they_exceed_the_resource_limit() -> Result<()> {
+    let (cluster, session) = start_limited_node().await?;
+    connect_until_refused(cluster.nodes[0].grpc_address, read_settings).await?;
+    check_node_serves(cluster, session).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guaranteed_backlogs_stay_within_the_resource_limit() -> Result<()> {
+    let (cluster, session) = start_limited_node().await?;
+    let connections = connect_until_refused(cluster.nodes[0].grpc_address, read_settings).await?;
+    send_on_each_connection(connections, send_unread_pings).await?;
+    check_node_serves(cluster, session).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_buffers_of_idle_connections_stay_within_the_resource_limit() -> Result<()> {
+    let (cluster, session) = start_limited_node().await?;
+    let initialize = async |connection: &mut TcpStream| send_query(connection, 100).await;
+    let connections = connect_until_refused(cluster.nodes[0].http_address, initialize).await?;
+    let send_requests = async |connection: &mut TcpStream| {
+        for _ in 0..3 {
+            send_query(connection, 30_000).await?;
+        }
+        Ok(())
+    };
+    send_on_each_connection(connections, send_requests).await?;
+    check_node_serves(cluster, session).await
 }
