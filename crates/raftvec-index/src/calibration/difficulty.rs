@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::DistantGrowthLimit;
+
 /// The length of [`Difficulty::get_region_signals`].
 pub(crate) const REGION_SIGNAL_COUNT: usize = 2;
 pub(super) const SPARSENESS_INDEX: usize = 0;
@@ -55,6 +57,7 @@ impl Default for DistanceGrowth {
 pub(crate) struct TailLimits {
     /// See [`FittedProfile::growth_limit`](super::FittedProfile::growth_limit).
     pub distance_growth: DistanceGrowth,
+    pub distant_growth: Option<DistantGrowthLimit>,
     /// For [`Difficulty::sparseness`].
     pub sparseness: f32,
 }

@@ -5,7 +5,9 @@ use ordered_float::OrderedFloat;
 use super::evaluation::{
     Evaluation, HARD_TOPIC_RESERVE, MAX_MARGIN, MIN_MARGIN, find_least_sufficient,
 };
-use super::{FittedProfile, MarginProfile, REGION_SIGNAL_COUNT, Ramp, RecallCurve};
+use super::{
+    DistantGrowthLimit, FittedProfile, MarginProfile, REGION_SIGNAL_COUNT, Ramp, RecallCurve,
+};
 
 /// The factor between the near margins that are tried.
 const NEAR_MARGIN_STEP: f32 = 1.08;
@@ -129,7 +131,10 @@ pub(crate) fn fit_profile(
     };
     let profiles = curves.list_profiles()?.into_iter();
     let margins = profiles.min_by_key(|&margins| OrderedFloat(curves.compute_cost(margins)))?;
-    FittedProfile::new(rows, margins, max_width)
+    Some(FittedProfile {
+        distant_growth_limit: DistantGrowthLimit::fit(rows, synthetic_sets),
+        ..FittedProfile::new(rows, margins, max_width)?
+    })
 }
 
 /// Returns the margin for `rows`, which have the greatest values of one region signal.
@@ -199,6 +204,7 @@ mod tests {
             observations: observations.into(),
             is_saturated: true,
             distance_growth: Default::default(),
+            tail_distance: 0.0,
         };
         vec![curve; 100]
     }

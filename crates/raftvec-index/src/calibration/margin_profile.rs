@@ -106,7 +106,7 @@ impl MarginProfile {
     }
 }
 
-fn interpolate_geometrically(start: f32, end: f32, weight: f32) -> f32 {
+pub(super) fn interpolate_geometrically(start: f32, end: f32, weight: f32) -> f32 {
     start * (end / start).powf(weight)
 }
 

@@ -24,7 +24,8 @@ pub(crate) use difficulty::{Difficulty, DistanceGrowth, REGION_SIGNAL_COUNT, Tai
 use evaluation::Evaluation;
 pub(crate) use factor_fit::{fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_unusual_rows};
 pub(crate) use fit::{ExtremeRows, fit_profile, fit_region_margin, get_quantile};
-use growth_limit::find_growth_limit;
+pub(crate) use growth_limit::DistantGrowthLimit;
+use growth_limit::fit_growth_limit;
 pub(crate) use margin_profile::{MarginProfile, Ramp};
 pub(crate) use merged_fit::MergedCurves;
 pub(crate) use recall_curve::{Observation, RecallCurve};
@@ -149,23 +150,20 @@ pub(crate) struct FittedProfile {
     /// The greatest [distance growth](crate::graph::BeamSearch::compute_distance_growth) that the
     /// margins cover.
     pub growth_limit: DistanceGrowth,
+    /// `None` in a profile of an earlier release.
+    pub distant_growth_limit: Option<DistantGrowthLimit>,
 }
 
 impl FittedProfile {
     /// Returns `None` if a scan, which costs as much as a beam of `max_width`, is cheaper.
     fn new(rows: &[RecallCurve], margins: MarginProfile, max_width: f32) -> Option<Self> {
         let evaluation = Evaluation::new(rows, margins, max_width);
-        let growths = rows.iter().map(|row| row.distance_growth);
         (evaluation.mean_width <= max_width).then_some(Self {
             margins,
             mean_width: evaluation.mean_width,
             recall: evaluation.mean_recall,
-            growth_limit: DistanceGrowth {
-                from_nearest: find_growth_limit(
-                    growths.clone().map(|growth| growth.from_nearest).collect(),
-                )?,
-                from_mean: find_growth_limit(growths.map(|growth| growth.from_mean).collect())?,
-            },
+            growth_limit: fit_growth_limit(rows)?,
+            distant_growth_limit: None,
         })
     }
 }
@@ -301,6 +299,7 @@ impl Calibrations {
             max_width: probes.max_width,
             tail_limits: TailLimits {
                 distance_growth: profile.growth_limit,
+                distant_growth: profile.distant_growth_limit,
                 sparseness: profile.margins.regions[SPARSENESS_INDEX].start,
             },
         };

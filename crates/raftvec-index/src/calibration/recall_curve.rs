@@ -31,6 +31,8 @@ pub(crate) struct RecallCurve {
     pub is_saturated: bool,
     /// The [distance growth](crate::graph::BeamSearch::compute_distance_growth) at the last observation.
     pub distance_growth: DistanceGrowth,
+    /// Likewise the [tail distance](crate::graph::BeamSearch::compute_tail_distance).
+    pub tail_distance: f32,
 }
 
 impl RecallCurve {
@@ -40,6 +42,7 @@ impl RecallCurve {
             observations: Vec::new(),
             is_saturated: false,
             distance_growth: DistanceGrowth::default(),
+            tail_distance: 0.0,
         }
     }
 

@@ -34,6 +34,7 @@ impl ReleasedProfile {
                 from_nearest: from_mean.powf((k as f32).ln() / 2.0),
                 from_mean,
             },
+            distant_growth_limit: None,
         }
     }
 }

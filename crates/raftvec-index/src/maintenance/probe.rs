@@ -290,8 +290,9 @@ impl CurveRecorder<'_> {
                 });
             }
             curve.is_saturated = recall >= SATURATED_RECALL;
-            curve.distance_growth =
-                search.compute_distance_growth((k as f32 / self.live_share) as usize);
+            let rank = (k as f32 / self.live_share) as usize;
+            curve.distance_growth = search.compute_distance_growth(rank);
+            curve.tail_distance = search.compute_tail_distance(rank);
         }
     }
 }

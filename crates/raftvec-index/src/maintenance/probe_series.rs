@@ -17,9 +17,9 @@ use super::probe::{ProbeQuery, ProbeResult, list_curves};
 use super::probe_kind::{ABSENT_MEAN_KIND_INDEX, PROBE_KINDS, sample_slots};
 use super::screening::{RATIO_SIGNAL_INDEX, Screening};
 use crate::calibration::{
-    CALIBRATED_KS, ExtremeRows, GraphVersion, MergedCurves, ProbeCalibration, REGION_SIGNAL_COUNT,
-    ROW_SIGNAL_COUNT, Ramp, SAMPLED_K_INDEX, find_k_index, fit_follow_ups, fit_profile,
-    fit_region_margin,
+    CALIBRATED_KS, ExtremeRows, FittedProfile, GraphVersion, MergedCurves, ProbeCalibration,
+    REGION_SIGNAL_COUNT, ROW_SIGNAL_COUNT, Ramp, SAMPLED_K_INDEX, find_k_index, fit_follow_ups,
+    fit_profile, fit_region_margin,
 };
 use crate::graph::get_min_beam_width;
 use crate::row_source::RowSource;
@@ -253,8 +253,12 @@ impl ProbeSeries {
         for (k_index, profile) in self.calibration.profiles.iter_mut().enumerate() {
             let [rows, follow_ups] =
                 [0, self.sets.len() - 1].map(|index| list_curves(&self.sets[index], k_index));
-            *profile =
-                profile.and_then(|old| fit_follow_ups(&rows, &follow_ups, old.margins, max_width));
+            *profile = profile.and_then(|old| {
+                Some(FittedProfile {
+                    distant_growth_limit: old.distant_growth_limit,
+                    ..fit_follow_ups(&rows, &follow_ups, old.margins, max_width)?
+                })
+            });
         }
     }
 

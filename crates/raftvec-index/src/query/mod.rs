@@ -161,6 +161,18 @@ impl EncodedQuery {
         }
     }
 
+    /// Makes `record`'s `distance` comparable between queries. An inner product becomes the cosine distance
+    /// of the residuals, because its order does not depend on the query's norm.
+    pub fn normalize_distance(&self, distance: f32, record: Record) -> f32 {
+        match self.objective {
+            Objective::SquaredDistance { .. } => distance,
+            Objective::InnerProduct { .. } => {
+                let norm_product = self.squared_norm.sqrt() * record.get_squared_norm().sqrt();
+                (distance - self.compute_ideal_distance(record)) / norm_product
+            }
+        }
+    }
+
     /// Returns the rotated residual that the code approximates.
     pub fn decode_code(&self) -> Vec<f32> {
         let components = self.code.components.iter();

@@ -50,6 +50,7 @@ fn new_topic_gives_every_search_the_margin_with_which_it_was_measured() {
         mean_width: 50.0,
         recall: 0.99,
         growth_limit: Default::default(),
+        distant_growth_limit: None,
     };
     let mut calibrations = Calibrations::default();
     let mut profiles = CALIBRATED_KS.map(|k| create_profile(if k <= 10 { 1.0 } else { 0.25 }));

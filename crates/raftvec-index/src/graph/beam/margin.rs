@@ -59,6 +59,18 @@ impl BeamSearch<'_> {
         }
     }
 
+    /// Returns how far the node at `rank` is, in a unit that is the same for all queries.
+    pub fn compute_tail_distance(&self, rank: usize) -> f32 {
+        let tail = self.frontier.iter_distinct().take(rank).last();
+        tail.map_or(0.0, |entry| {
+            let record = self.graph.slots.get_record(entry.get_slot());
+            // `min` also replaces NaN.
+            self.query
+                .normalize_distance(entry.get_distance(), record)
+                .min(f32::MAX)
+        })
+    }
+
     /// Raises the effort of the following expansions if the query's nearest nodes are unlike those at
     /// `rank`. Returns whether it did.
     ///
@@ -68,7 +80,11 @@ impl BeamSearch<'_> {
     /// the distance ratio is measured again there.
     pub fn reassess_tail(&mut self, rank: usize, limits: TailLimits) -> bool {
         let (growth, mut difficulty) = (self.compute_distance_growth(rank), self.assess_query());
-        let growth_limit = limits.distance_growth;
+        let growth_limit = limits
+            .distant_growth
+            .map_or(limits.distance_growth, |distant| {
+                distant.get_limit(limits.distance_growth, self.compute_tail_distance(rank))
+            });
         let weight = f32::max(
             compute_tail_weight(growth.from_nearest, growth_limit.from_nearest),
             compute_tail_weight(growth.from_mean, growth_limit.from_mean),
