@@ -16,4 +16,12 @@ each as below. On 5bf016e they then passed, with and without their controls. All
 | The script of overwritten entries that pass as committed | Wait 3 s after killing the third node, for its demotion. |
 | The script of a power loss during a rewrite | Kill at 300,000 written bytes with an unsynced batch. |
 | `shard_alert_stays_silent` | Also accept the series `raftvec_shard_voters`. |
-| The load harness (not run) | Send `host: 127.0.0.1`. |
+| The load harness | Send `host: 127.0.0.1`. |
+
+Three more were adapted later, and also still show their bugs on 0.2.0.
+
+| Script | Change |
+|---|---|
+| `proxy_switches_to_other_cluster` | Pause nodes 0 and 1 while the other cluster is initialized. |
+| `proxy_drops_partial_write_details` | Use a keyed deletion in a collection with one replica and a dead node. |
+| `override_stays_armed_during_catch_up` | Crash 12 s into the catch-up, since `applied_index` now stays 0 during it. |
