@@ -10,6 +10,7 @@ use raftvec_replication::{DemotionArbiter, GroupId, NodeId, ReplicationConfig};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
+use crate::membership::change_voters;
 
 /// Longer than a demotion or a recovery takes, and shorter than a demotion without an arbiter.
 const SETTLING_TIME: Duration = Duration::from_secs(8);
@@ -145,6 +146,27 @@ async fn operator_revokes_a_demotion_that_has_no_arbiter() {
     assert!(cluster.get_replica(b).vouch_for_disks());
     cluster.write_commands(1).await;
     cluster.start_node(c);
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn operator_revokes_a_demotion_after_the_group_has_grown_to_four_voters() {
+    let mut cluster = Cluster::start().await;
+    let [leader, failed, demoted] = cluster.get_roles().await;
+    kill_and_demote(&mut cluster, demoted).await;
+    cluster.start_node(4);
+    change_voters(&mut cluster, [1, 2, 3, 4].into()).await;
+    cluster.write_commands(1).await;
+    cluster.kill_node(failed).await;
+    cluster.start_node(demoted);
+    let is_blocked = || cluster.get_status(leader).is_blocked_by_rejoin_rule;
+    cluster.wait_until("the replica stalls", is_blocked).await;
+    let reason = cluster.get_status(leader).waiting_for.unwrap();
+    assert!(reason.contains("cluster recover"), "{reason}");
+    for node_id in [leader, demoted, 4] {
+        cluster.get_replica(node_id).vouch_for_disks();
+    }
+    cluster.write_commands(1).await;
     cluster.assert_converged().await;
 }
 
