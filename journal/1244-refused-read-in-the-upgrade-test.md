@@ -7,3 +7,4 @@ read index", while its shards elected leaders repeatedly.
 and a replica may refuse during an election. The error did not name its call: the other reads retry for longer than any election in the logs took.
 
 **Fix.** The test repeats those checks after `UNAVAILABLE`, until its usual timeout. A wrong answer, a low recall or any other error still fails at once.
+The independent review found the first version weaker, since it accepted any refusal. Now a refusal fails the test unless a node logs a change of leader meanwhile.

@@ -127,10 +127,10 @@ impl Upgrade {
         for node in &self.cluster.connect()?.refresh_topology().await?.nodes {
             let session = open_session(&self.cluster)?.with_read_node(node.id);
             for client in &self.clients {
-                retry_while_unavailable(|| client.check_contents(&session)).await?;
+                retry_during_election(&self.cluster, || client.check_contents(&session)).await?;
             }
             let graph_session = session.with_tenant(GRAPH_TENANT);
-            retry_while_unavailable(|| check_recall(&graph_session)).await?;
+            retry_during_election(&self.cluster, || check_recall(&graph_session)).await?;
         }
         check_node_logs(&self.cluster)
     }
@@ -168,19 +168,35 @@ impl Upgrade {
 }
 
 /// A session with a read node does not retry a read that the node refuses during an election.
-/// Any other error, such as a wrong answer, is returned at once.
-async fn retry_while_unavailable<F>(run_check: impl Fn() -> F) -> Result<()>
+/// A refusal without a change of a leader is an error, as is a wrong answer.
+async fn retry_during_election<F>(cluster: &LocalCluster, run_check: impl Fn() -> F) -> Result<()>
 where
     F: Future<Output = Result<()>>,
 {
     let get_code = |error: &anyhow::Error| error.downcast_ref().map(Error::code);
-    wait_until(TIMEOUT, || async {
+    let run_attempt = || async {
         match run_check().await {
             Err(error) if get_code(&error) == Some(ErrorCode::Unavailable) => Err(error),
             result => Ok(result),
         }
-    })
-    .await?
+    };
+    let change_count = count_leader_changes(cluster)?;
+    let refusal = match run_attempt().await {
+        Ok(result) => return result,
+        Err(refusal) => refusal,
+    };
+    wait_until(TIMEOUT, run_attempt).await??;
+    ensure!(
+        count_leader_changes(cluster)? > change_count,
+        "a read was refused without an election: {refusal}"
+    );
+    Ok(())
+}
+
+fn count_leader_changes(cluster: &LocalCluster) -> Result<usize> {
+    let logs = (cluster.nodes.iter()).map(|node| fs::read_to_string(&node.log_path));
+    logs.map(|log| Ok(log?.matches("leader changed").count()))
+        .sum()
 }
 
 fn check_node_logs(cluster: &LocalCluster) -> Result<()> {
