@@ -14,17 +14,17 @@ use raftvec_resources::get_background_thread_count;
 use raftvec_snapshot::{Manifest, Repository};
 use raftvec_store::{RecordedWrites, Shard, ShardConfig};
 
-use crate::announced_growth::AnnouncedGrowth;
-use crate::command_scope::get_command_scope;
-use crate::deleted_writes::decode_write_id_change;
-use crate::edit_pressure::apply_entries;
-use crate::latency_counts::LatencyCounts;
-use crate::link_throttle::LinkThrottle;
-use crate::read_usage::{ReadUsage, Usage};
+use crate::backup::restore_reservation::RestoreReservation;
+use crate::memory::announced_growth::AnnouncedGrowth;
+use crate::memory::edit_pressure::apply_entries;
+use crate::metrics::latency_counts::LatencyCounts;
+use crate::read::read_usage::{ReadUsage, Usage};
 use crate::resharding::OutdatedTenants;
-use crate::restore_reservation::RestoreReservation;
-use crate::tenant_locks::TenantLocks;
-use crate::write_pause::WritePause;
+use crate::write::command_scope::get_command_scope;
+use crate::write::deleted_writes::decode_write_id_change;
+use crate::write::link_throttle::LinkThrottle;
+use crate::write::tenant_locks::TenantLocks;
+use crate::write::write_pause::WritePause;
 
 /// Queries scan this many vectors in under a millisecond, until the background threads have linked
 /// them.

@@ -19,8 +19,8 @@ use raftvec_auth::{Caller, find_api_key};
 use raftvec_client::{Client, GrpcConnector};
 
 use super::connector::{KeyConnector, ProxyConnector, REQUEST_KEY};
-use crate::admission::Protocol;
-use crate::authentication::{check_host, check_origin};
+use crate::ingress::admission::Protocol;
+use crate::ingress::authentication::{check_host, check_origin};
 
 /// An older answer is refreshed in the background.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);

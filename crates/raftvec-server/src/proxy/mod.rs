@@ -19,16 +19,16 @@ use tonic::transport::{Certificate, ClientTlsConfig};
 use self::api_keys::{ApiKeyCache, add_authentication_layer, add_key_scope_layer};
 use self::connector::ProxyConnector;
 use self::monitoring::{ProxyMetrics, build_readiness_check};
-use crate::admission::{Protocol, add_admission_layer};
-use crate::authentication::is_loopback_host;
 use crate::config::parse_address;
-use crate::credentials::{CA_CERTIFICATE_FILE, TlsIdentity, read_credential_file};
 use crate::get_core_count;
-use crate::listeners::{bind_listener, raise_descriptor_limit, serve_http};
-use crate::monitoring_routes::build_probe_routes;
+use crate::ingress::admission::{Protocol, add_admission_layer};
+use crate::ingress::authentication::is_loopback_host;
+use crate::ingress::credentials::{CA_CERTIFICATE_FILE, TlsIdentity, read_credential_file};
+use crate::ingress::listeners::{bind_listener, raise_descriptor_limit, serve_http};
+use crate::ingress::scheduling_layer::add_scheduling_layer;
+use crate::metrics::monitoring_routes::build_probe_routes;
 use crate::node::DRAIN_TIMEOUT;
 use crate::scheduler::Scheduler;
-use crate::scheduling_layer::add_scheduling_layer;
 
 /// The options of a proxy.
 #[derive(Clone, Debug, clap::Args)]

@@ -16,9 +16,9 @@ use prometheus_client::registry::Registry;
 use raftvec_client::Client;
 
 use crate::metrics::create_duration_histogram;
-use crate::monitoring_routes::build_metrics_route;
+use crate::metrics::monitoring_routes::build_metrics_route;
 
-use crate::monitoring_routes::ReadinessQuery;
+use crate::metrics::monitoring_routes::ReadinessQuery;
 
 /// The proxy is ready while any node responds.
 pub fn build_readiness_check(

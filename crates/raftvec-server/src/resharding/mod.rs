@@ -29,7 +29,7 @@ pub use self::override_recovery::{
 use self::override_recovery::{awaits_override_recovery, run_override_recovery};
 use self::row_copier::RowCopier;
 use self::shards::{MoveShards, RoutedShards};
-use crate::leader_tasks::list_led_shards;
+use crate::tasks::leader_tasks::list_led_shards;
 use crate::{ClusterNode, ShardReplica};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

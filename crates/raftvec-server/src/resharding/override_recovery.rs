@@ -26,8 +26,8 @@ use tokio::time::Instant;
 use super::shards::RoutedShards;
 use super::tenant_recovery::recover_tenant;
 use super::{POLL_INTERVAL, wait_for_move};
-use crate::leader_tasks::list_led_shards;
-use crate::shard_service::{get_format_version, propose_command};
+use crate::services::shard_service::{get_format_version, propose_command};
+use crate::tasks::leader_tasks::list_led_shards;
 use crate::{ClusterNode, ShardReplica};
 
 /// Releases before 0.3.0 count epochs from 1. Their shards have served since those overrides, so a

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use hashbrown::HashMap;
 
 use super::job::{Flow, Job};
-use crate::wait_queue::ADMISSION_DELAY_DIVISOR;
+use crate::scheduler::wait_queue::ADMISSION_DELAY_DIVISOR;
 
 /// Tenants whose keys collide share their time, but not their queues.
 const TENANT_SLOT_COUNT: usize = 1 << 14;

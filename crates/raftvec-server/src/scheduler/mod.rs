@@ -8,6 +8,7 @@ mod fair_queue;
 mod inline_lane;
 mod job;
 mod thread_lane;
+pub(crate) mod wait_queue;
 
 use std::hash::BuildHasher;
 use std::pin::Pin;

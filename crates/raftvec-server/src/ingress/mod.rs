@@ -1,0 +1,14 @@
+//! Accepts connections, and authenticates and admits their requests.
+
+pub(crate) mod admission;
+pub(crate) mod authentication;
+pub(crate) mod connection_backlog;
+pub(crate) mod connection_monitor;
+pub(crate) mod connections;
+pub(crate) mod credentials;
+pub(crate) mod grpc_server;
+pub(crate) mod key_file;
+pub(crate) mod listeners;
+pub(crate) mod scheduling_layer;
+pub(crate) mod stream_admission;
+pub(crate) mod tenant_hint;

@@ -1,0 +1,109 @@
+//! Moves large requests off the runtime's threads, and turns a request's panic into an error.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::middleware::{Next, from_fn, from_fn_with_state};
+use axum::response::Response;
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt};
+use raftvec_api::{Error, Result, catch_future_panic};
+use raftvec_auth::Caller;
+
+use crate::ingress::admission::Protocol;
+use crate::ingress::tenant_hint::TenantHint;
+use crate::memory::json_size::estimate_json_element_bytes;
+use crate::memory::request_size::{estimate_grpc_element_bytes, has_request_stream};
+use crate::memory::reserve_elements;
+use crate::scheduler::Scheduler;
+
+/// Parsing this much takes a few hundred microseconds. The largest call on a stream has this size.
+const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
+
+/// Adds the layer to `router`. It must be inside the admission layer, which bounds the bodies.
+pub fn add_scheduling_layer(
+    router: Router,
+    protocol: Protocol,
+    scheduler: Arc<Scheduler>,
+) -> Router {
+    router.layer(from_fn_with_state((protocol, scheduler), schedule_request))
+}
+
+/// Like [`add_scheduling_layer`], for gRPC services whose calls belong to no tenant and never wait
+/// in a queue. It only charges their elements.
+pub fn add_element_layer(router: Router) -> Router {
+    router.layer(from_fn(async |request: Request, next: Next| {
+        if has_request_stream(request.uri().path()) {
+            return next.run(request).await;
+        }
+        let (head, body) = request.into_parts();
+        let response =
+            async { run_handler(Protocol::Grpc, head, collect_chunks(body).await?, next).await };
+        (response.await).unwrap_or_else(|error| Protocol::Grpc.format_error(error))
+    }))
+}
+
+async fn collect_chunks(body: Body) -> Result<Vec<Bytes>> {
+    (body.into_data_stream().try_collect().await)
+        .map_err(|error| Error::invalid_argument(format!("request body is incomplete: {error}")))
+}
+
+async fn schedule_request(
+    State((protocol, scheduler)): State<(Protocol, Arc<Scheduler>)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    catch_future_panic(run_request(&scheduler, protocol, request, next))
+        .await
+        .unwrap_or_else(|error| protocol.format_error(error))
+}
+
+async fn run_request(
+    scheduler: &Scheduler,
+    protocol: Protocol,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let (head, body) = request.into_parts();
+    let chunks = collect_chunks(body).await?;
+    let mut large_request_tenant = None;
+    if chunks.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BODY_BYTES {
+        let hint = match protocol {
+            Protocol::Grpc => TenantHint::from_grpc_body(&chunks),
+            Protocol::Http => TenantHint::from_http_request(&head, &chunks),
+        };
+        let caller = Caller::from_extensions(&head.extensions)?;
+        large_request_tenant = Some(hint.hash_for_caller(&caller, scheduler));
+    }
+    let response = run_handler(protocol, head, chunks, next);
+    match large_request_tenant {
+        Some(tenant) => {
+            scheduler
+                .run_large_request(tenant, response.boxed())
+                .await?
+        }
+        None => response.await,
+    }
+}
+
+/// Admission has charged the size of the body. Counting its elements takes a pass over it, so that
+/// is done here, in the tenant's turn.
+async fn run_handler(
+    protocol: Protocol,
+    head: Parts,
+    chunks: Vec<Bytes>,
+    next: Next,
+) -> Result<Response> {
+    let body = match <[Bytes; 1]>::try_from(chunks) {
+        Ok([chunk]) => chunk,
+        Err(chunks) => chunks.concat().into(),
+    };
+    let _reservation = reserve_elements(match protocol {
+        Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body)?,
+        Protocol::Http => estimate_json_element_bytes(&body),
+    })?;
+    Ok(next.run(Request::from_parts(head, Body::from(body))).await)
+}

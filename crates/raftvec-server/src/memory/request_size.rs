@@ -1,0 +1,213 @@
+//! Estimates the memory for the elements of a protobuf request, before the request is decoded. An
+//! element of two bytes can take a hundred in memory, so the size of the body does not bound that.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use memchr::memchr_iter;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use prost_reflect::{DescriptorPool, Kind, MessageDescriptor, MethodDescriptor};
+use raftvec_api::payload_edit::Change;
+use raftvec_api::write_request::Operation;
+use raftvec_api::{Error, FILE_DESCRIPTOR_SET, Filter, PayloadEdit, Result};
+use raftvec_store::Shard;
+
+use crate::ingress::admission::MEMORY_PER_BODY_BYTE;
+use crate::ingress::stream_admission::MessageFraming;
+
+/// An element as decoded, with the spare capacity of its list, as validated and as routed.
+pub const MEMORY_PER_ELEMENT_BYTES: usize = 192;
+/// The same for one byte of a packed list of numbers.
+const MEMORY_PER_PACKED_BYTE: usize = 24;
+/// A value or an id of a filter on one replica: as decoded from the log entry, and as compiled.
+const MEMORY_PER_FILTER_VALUE_BYTES: usize = 192;
+/// A key of a payload takes at least `"":0,`.
+pub const MIN_JSON_KEY_BYTES: usize = 5;
+/// The recursion limit of prost.
+const MAX_MESSAGE_DEPTH: usize = 100;
+
+struct RequestDescriptors {
+    /// The methods of all services, by path.
+    methods: HashMap<String, MethodDescriptor>,
+    call: MessageDescriptor,
+}
+
+static DESCRIPTORS: LazyLock<RequestDescriptors> = LazyLock::new(|| {
+    let pool = DescriptorPool::decode(FILE_DESCRIPTOR_SET).expect("the build has encoded it");
+    let mut methods = HashMap::new();
+    for service in pool.services() {
+        let format_path = |name: &str| format!("/{}/{name}", service.full_name());
+        methods.extend((service.methods()).map(|method| (format_path(method.name()), method)));
+    }
+    let call = pool.get_message_by_name("raftvec.v1.DataRequest");
+    RequestDescriptors {
+        methods,
+        call: call.expect("the API has this message"),
+    }
+});
+
+/// Returns whether the gRPC method at `path` takes a stream of requests.
+pub fn has_request_stream(path: &str) -> bool {
+    (DESCRIPTORS.methods.get(path)).is_some_and(MethodDescriptor::is_client_streaming)
+}
+
+/// `body` is that of a call with one request. tonic decodes any further messages too, and allocates
+/// the length in a message's header even if the body ends before it.
+pub fn estimate_grpc_element_bytes(path: &str, mut body: &[u8]) -> Result<usize> {
+    let Some(method) = DESCRIPTORS.methods.get(path) else {
+        return Ok(0);
+    };
+    let (mut framing, mut byte_count) = (MessageFraming::default(), 0);
+    while let Some(length) = framing.find_next_length(&mut body) {
+        let message = body.get(..length).ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "the request has {} of its message's {length} bytes",
+                body.len()
+            ))
+        })?;
+        byte_count += estimate_message_bytes(&method.input(), message, 0);
+    }
+    Ok(byte_count)
+}
+
+/// `request` is an encoded `DataRequest`.
+pub fn estimate_call_element_bytes(request: &[u8]) -> usize {
+    estimate_message_bytes(&DESCRIPTORS.call, request, 0)
+}
+
+/// Each nested message counts as an element. So do those before a malformed field, as a decoder
+/// allocates for them.
+fn estimate_message_bytes(
+    descriptor: &MessageDescriptor,
+    mut message: &[u8],
+    depth: usize,
+) -> usize {
+    let mut byte_count = 0;
+    while depth <= MAX_MESSAGE_DEPTH
+        && let Some((number, value)) = take_delimited_field(&mut message)
+    {
+        let Some(field) = descriptor.get_field(number) else {
+            continue;
+        };
+        byte_count += match field.kind() {
+            Kind::Message(descriptor) => {
+                MEMORY_PER_ELEMENT_BYTES + estimate_message_bytes(&descriptor, value, depth + 1)
+            }
+            _ if field.is_packed() => value.len() * MEMORY_PER_PACKED_BYTE,
+            _ => usize::from(field.is_list()) * MEMORY_PER_ELEMENT_BYTES,
+        };
+    }
+    byte_count
+}
+
+/// Returns the number and the value of the next length-delimited field.
+fn take_delimited_field<'a>(message: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
+    while !message.is_empty() {
+        let (number, wire_type) = decode_key(message).ok()?;
+        if wire_type == WireType::LengthDelimited {
+            let length = usize::try_from(decode_varint(message).ok()?).ok()?;
+            return Some((number, message.split_off(..length)?));
+        }
+        skip_field(wire_type, number, message, DecodeContext::default()).ok()?;
+    }
+    None
+}
+
+/// Returns what each replica that evaluates `filter` allocates for its conditions, values and ids.
+pub fn estimate_filter_bytes(filter: &Filter) -> usize {
+    (filter.count_values() + filter.count_conditions()) * MEMORY_PER_FILTER_VALUE_BYTES
+}
+
+/// Returns what each leader allocates for the filter of `operation`, and to parse and log its edit.
+pub fn estimate_planning_bytes(operation: &Operation) -> usize {
+    let filter_bytes = Shard::find_write_filter(operation).map_or(0, estimate_filter_bytes);
+    let Operation::EditPayload(PayloadEdit {
+        change: Some(change),
+        ..
+    }) = operation
+    else {
+        return filter_bytes;
+    };
+    let max_key_count = match change {
+        Change::Set(set) => memchr_iter(b':', &set.payload)
+            .count()
+            .min(set.payload.len() / MIN_JSON_KEY_BYTES),
+        Change::DeleteKeys(list) => list.keys.len(),
+        Change::Overwrite(_) => 0,
+    };
+    filter_bytes
+        + max_key_count * MEMORY_PER_ELEMENT_BYTES
+        + change.encoded_len() * MEMORY_PER_BODY_BYTE
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use raftvec_api::{Item, Upsert, WriteRequest};
+
+    use super::*;
+
+    const WRITE_PATH: &str = "/raftvec.v1.Data/Write";
+
+    fn add_header(message: &[u8]) -> Vec<u8> {
+        [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
+    }
+
+    fn count_write_elements(operation: Operation, suffix: &[u8]) -> usize {
+        let request = WriteRequest {
+            operation: Some(operation),
+            ..WriteRequest::default()
+        };
+        let body = add_header(&[&request.encode_to_vec(), suffix].concat());
+        estimate_grpc_element_bytes(WRITE_PATH, &body).unwrap() / MEMORY_PER_ELEMENT_BYTES
+    }
+
+    #[test]
+    fn protobuf_elements_count_at_any_depth_and_before_a_malformed_field() {
+        let filter = Filter::and([Filter::match_any("a", 0..100), Filter::has_id(0..10_u64)]);
+        let items = vec![
+            Item {
+                payload: filter.encode_to_vec().into(),
+                ..Item::default()
+            };
+            3
+        ];
+        assert_eq!(
+            count_write_elements(Operation::DeleteByFilter(filter), &[0xff]),
+            116
+        );
+        assert_eq!(
+            count_write_elements(Operation::Upsert(Upsert { items }), &[]),
+            4
+        );
+    }
+
+    #[test]
+    fn later_messages_count_and_a_truncated_one_is_refused() {
+        let request = WriteRequest {
+            operation: Some(Operation::Upsert(Upsert::default())),
+            ..WriteRequest::default()
+        };
+        let body = [add_header(&[]), add_header(&request.encode_to_vec())].concat();
+        assert_eq!(
+            estimate_grpc_element_bytes(WRITE_PATH, &body),
+            Ok(MEMORY_PER_ELEMENT_BYTES)
+        );
+        assert!(estimate_grpc_element_bytes(WRITE_PATH, &body[..body.len() - 1]).is_err());
+    }
+
+    /// Admission charges only the size of these messages.
+    #[test]
+    fn streamed_backup_requests_contain_no_list() {
+        fn has_list(message: &MessageDescriptor) -> bool {
+            message.fields().any(|field| {
+                field.is_list() || field.is_map() || field.kind().as_message().is_some_and(has_list)
+            })
+        }
+        let mut paths = Vec::from_iter(DESCRIPTORS.methods.keys());
+        paths.retain(|path| {
+            has_request_stream(path) && has_list(&DESCRIPTORS.methods[*path].input())
+        });
+        assert_eq!(paths, ["/raftvec.v1.DataStream/Exchange"]);
+    }
+}

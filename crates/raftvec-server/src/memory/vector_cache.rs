@@ -1,0 +1,101 @@
+//! Keeps as many original vectors in memory as the node's memory budget allows.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{Builder, sleep};
+use std::time::Duration;
+
+use raftvec_priority::{ThreadPriority, lower_thread_priority, release_reserved_core};
+use raftvec_resources::get_memory_budget;
+use tokio_util::sync::CancellationToken;
+
+use crate::ClusterNode;
+use crate::memory::edit_pressure::evict_payloads_for_edits;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Vectors leave memory above this percentage of the usage at which writes are refused.
+const EVICTION_PERCENT: u64 = 75;
+/// They are loaded only if the usage stays below this percentage.
+const LOADING_PERCENT: u64 = 65;
+
+/// Starts the threads, which run until `stop` is cancelled. Eviction has its own, because a load
+/// can wait long for a core or the disk.
+pub fn start_vector_cache(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
+    let (evicting_cluster, evicting_stop) = (cluster.clone(), stop.clone());
+    Builder::new()
+        .name("vector-eviction".into())
+        .spawn(move || {
+            while !evicting_stop.is_cancelled() {
+                evict_vectors(&evicting_cluster);
+                sleep(CHECK_INTERVAL);
+            }
+        })?;
+    let (cluster, stop) = (cluster.clone(), stop.clone());
+    Builder::new()
+        .name("vector-loading".into())
+        .spawn(move || {
+            // Loading makes queries cheaper, so an overload would last longer with a smaller share.
+            lower_thread_priority(ThreadPriority::Reduced);
+            while !stop.is_cancelled() {
+                if !load_vectors(&cluster) {
+                    release_reserved_core();
+                    sleep(CHECK_INTERVAL);
+                }
+            }
+        })?;
+    Ok(())
+}
+
+/// Returns the bytes that are used or that restores need, and `percent` of the growth limit.
+fn measure_memory(cluster: &ClusterNode, percent: u64) -> (usize, usize) {
+    let restore_bytes: u64 = (cluster.list_replicas().iter())
+        .map(|shard| shard.machine.restore_reservation.get_claimed_bytes())
+        .sum();
+    let status = get_memory_budget().get_status();
+    let threshold_bytes = status.growth_limit_bytes / 100 * percent;
+    (
+        (status.used_bytes + restore_bytes) as usize,
+        threshold_bytes as usize,
+    )
+}
+
+fn evict_vectors(cluster: &ClusterNode) {
+    let (used_bytes, threshold_bytes) = measure_memory(cluster, EVICTION_PERCENT);
+    let mut excess_bytes = used_bytes.saturating_sub(threshold_bytes);
+    let shards = cluster.list_replicas();
+    for shard in &shards {
+        if let Some(repository) = shard.replica.get_repository() {
+            shard.machine.shard.evict_payloads(&repository);
+            shard
+                .machine
+                .shard
+                .evict_vectors(&repository, &mut excess_bytes);
+        }
+    }
+    evict_payloads_for_edits(&shards);
+    for shard in shards.iter().filter(|_| excess_bytes > 0) {
+        if shard.machine.shard.has_evictable_segments() {
+            shard.replica.request_snapshot();
+        }
+    }
+}
+
+/// Returns whether there was any work.
+fn load_vectors(cluster: &ClusterNode) -> bool {
+    let (used_bytes, threshold_bytes) = measure_memory(cluster, LOADING_PERCENT);
+    let mut available_bytes = threshold_bytes.saturating_sub(used_bytes);
+    // A recovering replica needs the disk and the cores more.
+    let mut shards = cluster.list_replicas();
+    shards.retain(|shard| shard.replica.is_serving());
+    shards.iter().any(|shard| {
+        let machine = &shard.machine;
+        let did_work = machine.shard.cache_vectors(&mut available_bytes);
+        if !did_work
+            && machine.is_cold.load(Relaxed)
+            && !machine.shard.is_index_in_files()
+            && !machine.shard.has_unchecked_graph()
+        {
+            machine.is_cold.store(false, Relaxed);
+        }
+        did_work
+    })
+}

@@ -1,0 +1,5 @@
+//! Evaluates reads on local replicas, and measures their cost.
+
+pub(crate) mod cost_table;
+pub(crate) mod read_executor;
+pub(crate) mod read_usage;

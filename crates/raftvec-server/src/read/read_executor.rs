@@ -1,0 +1,179 @@
+//! Chooses the threads for a read by its measured cost, and evaluates it there.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hashbrown::DefaultHashBuilder;
+use prost::Message;
+use raftvec_api::read_request::Operation;
+use raftvec_api::sharding::get_tenant;
+use raftvec_api::{Error, Query, ReadRequest, ReadResponse, Result};
+use raftvec_mutation::Mutation;
+use raftvec_priority::get_thread_cpu_time;
+use raftvec_replication::ReadPermit;
+use raftvec_resources::Deadline;
+
+use crate::ShardReplica;
+use crate::memory::request_size::estimate_filter_bytes;
+use crate::memory::{reserve_request, reserve_response};
+use crate::read::cost_table::{CostTable, QueryClass};
+use crate::scheduler::{Flow, Scheduler, TenantKey, Work};
+
+/// A query of a class with at most this mean cost runs on the runtime's threads.
+const MAX_CHEAP_COST: Duration = Duration::from_millis(1);
+/// A hedge duplicates a read that another replica may be evaluating, so it gets only this long.
+const MAX_HEDGE_COST: Duration = Duration::from_millis(10);
+/// Even the estimate of a larger filter's cost is too slow for the runtime's threads.
+const MAX_CHEAP_FILTER_BYTES: usize = 4 << 10;
+/// A read that waited longer than this for the log counts as delayed.
+const MAX_LOG_WAIT: Duration = Duration::from_millis(30);
+/// Queries scan the unlinked vectors, so each doubling from this count on makes a new class.
+const SIGNIFICANT_UNLINKED_COUNT: u64 = 1 << 15;
+
+/// A read that its replica is current enough to answer.
+pub struct ReadyRead {
+    pub shard: Arc<ShardReplica>,
+    pub request: Box<ReadRequest>,
+    pub _permit: ReadPermit,
+    pub arrival_time: Instant,
+    /// When the read began to wait for the log.
+    pub log_wait_start_time: Instant,
+}
+
+pub struct ReadExecutor {
+    scheduler: Arc<Scheduler>,
+    costs: Arc<CostTable>,
+    hasher: DefaultHashBuilder,
+}
+
+impl ReadExecutor {
+    pub fn new(scheduler: Arc<Scheduler>) -> Self {
+        Self {
+            scheduler,
+            costs: Arc::new(CostTable::new()),
+            hasher: DefaultHashBuilder::default(),
+        }
+    }
+
+    pub async fn run_read(&self, read: ReadyRead) -> Result<ReadResponse> {
+        let tenant = read.request.target.as_ref().map_or(0, |target| {
+            self.scheduler
+                .hash_tenant(&target.collection, &target.tenant)
+        });
+        let (work, class) = self.classify_read(&read, tenant);
+        let cost = class.and_then(|class| self.costs.estimate_cost(class));
+        if read.request.is_hedge && cost > Some(MAX_HEDGE_COST) {
+            return Err(Error::deadline_exceeded(format!(
+                "the read is a hedge, and reads like it take more than {MAX_HEDGE_COST:?}"
+            )));
+        }
+        let work = match cost {
+            Some(cost) if work == Work::SlowRead && cost <= MAX_CHEAP_COST => Work::CheapRead,
+            _ => work,
+        };
+        // Delayed reads share one flow, in which a scan would block those of other tenants.
+        let is_delayed =
+            read.request.is_delayed || read.log_wait_start_time.elapsed() > MAX_LOG_WAIT;
+        let flow = if is_delayed && work != Work::Scan {
+            Flow::for_delayed_reads(work)
+        } else {
+            Flow::new(tenant, work)
+        };
+        let timeout = read.request.timeout_ms.map(Duration::from_millis);
+        let end_time = timeout.and_then(|timeout| read.arrival_time.checked_add(timeout));
+        let mut deadline = end_time.map_or_else(Deadline::default, Deadline::at);
+        let _cancel_guard = deadline.cancel_on_drop();
+        // A preemption must not make the hedge of a query that is known to be cheap fail.
+        let is_limited_hedge = read.request.is_hedge && (cost.is_none() || work == Work::Scan);
+        let costs = self.costs.clone();
+        let evaluate = move || {
+            if deadline.is_expired() {
+                return Err(Error::deadline_exceeded(format!(
+                    "the read did not get a thread within its timeout of {:?}",
+                    timeout.unwrap_or_default()
+                )));
+            }
+            if is_limited_hedge {
+                deadline = Deadline::at(Instant::now() + MAX_HEDGE_COST);
+            }
+            let filter = read
+                .request
+                .operation
+                .as_ref()
+                .and_then(Operation::find_filter);
+            let _filter_reservation = filter
+                .map(estimate_filter_bytes)
+                .map(reserve_request)
+                .transpose()?;
+            let (result, cpu_time) = evaluate_read(&read, &deadline);
+            // A refused query says nothing about the cost of its class, and a stopped one only
+            // gives a lower bound.
+            if let Some(class) = class
+                && (result.is_ok() || cpu_time > cost.unwrap_or(MAX_CHEAP_COST))
+            {
+                costs.record_cost(class, cpu_time);
+            }
+            // Threads can produce responses faster than the runtime takes them.
+            let response = result?;
+            Ok((reserve_response(response.encoded_len())?, response))
+        };
+        let (_reservation, response) = self.scheduler.run_job(flow, evaluate).await?;
+        Ok(response)
+    }
+
+    /// Returns the kind of work without regard to its measured cost, and the class of a query.
+    fn classify_read(&self, read: &ReadyRead, tenant: TenantKey) -> (Work, Option<QueryClass>) {
+        let shard = &read.shard.machine.shard;
+        let query = match &read.request.operation {
+            Some(Operation::Query(query)) => query,
+            Some(Operation::Get(_)) => return (Work::WaitingRead, None),
+            _ if shard.may_scan(&read.request) => return (Work::Scan, None),
+            _ => return (Work::SlowRead, None),
+        };
+        let Query { vector, filter, .. } = query;
+        let filter_bytes = filter.as_ref().map_or(0, Message::encoded_len);
+        let may_scan = filter_bytes > MAX_CHEAP_FILTER_BYTES || shard.may_scan(&read.request);
+        let may_wait = shard.may_wait_for_disk(&read.request);
+        let class = self.hasher.hash_one((
+            (
+                tenant,
+                read.shard.shard_index,
+                may_scan,
+                may_wait,
+                query.exact,
+            ),
+            vector.as_ref().map(|vector| &vector.generation),
+            query.k.checked_ilog2(),
+            filter_bytes.checked_ilog(4),
+            &query.projection,
+            (shard.get_unlinked_count() / SIGNIFICANT_UNLINKED_COUNT).checked_ilog2(),
+        ));
+        let work = match (may_scan, may_wait) {
+            (true, _) => Work::Scan,
+            (false, true) => Work::WaitingRead,
+            (false, false) => Work::SlowRead,
+        };
+        (work, Some(class))
+    }
+}
+
+/// Returns the result and its CPU time.
+fn evaluate_read(read: &ReadyRead, deadline: &Deadline) -> (Result<ReadResponse>, Duration) {
+    let (machine, request) = (&read.shard.machine, &read.request);
+    if raftvec_mutation::is_enabled(Mutation::PanicInExactQuery) {
+        let is_exact = matches!(&request.operation, Some(Operation::Query(query)) if query.exact);
+        assert!(!is_exact, "the mutation PanicInExactQuery is enabled");
+    }
+    let initial_cpu_time = get_thread_cpu_time();
+    let result = machine.shard.read_until(request, deadline);
+    let cpu_time = get_thread_cpu_time() - initial_cpu_time;
+    let tenant = get_tenant(&request.target);
+    let is_known_tenant = || machine.shard.has_tenant(tenant);
+    if !request.is_describe() {
+        machine
+            .read_usage
+            .record_read(tenant, cpu_time, read.arrival_time, is_known_tenant);
+    }
+    (result, cpu_time)
+}

@@ -1,0 +1,101 @@
+//! The gRPC `Data` service.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use prost::Message;
+use raftvec_api::data_server::Data;
+use raftvec_api::{
+    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse,
+};
+use raftvec_auth::Caller;
+use raftvec_client::{Client, RequestOptions};
+use tonic::{Request, Response, Status};
+
+use crate::ingress::admission::{BodyReservation, RESPONSE_OVERHEAD_BYTES};
+use crate::memory::reserve_response;
+use crate::services::connector::ForwardingConnector;
+use crate::services::shard_service::ShardService;
+
+/// Passes routed requests to the local replicas, and routes the others.
+#[derive(Clone)]
+pub struct DataService {
+    pub shards: Arc<ShardService>,
+    pub router: Client,
+    pub connector: Arc<ForwardingConnector>,
+}
+
+fn has_route(target: &Option<Target>) -> bool {
+    target.as_ref().is_some_and(|target| target.route.is_some())
+}
+
+fn count_refusal(error: &Error) {
+    REPLICA_REFUSALS.record_error(error);
+}
+
+fn build_options(timeout_ms: Option<u64>) -> RequestOptions {
+    let mut options = RequestOptions::default();
+    options.timeout = timeout_ms.map_or(options.timeout, Duration::from_millis);
+    options
+}
+
+impl DataService {
+    pub async fn handle_write(
+        &self,
+        caller: &Caller,
+        mut request: WriteRequest,
+    ) -> Result<WriteResponse> {
+        caller
+            .authorize_write(&mut request)
+            .inspect_err(count_refusal)?;
+        if !has_route(&request.target) {
+            let options = build_options(request.timeout_ms);
+            // The router's future is many times the size of the other branch's.
+            return Box::pin(self.router.write(request, options)).await;
+        }
+        request.validate()?;
+        self.connector.write_or_relay(request).await
+    }
+
+    pub async fn handle_read(
+        &self,
+        caller: &Caller,
+        request: Box<ReadRequest>,
+        arrival_time: Instant,
+    ) -> Result<ReadResponse> {
+        caller.authorize_read(&request).inspect_err(count_refusal)?;
+        if !has_route(&request.target) {
+            let options = build_options(request.timeout_ms);
+            return Box::pin(self.router.read(*request, options)).await;
+        }
+        request.validate()?;
+        self.shards.read(request, arrival_time).await
+    }
+}
+
+#[async_trait]
+impl Data for DataService {
+    async fn write(
+        &self,
+        request: Request<WriteRequest>,
+    ) -> Result<Response<WriteResponse>, Status> {
+        let caller = Caller::from_extensions(request.extensions())?;
+        let response = self.handle_write(&caller, request.into_inner()).await?;
+        Ok(Response::new(response))
+    }
+
+    async fn read(&self, request: Request<ReadRequest>) -> Result<Response<ReadResponse>, Status> {
+        let caller = Caller::from_extensions(request.extensions())?;
+        let response = self
+            .handle_read(&caller, request.into_inner().into(), Instant::now())
+            .await?;
+        // The capacity of tonic's buffer grows by doubling.
+        let reservation = reserve_response(RESPONSE_OVERHEAD_BYTES + 2 * response.encoded_len())?;
+        let mut response = Response::new(response);
+        response
+            .extensions_mut()
+            .insert(BodyReservation(Arc::new(reservation)));
+        Ok(response)
+    }
+}

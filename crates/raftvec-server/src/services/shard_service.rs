@@ -1,0 +1,311 @@
+//! Answers routed requests from this node's own replicas.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use raftvec_api::sharding::get_tenant;
+use raftvec_api::{
+    Error, ErrorCode, ReadRequest, ReadResponse, Result, SessionToken, ShardCommand,
+    ShardCommandResult, Target, WriteRequest, WriteResponse, generation_change, read_request,
+    read_response, shard_command, shard_command_result, write_request,
+};
+use raftvec_mutation::Mutation;
+use raftvec_replication::{DEFAULT_MAX_STALENESS, ProposeError, ReadConsistency, Refusal};
+
+use crate::metrics::{RequestKind, RequestMetrics};
+use crate::read::read_executor::{ReadExecutor, ReadyRead};
+use crate::resharding::{
+    admit_move_request, find_pending_override, wait_for_move, wait_for_override_recovery,
+};
+use crate::scheduler::Scheduler;
+use crate::write::command_scope::get_read_scope;
+use crate::write::deleted_writes::check_deleted_writes;
+use crate::write::record_quota::check_record_quota;
+use crate::write::vector_load::measure_vector_load;
+use crate::write::write_driver::propose_write;
+use crate::{ClusterNode, ShardReplica};
+
+/// Time that a read waits for its replica to catch up before it is refused.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time that a write waits for a majority before its outcome is reported as unknown.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct ShardService {
+    cluster: ClusterNode,
+    metrics: Arc<RequestMetrics>,
+    read_executor: ReadExecutor,
+    scheduler: Arc<Scheduler>,
+}
+
+impl ShardService {
+    pub fn new(
+        cluster: ClusterNode,
+        metrics: Arc<RequestMetrics>,
+        scheduler: Arc<Scheduler>,
+    ) -> Self {
+        Self {
+            cluster,
+            metrics,
+            read_executor: ReadExecutor::new(scheduler.clone()),
+            scheduler,
+        }
+    }
+
+    /// Commits a validated write, if this node leads its shard.
+    pub async fn write(&self, request: WriteRequest) -> Result<WriteResponse> {
+        let arrival_time = Instant::now();
+        let result = async {
+            let shard = self.find_replica(&request.target)?;
+            let leader = shard.replica.get_leader();
+            if leader != self.cluster.get_node_id() {
+                return Err(convert_propose_error(ProposeError::NotLeader { leader }));
+            }
+            let commit = self.commit_write(shard.clone(), request);
+            shard.machine.write_latency.time_request(commit).await
+        }
+        .await;
+        self.metrics
+            .record_request(RequestKind::Write, arrival_time, &result);
+        result
+    }
+
+    /// Evaluates a validated read, once the replica is as current as the read requires.
+    ///
+    /// `request` is boxed because each nested future would hold its own copy.
+    pub async fn read(
+        &self,
+        request: Box<ReadRequest>,
+        arrival_time: Instant,
+    ) -> Result<ReadResponse> {
+        let result = async {
+            let shard = self.find_replica(&request.target)?;
+            let is_monitoring = request.is_describe();
+            let machine = shard.machine.clone();
+            let read = pin!(self.evaluate_read(shard, request, arrival_time));
+            if is_monitoring {
+                return read.await;
+            }
+            machine.read_latency.time_request(read).await
+        }
+        .await;
+        self.metrics
+            .record_request(RequestKind::Read, arrival_time, &result);
+        result
+    }
+
+    async fn commit_write(
+        &self,
+        shard: Arc<ShardReplica>,
+        request: WriteRequest,
+    ) -> Result<WriteResponse> {
+        if !(request.operation.as_ref()).is_some_and(write_request::Operation::is_recovery_step) {
+            wait_for_override_recovery(&shard, get_tenant(&request.target)).await?;
+        }
+        if let Some(operation) = &request.operation {
+            operation.check_cluster_version(get_format_version(&shard))?;
+            admit_move_request(&self.cluster, &shard, operation)?;
+        }
+        check_deleted_writes(&self.cluster, &shard, &request).await?;
+        check_record_quota(&shard, &request).await?;
+        shard.replica.resume_group(CATCH_UP_TIMEOUT).await;
+        if shard.replica.is_disk_full() && !frees_space(&request) {
+            return Err(convert_propose_error(ProposeError::Refused(
+                Refusal::DiskFull,
+            )));
+        }
+        let machine = &shard.machine;
+        let _admitted_write = machine
+            .link_throttle
+            .admit_write(
+                measure_vector_load(&shard, &request),
+                || machine.shard.get_unlinked_count(),
+                || shard.replica.get_max_pending_work_count(),
+            )
+            .await?;
+        wait_for_move(|| machine.shard.is_write_delayed(&request)).await;
+        propose_write(&shard, &self.scheduler, request).await
+    }
+
+    async fn evaluate_read(
+        &self,
+        shard: Arc<ShardReplica>,
+        request: Box<ReadRequest>,
+        arrival_time: Instant,
+    ) -> Result<ReadResponse> {
+        let machine = shard.machine.clone();
+        let log_wait_start_time = Instant::now();
+        let permit = shard
+            .replica
+            .wait_for_scoped_read(
+                select_consistency(&shard, &request),
+                get_read_scope(&request),
+                CATCH_UP_TIMEOUT,
+            )
+            .await
+            .map_err(|error| Error::unavailable(error.to_string()))?;
+        // A move cannot commit its copy, since the shard refuses the freeze.
+        if !matches!(
+            request.operation,
+            Some(
+                read_request::Operation::ListPlacements(_) | read_request::Operation::ExportRows(_)
+            )
+        ) {
+            wait_for_override_recovery(&shard, get_tenant(&request.target)).await?;
+        }
+        wait_for_move(|| machine.shard.is_read_delayed(&request)).await;
+        let read_token = (permit.read_index > 0).then(|| {
+            SessionToken::new(&shard.collection.uuid, shard.shard_index, permit.read_index)
+        });
+        // The recovery may end after this, but then the placements are from after its steps.
+        let is_overridden = find_pending_override(&shard).is_some();
+        let read = ReadyRead {
+            shard,
+            request,
+            _permit: permit,
+            arrival_time,
+            log_wait_start_time,
+        };
+        let mut result = self.read_executor.run_read(read).await;
+        if let Ok(ReadResponse {
+            result: Some(read_response::Result::Placements(placements)),
+            ..
+        }) = &mut result
+        {
+            placements.is_overridden = is_overridden;
+        }
+        // The replica may not have applied other tenants' entries up to the read index yet.
+        if let Some(read_token) = &read_token {
+            result = result.map_err(|error| error.add_token(read_token));
+            if let Ok(ReadResponse {
+                token: Some(token), ..
+            }) = &mut result
+            {
+                token.merge(read_token);
+            }
+        }
+        result.map_err(|error| error.add_token(&machine.shard.create_token()))
+    }
+
+    fn find_replica(&self, target: &Option<Target>) -> Result<Arc<ShardReplica>> {
+        let route = target.as_ref().and_then(|target| target.route.as_ref());
+        let route = route.ok_or_else(|| Error::invalid_argument("target.route is missing"))?;
+        self.cluster
+            .get_replica(&route.collection_uuid, route.shard_index)
+    }
+}
+
+/// Returns the `format_version` of the shard's next command. A node may learn of a new cluster
+/// version from the shard's log before it does from the catalog.
+pub fn get_format_version(shard: &ShardReplica) -> u32 {
+    let cluster_version = shard.replica.get_cluster_version();
+    cluster_version.max(shard.machine.shard.get_format_version())
+}
+
+/// Replicates a command and returns the result of applying it.
+pub async fn propose_command(
+    shard: &ShardReplica,
+    kind: shard_command::Kind,
+) -> Result<WriteResponse> {
+    propose_annotated_command(shard, kind, None).await
+}
+
+/// Like [`propose_command`], with an announcement for the replicas' memory budgets.
+pub async fn propose_annotated_command(
+    shard: &ShardReplica,
+    kind: shard_command::Kind,
+    growth_announcement: Option<raftvec_api::GrowthAnnouncement>,
+) -> Result<WriteResponse> {
+    let mut command = ShardCommand {
+        format_version: get_format_version(shard),
+        kind: Some(kind),
+    }
+    .encode_to_vec();
+    command.extend(
+        raftvec_api::CommandAnnotations {
+            growth_announcement,
+        }
+        .encode_to_vec(),
+    );
+    // The leader may have derived the command from its rows.
+    raftvec_snapshot::confirm_loaded_files();
+    shard.machine.write_pause.wait_until_resumed().await;
+    let result = shard
+        .replica
+        .propose(command.into(), COMMIT_TIMEOUT)
+        .await
+        .map_err(convert_propose_error)?;
+    match ShardCommandResult::decode(result).map(|result| result.kind) {
+        Ok(Some(shard_command_result::Kind::Applied(response))) => Ok(response),
+        Ok(Some(shard_command_result::Kind::Refused(error))) => {
+            Err(error.add_token(&shard.machine.shard.create_token()))
+        }
+        _ => Err(Error::outcome_unknown("the shard returned no result")),
+    }
+}
+
+fn convert_propose_error(error: ProposeError) -> Error {
+    let (code, leader_node_id) = match error {
+        ProposeError::NotLeader { leader } => (ErrorCode::NotLeader, leader),
+        ProposeError::Refused(Refusal::NoMajority) => (ErrorCode::Unavailable, None),
+        ProposeError::Refused(Refusal::Overloaded) => (ErrorCode::Overloaded, None),
+        ProposeError::Refused(Refusal::DiskFull) => (ErrorCode::DiskFull, None),
+        ProposeError::Refused(Refusal::TooLarge { .. }) => (ErrorCode::InvalidArgument, None),
+        ProposeError::Unknown(_) => (ErrorCode::OutcomeUnknown, None),
+    };
+    Error {
+        leader_node_id,
+        ..Error::new(code, error.to_string())
+    }
+}
+
+fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsistency {
+    let tenant = get_tenant(&request.target);
+    // A token need not cover a tenant's declaration, since its items may all be on other shards.
+    // Only a linearizable read can therefore conclude that an unknown tenant is empty.
+    let knows_tenant = tenant.is_empty() || shard.machine.shard.has_tenant(tenant);
+    match request.get_token_position(&shard.collection.uuid, shard.shard_index) {
+        Some(index) if knows_tenant => ReadConsistency::Session {
+            index: if raftvec_mutation::is_enabled(Mutation::IgnoreSessionToken) {
+                0
+            } else {
+                index
+            },
+            max_staleness: request
+                .max_staleness_ms
+                .map_or(DEFAULT_MAX_STALENESS, Duration::from_millis),
+        },
+        _ if raftvec_mutation::is_enabled(Mutation::SkipReadIndexOnReadReplica)
+            && shard.replica.get_status().is_read_replica =>
+        {
+            ReadConsistency::Session {
+                index: 0,
+                max_staleness: DEFAULT_MAX_STALENESS,
+            }
+        }
+        _ => ReadConsistency::Linearizable,
+    }
+}
+
+fn frees_space(request: &WriteRequest) -> bool {
+    use generation_change::Kind;
+    use write_request::Operation;
+    match &request.operation {
+        Some(Operation::Delete(_) | Operation::DeleteByFilter(_) | Operation::DeleteTenant(_)) => {
+            true
+        }
+        // A move must be able to start, end and abort. Only its imports add rows.
+        Some(Operation::MoveTenant(_)) => true,
+        Some(Operation::MoveStep(step)) => {
+            !matches!(step.kind, Some(raftvec_api::move_step::Kind::Import(_)))
+        }
+        Some(Operation::ChangeGeneration(change)) => {
+            matches!(
+                change.kind,
+                Some(Kind::Deactivate(_) | Kind::Drop(_) | Kind::ForceDrop(_))
+            )
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,151 @@
+//! The commands that a shard's leader proposes by itself.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftvec_api::shard_command;
+
+use crate::services::shard_service::propose_command;
+use crate::write::write_driver::resume_bulk_writes;
+use crate::{ClusterNode, ShardReplica};
+
+const COMPACTION_INTERVAL: Duration = Duration::from_millis(500);
+const ANNOUNCEMENT_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+/// A deduplication record is kept for at least this many intervals after its client's last write.
+const RETAINED_SAMPLE_COUNT: usize = 15;
+
+/// Runs until it is dropped.
+pub async fn run_leader_tasks(cluster: ClusterNode) {
+    tokio::join!(
+        expire_clients(&cluster),
+        advance_compaction(&cluster),
+        resume_bulk_writes(&cluster),
+        expire_announcements(&cluster)
+    );
+}
+
+/// Samples each replica's applied index, and expires the clients whose last write precedes a
+/// sample that is old enough. Ages come from the monotonic clock, and a restart only delays expiry.
+async fn expire_clients(cluster: &ClusterNode) {
+    let mut samples = VecDeque::<HashMap<_, _>>::new();
+    loop {
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let get_position =
+            |shard: Arc<ShardReplica>| (shard.replica.get_group_id(), LogSample::new(&shard));
+        samples.push_front(
+            cluster
+                .list_replicas()
+                .into_iter()
+                .map(get_position)
+                .collect(),
+        );
+        let Some(expired_samples) = samples.remove(RETAINED_SAMPLE_COUNT) else {
+            continue;
+        };
+        for shard in list_led_shards(cluster) {
+            if let Some(sample) = expired_samples.get(&shard.replica.get_group_id())
+                && let Some(index) = sample.find_index_in(LogSample::new(&shard))
+                && shard.machine.shard.get_client_count() > 0
+            {
+                propose_expiry(&shard, index).await;
+            }
+        }
+    }
+}
+
+/// A replica's position in one history of its log. An override starts another with the same indexes.
+#[derive(Clone, Copy)]
+struct LogSample {
+    /// That of the term, and that of the state, which a replica replaces after it has learned the term.
+    override_epochs: [u64; 2],
+    applied_index: u64,
+}
+
+impl LogSample {
+    fn new(shard: &ShardReplica) -> Self {
+        let store = &shard.machine.shard;
+        Self {
+            override_epochs: [
+                shard.replica.get_override_epoch(),
+                store.get_override_epoch(),
+            ],
+            applied_index: store.get_applied_index(),
+        }
+    }
+
+    /// Returns the sample's index if it belongs to the history of `current`.
+    fn find_index_in(self, current: Self) -> Option<u64> {
+        (self.override_epochs == current.override_epochs).then_some(self.applied_index)
+    }
+}
+
+/// Each log entry does a bounded amount of compaction, so a shard that is idle after a large
+/// delete needs further entries. An idle shard also needs one to adopt a new cluster version.
+async fn advance_compaction(cluster: &ClusterNode) {
+    loop {
+        tokio::time::sleep(COMPACTION_INTERVAL).await;
+        for shard in list_led_shards(cluster) {
+            let store = &shard.machine.shard;
+            if store.has_pending_compaction()
+                || store.get_format_version() < cluster.get_cluster_version()
+            {
+                propose_noop(&shard).await;
+            }
+        }
+    }
+}
+
+/// Releases the memory that a failed leader has announced.
+async fn expire_announcements(cluster: &ClusterNode) {
+    loop {
+        tokio::time::sleep(ANNOUNCEMENT_EXPIRY_INTERVAL).await;
+        for shard in cluster.list_replicas() {
+            shard
+                .machine
+                .announced_growth
+                .update_reservations(&shard.machine.shard);
+        }
+    }
+}
+
+pub fn list_led_shards(cluster: &ClusterNode) -> Vec<Arc<ShardReplica>> {
+    let mut shards = cluster.list_replicas();
+    shards.retain(|shard| shard.replica.get_leader() == cluster.get_node_id());
+    shards
+}
+
+/// An expiry through index 0 expires no client.
+pub async fn propose_noop(shard: &ShardReplica) {
+    propose_expiry(shard, 0).await;
+}
+
+async fn propose_expiry(shard: &ShardReplica, through_index: u64) {
+    let command = shard_command::Kind::ExpireClientsThroughIndex(through_index);
+    if let Err(error) = propose_command(shard, command).await {
+        tracing::debug!(group_id = shard.replica.get_group_id(), %error, "a leader task is deferred");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LogSample;
+
+    #[test]
+    fn sample_of_a_lost_history_expires_no_client() {
+        let current = LogSample {
+            override_epochs: [7, 7],
+            applied_index: 600,
+        };
+        for (override_epochs, expected_index) in
+            [([0, 0], None), ([7, 0], None), ([7, 7], Some(500))]
+        {
+            let sample = LogSample {
+                override_epochs,
+                applied_index: 500,
+            };
+            assert_eq!(sample.find_index_in(current), expected_index);
+        }
+    }
+}
