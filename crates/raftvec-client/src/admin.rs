@@ -15,9 +15,9 @@ use raftvec_api::{
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
-use crate::grpc::convert_response;
-use crate::outcome::convert_to_refusal;
-use crate::topology::{build_seed, call_with_timeout};
+use crate::attempts::outcome::convert_to_refusal;
+use crate::discovery::topology::{build_seed, call_with_timeout};
+use crate::transport::grpc::convert_response;
 use crate::{Client, GrpcChannel};
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);

@@ -10,12 +10,12 @@ use raftvec_api::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::forwarded_write::forward_write;
-use crate::layout_refresh::refresh_layout_in_background;
+use crate::discovery::topology::{TopologyCache, build_seed};
 use crate::read::Reader;
 use crate::routing::Route;
-use crate::topology::{TopologyCache, build_seed};
+use crate::routing::layout_refresh::refresh_layout_in_background;
 use crate::write::Writer;
+use crate::write::forwarded_write::forward_write;
 use crate::{GrpcConfig, GrpcConnector, NodeConnector, Session};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);

@@ -17,49 +17,25 @@
 //! ```
 
 mod admin;
-mod any_node;
-mod batching;
-mod broadcast;
+mod attempts;
 mod client;
-mod cluster_identity;
-mod connector;
-mod doubtful_parts;
-mod fan_out;
-mod fan_out_memory;
-mod forwarded_write;
-mod grpc;
-mod hedging;
-mod latency_estimate;
-mod layout_cache;
-mod layout_changes;
-mod layout_refresh;
-mod merge;
-mod node_health;
-mod outcome;
-mod preconditions;
+mod discovery;
 mod read;
-mod replica;
-mod response_memory;
-mod retry;
 mod routing;
-mod schema_agreement;
-mod selection;
-mod sequence_fence;
+mod schema;
 mod session;
 mod shard_caller;
-mod tenant_agreement;
-mod timestamp;
-mod topology;
+mod transport;
 mod write;
-mod write_id;
-mod write_layouts;
 
 pub use admin::REQUEST_ID_METADATA_KEY;
 pub use client::{Client, RequestOptions};
-pub use connector::NodeConnector;
-pub use fan_out_memory::reserve_read_copies;
-pub use grpc::{ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_channel};
-pub use layout_changes::DECLARED_ITEMS_PER_SHARD;
+pub use read::fan_out_memory::reserve_read_copies;
+pub use schema::layout_changes::DECLARED_ITEMS_PER_SHARD;
 pub use session::Session;
 pub use shard_caller::ShardCaller;
-pub use write_id::scope_to_layout;
+pub use transport::connector::NodeConnector;
+pub use transport::grpc::{
+    ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_channel,
+};
+pub use write::write_id::scope_to_layout;

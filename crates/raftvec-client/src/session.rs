@@ -16,7 +16,7 @@ use raftvec_api::{
 };
 
 use crate::client::MAX_TIMEOUT;
-use crate::merge::{extract_count, extract_description, extract_page, extract_query_result};
+use crate::read::merge::{extract_count, extract_description, extract_page, extract_query_result};
 use crate::{Client, RequestOptions};
 
 /// Sends its token with every read, and advances it with every response and error. A read therefore sees

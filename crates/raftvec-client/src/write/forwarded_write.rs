@@ -2,10 +2,10 @@
 
 use raftvec_api::{Result, WriteRequest, WriteResponse};
 
-use crate::outcome::call_shard;
-use crate::replica::RequestClass;
+use crate::attempts::outcome::call_shard;
+use crate::attempts::replica::RequestClass;
+use crate::attempts::selection::Destination;
 use crate::routing::Route;
-use crate::selection::Destination;
 
 /// Sends `request` without a route to the nodes of one of its shards. It must have a write id, which
 /// makes the hedges and retries safe. See [`crate::NodeConnector::has_scoped_write_ids`].

@@ -1,5 +1,8 @@
 //! The routing state of a collection, and the route of one request through it.
 
+pub(crate) mod layout_cache;
+pub(crate) mod layout_refresh;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -16,12 +19,12 @@ use raftvec_api::{
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::hedging::HedgePolicy;
-use crate::layout_cache::LayoutCache;
-use crate::replica::{PerClass, Replica, RequestClass};
-use crate::sequence_fence::FinishedSequences;
-use crate::topology::TopologyCache;
-use crate::write_id::WriteIdAllocator;
+use crate::attempts::hedging::HedgePolicy;
+use crate::attempts::replica::{PerClass, Replica, RequestClass};
+use crate::discovery::topology::TopologyCache;
+use crate::routing::layout_cache::LayoutCache;
+use crate::write::sequence_fence::FinishedSequences;
+use crate::write::write_id::WriteIdAllocator;
 
 /// Calls to one shard that retry `OVERLOADED` at a time. The others return it to their callers, so
 /// that retries do not multiply the load.

@@ -17,11 +17,11 @@ use raftvec_api::{Error, ErrorCode, Result};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::batching::Dispatch;
-use crate::hedging::HedgePolicy;
-use crate::replica::{Health, InFlightRequest, Replica};
+use crate::attempts::batching::Dispatch;
+use crate::attempts::hedging::HedgePolicy;
+use crate::attempts::replica::{Health, InFlightRequest, Replica};
+use crate::attempts::selection::Destination;
 use crate::routing::{Route, ShardState};
-use crate::selection::Destination;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 use crate::NodeConnector;
-use crate::batching::{Dispatch, compute_max_delay};
-use crate::replica::{Health, Replica, RequestClass};
+use crate::attempts::batching::{Dispatch, compute_max_delay};
+use crate::attempts::replica::{Health, Replica, RequestClass};
 use crate::routing::ShardState;
 
 /// Which replicas may take a request.

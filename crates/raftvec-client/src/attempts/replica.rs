@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use raftvec_api::Node;
 use tokio::time::Instant;
 
-use crate::batching::Batcher;
-use crate::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
-use crate::node_health::NodeHealth;
-use crate::timestamp::Timestamp;
+use crate::attempts::batching::Batcher;
+use crate::attempts::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
+use crate::attempts::node_health::NodeHealth;
+use crate::attempts::timestamp::Timestamp;
 
 /// Forwarding costs CPU on two nodes, so the local node is preferred until its load exceeds that of
 /// a remote one by this much.

@@ -12,10 +12,10 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeConnector;
-use crate::outcome::convert_to_refusal;
-use crate::replica::{NodeState, Replica};
+use crate::attempts::outcome::convert_to_refusal;
+use crate::attempts::replica::{NodeState, Replica};
+use crate::attempts::timestamp::Timestamp;
 use crate::routing::CollectionState;
-use crate::timestamp::Timestamp;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lookup waits this long for the shards of a deleted collection to stop.

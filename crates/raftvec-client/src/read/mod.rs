@@ -1,5 +1,9 @@
 //! Fans a read out to its shards.
 
+pub(crate) mod fan_out;
+pub(crate) mod fan_out_memory;
+pub(crate) mod merge;
+
 use std::collections::HashSet;
 
 use futures::FutureExt;
@@ -13,15 +17,15 @@ use raftvec_api::{
 };
 use raftvec_resources::Reservation;
 
-use crate::batching::Dispatch;
-use crate::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
-use crate::fan_out_memory::reserve_read_copies;
-use crate::merge::{extract_count, extract_description, extract_page, merge_read_results};
-use crate::outcome::call_shard;
-use crate::replica::RequestClass;
-use crate::response_memory::{reserve_items, reserve_shard_result};
+use crate::attempts::batching::Dispatch;
+use crate::attempts::outcome::call_shard;
+use crate::attempts::replica::RequestClass;
+use crate::attempts::selection::Destination;
+use crate::read::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
+use crate::read::fan_out_memory::reserve_read_copies;
+use crate::read::merge::{extract_count, extract_description, extract_page, merge_read_results};
 use crate::routing::Route;
-use crate::selection::Destination;
+use crate::transport::response_memory::{reserve_items, reserve_shard_result};
 
 /// Ids are spread by hash, so twice a shard's mean share of a page plus this margin almost always
 /// covers its real share. Otherwise the page is short, but still correct.

@@ -1,5 +1,12 @@
 //! Splits a write across its shards.
 
+pub(crate) mod doubtful_parts;
+pub(crate) mod forwarded_write;
+pub(crate) mod preconditions;
+pub(crate) mod sequence_fence;
+pub(crate) mod write_id;
+pub(crate) mod write_layouts;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -12,12 +19,12 @@ use raftvec_api::{
 };
 use tokio::time::Instant;
 
-use crate::outcome::call_shard;
-use crate::preconditions::check_preconditions;
-use crate::replica::RequestClass;
+use crate::attempts::outcome::call_shard;
+use crate::attempts::replica::RequestClass;
+use crate::attempts::selection::Destination;
 use crate::routing::{Route, ShardState};
-use crate::selection::Destination;
-use crate::write_id::scope_to_layout;
+use crate::write::preconditions::check_preconditions;
+use crate::write::write_id::scope_to_layout;
 
 /// Longer than an election, after which the followers no longer name a leader that has failed.
 const RELAY_DELAY: Duration = Duration::from_secs(2);

@@ -12,10 +12,10 @@ use raftvec_api::ErrorCode;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::hedging::{AdaptiveTimeout, MIN_LOOKUP_DELAY};
-use crate::replica::NodeState;
-use crate::timestamp::Timestamp;
-use crate::topology::{TopologyCache, call_with_timeout};
+use crate::attempts::hedging::{AdaptiveTimeout, MIN_LOOKUP_DELAY};
+use crate::attempts::replica::NodeState;
+use crate::attempts::timestamp::Timestamp;
+use crate::discovery::topology::{TopologyCache, call_with_timeout};
 
 /// Responses with less time between them probably shared a message.
 const MIN_SAMPLED_WAIT: Duration = Duration::from_millis(2);

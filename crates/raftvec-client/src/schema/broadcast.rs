@@ -13,13 +13,13 @@ use raftvec_api::{
     Error, ReadRequest, ReadResponse, Result, SessionToken, WriteResponse, read_request,
 };
 
-use crate::merge::merge_write_results;
-use crate::preconditions::check_change_for_all_tenants;
 use crate::read::Reader;
+use crate::read::merge::merge_write_results;
 use crate::routing::Route;
-use crate::schema_agreement::check_agreement;
+use crate::schema::schema_agreement::check_agreement;
+use crate::write::preconditions::check_change_for_all_tenants;
+use crate::write::write_id::scope_to_layout;
 use crate::write::{PartResults, Writer};
-use crate::write_id::scope_to_layout;
 
 impl Reader<'_> {
     /// Returns the result of each shard, in order.

@@ -8,12 +8,12 @@ use raftvec_api::{
 };
 use tokio::time::timeout_at;
 
-use crate::doubtful_parts::has_cluster_version_3;
-use crate::merge::merge_descriptions;
+use crate::read::merge::merge_descriptions;
 use crate::read::{describe_each_shard, describe_shards};
 use crate::routing::Route;
 use crate::write::Writer;
-use crate::write_id::scope_to_layout;
+use crate::write::doubtful_parts::has_cluster_version_3;
+use crate::write::write_id::scope_to_layout;
 
 /// A declared tenant gets one shard for this many expected items.
 pub const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;

@@ -10,10 +10,10 @@ use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, ErrorCode, Filter, IdSlices, ItemId, Result, WriteResponse};
 
-use crate::fan_out_memory::reserve_write_copies;
-use crate::merge::merge_write_results;
+use crate::read::fan_out_memory::reserve_write_copies;
+use crate::read::merge::merge_write_results;
 use crate::routing::Route;
-use crate::tenant_agreement::{check_tenant_agreement, find_redundant_result};
+use crate::schema::tenant_agreement::{check_tenant_agreement, find_redundant_result};
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {

@@ -10,7 +10,7 @@ use raftvec_api::{
 };
 use tokio::time::Instant;
 
-use crate::grpc::{GrpcChannel, convert_response};
+use crate::transport::grpc::{GrpcChannel, convert_response};
 
 /// Sends one request to one node, without retries.
 ///

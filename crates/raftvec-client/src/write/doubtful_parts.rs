@@ -12,9 +12,9 @@ use raftvec_api::{
     UpdateVectors,
 };
 
-use crate::preconditions::{check_vectors, describe};
 use crate::read::{count_matches, find_existing_ids};
 use crate::routing::Route;
+use crate::write::preconditions::{check_vectors, describe};
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {
@@ -81,7 +81,7 @@ impl Writer<'_> {
         match writer.write_shard(shard_index, &dry_run).await {
             Ok(_) => Ok(false),
             Err(error) if is_final_refusal(&error) => Ok(true),
-            Err(error) => Err(crate::outcome::convert_to_refusal(error)),
+            Err(error) => Err(crate::attempts::outcome::convert_to_refusal(error)),
         }
     }
 

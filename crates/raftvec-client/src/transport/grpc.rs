@@ -31,8 +31,8 @@ use tonic::{Code, ConnectError, Request, Response, Status};
 use tower::util::MapResponse;
 
 use crate::NodeConnector;
-use crate::outcome::convert_to_refusal;
-use crate::response_memory::charge_response_body;
+use crate::attempts::outcome::convert_to_refusal;
+use crate::transport::response_memory::charge_response_body;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);

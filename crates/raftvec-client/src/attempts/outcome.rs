@@ -7,10 +7,10 @@ use std::time::Duration;
 use raftvec_api::{Error, ErrorCode, Result};
 use tokio::time::{Instant, sleep};
 
-use crate::batching::Dispatch;
-use crate::retry::ShardCall;
+use crate::attempts::batching::Dispatch;
+use crate::attempts::retry::ShardCall;
+use crate::attempts::selection::Destination;
 use crate::routing::{Route, ShardState};
-use crate::selection::Destination;
 
 const MAX_HEDGE_WAIT: Duration = Duration::from_secs(30);
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(1);

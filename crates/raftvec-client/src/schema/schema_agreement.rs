@@ -7,9 +7,9 @@ use raftvec_api::{
     PayloadIndexSpec, Result, SessionToken, TenantLayout, WriteResponse, payload_index_change,
 };
 
-use crate::preconditions::check_change_for_all_tenants;
 use crate::read::{describe_all_tenants, describe_shards};
 use crate::routing::Route;
+use crate::write::preconditions::check_change_for_all_tenants;
 use crate::write::{PartResults, Writer};
 
 pub(crate) fn get_generation_change(operation: &Operation) -> Option<&Kind> {

@@ -14,10 +14,10 @@ use raftvec_api::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::merge::merge_descriptions;
+use crate::read::merge::merge_descriptions;
 use crate::read::{describe_all_tenants, describe_shards};
 use crate::routing::Route;
-use crate::schema_agreement::get_generation_change;
+use crate::schema::schema_agreement::get_generation_change;
 
 const SCHEMA_POLL_INTERVAL: Duration = Duration::from_millis(10);
 

@@ -7,8 +7,8 @@ use futures::future::select_ok;
 use raftvec_api::{Error, ErrorCode, Node, Result};
 use tokio::time::sleep;
 
-use crate::outcome::convert_to_refusal;
-use crate::topology::{TopologyCache, call_with_timeout};
+use crate::attempts::outcome::convert_to_refusal;
+use crate::discovery::topology::{TopologyCache, call_with_timeout};
 
 /// The next node is pinged if no earlier one has answered after this long.
 const PING_INTERVAL: Duration = Duration::from_millis(100);

@@ -1,0 +1,11 @@
+//! Sends one request to one shard: replica choice, hedges and retries.
+
+pub(crate) mod batching;
+pub(crate) mod hedging;
+pub(crate) mod latency_estimate;
+pub(crate) mod node_health;
+pub(crate) mod outcome;
+pub(crate) mod replica;
+pub(crate) mod retry;
+pub(crate) mod selection;
+pub(crate) mod timestamp;
