@@ -14,8 +14,10 @@ pub const CLUSTER_VERSION_1: u32 = 1;
 pub const CLUSTER_VERSION_2: u32 = 2;
 /// The formats of release 0.3.0.
 pub const CLUSTER_VERSION_3: u32 = 3;
+/// The formats of release 0.4.0.
+pub const CLUSTER_VERSION_4: u32 = 4;
 /// The greatest version that this build supports, and the version of a new cluster.
-pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_3;
+pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_4;
 
 /// The greatest cluster version that a node knows to be committed. Clones share the value.
 #[derive(Clone, Debug)]
