@@ -1,5 +1,7 @@
 //! The `raftvec` command.
 
+#![recursion_limit = "256"]
+
 mod admin_client;
 mod allocator;
 mod backup;

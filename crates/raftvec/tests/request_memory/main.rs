@@ -2,6 +2,8 @@
 //!
 //! A node and a proxy run in this process, which therefore has only one test.
 
+#![recursion_limit = "256"]
+
 mod allocator;
 mod grpc_requests;
 mod http_requests;
