@@ -4,6 +4,7 @@ mod disk;
 mod node;
 mod resources;
 mod supervisor;
+mod tls;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
-use raftvec_client::{Client, GrpcConfig};
+use raftvec_client::Client;
 
 pub use self::disk::DiskCopy;
 pub use self::node::LocalNode;
@@ -158,9 +159,10 @@ impl LocalCluster {
 
     /// Creates a client with its own connections.
     pub fn connect(&self) -> Result<Client> {
+        let config = self.nodes.first().map(LocalNode::build_grpc_config);
         Ok(Client::new(
             self.list_grpc_addresses(),
-            GrpcConfig::default(),
+            config.unwrap_or_default(),
         )?)
     }
 

@@ -14,11 +14,11 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use raftvec_api::NodeStatus;
-use raftvec_client::{Client, GrpcConfig};
+use raftvec_client::Client;
 
 use super::supervisor::Supervisor;
+use super::tls::ClientCredentials;
 use super::{ClusterOptions, NODE_TIMEOUT, pin_current_thread};
-use crate::http_client::build_http_client;
 use crate::wait_until;
 
 // These ports are below the ephemeral range, so no outgoing connection takes one during a restart.
@@ -59,6 +59,7 @@ pub struct LocalNode {
     /// The `raftvec` binary.
     pub binary: PathBuf,
     process: Option<Child>,
+    pub(super) credentials: Option<ClientCredentials>,
     pub(super) supervisor: Arc<Supervisor>,
     /// Keeps other clusters from choosing the same IP address, also while the node is stopped.
     _ip_reservation: TcpListener,
@@ -91,6 +92,7 @@ impl LocalNode {
             add_arguments: Self::add_serve_arguments,
             binary: options.binary.clone(),
             process: None,
+            credentials: None,
             name,
             supervisor,
             _ip_reservation: reservation,
@@ -221,8 +223,8 @@ impl LocalNode {
     }
 
     async fn check_readiness(&self) -> Result<()> {
-        let response = build_http_client()?
-            .get(format!("http://{}/readyz?full=true", self.http_address))
+        let response = self
+            .build_get_request("/readyz?full=true")?
             .timeout(READINESS_REQUEST_TIMEOUT)
             .send()
             .await?;
@@ -238,7 +240,7 @@ impl LocalNode {
     /// Asks the node for its status.
     pub async fn get_status(&self) -> Result<NodeStatus> {
         let address = self.grpc_address.to_string();
-        let client = Client::new([&address], GrpcConfig::default())?;
+        let client = Client::new([&address], self.build_grpc_config())?;
         Ok(client.get_node_status(&address).await?)
     }
 
