@@ -1,9 +1,6 @@
 //! The rules that follow from how a generation stores its vectors.
 
-use crate::{
-    CLUSTER_VERSION_2, CollectionSpec, Datatype, Error, GenerationSpec, Metric, Result, Vector,
-    check_cluster_version,
-};
+use crate::{CollectionSpec, Datatype, Error, GenerationSpec, Metric, Result, Vector};
 
 /// The greatest finite float16.
 const MAX_FLOAT16: f32 = 65_504.0;
@@ -88,27 +85,9 @@ impl GenerationSpec {
     pub fn has_storage_options(&self) -> bool {
         self.on_disk || self.datatype() != Datatype::Float32
     }
-
-    /// Refuses the spec if a node of `cluster_version` would store other values.
-    pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
-        match self.datatype() {
-            Datatype::Float32 => Ok(()),
-            Datatype::Float16 => {
-                check_cluster_version("datatype float16", CLUSTER_VERSION_2, cluster_version)
-            }
-        }
-    }
 }
 
 impl CollectionSpec {
-    /// Refuses or removes the options that a node of `cluster_version` does not know.
-    pub fn restrict_to_cluster_version(&mut self, cluster_version: u32) -> Result<()> {
-        self.generations.iter_mut().try_for_each(|spec| {
-            spec.on_disk &= cluster_version >= CLUSTER_VERSION_2;
-            spec.check_cluster_version(cluster_version)
-        })
-    }
-
     /// Like [`GenerationSpec::is_equivalent`].
     pub fn is_equivalent(&self, other: &Self) -> bool {
         let mut adjusted = self.clone();

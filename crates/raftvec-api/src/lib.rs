@@ -55,7 +55,8 @@ pub use unique_keys::{check_payload_keys, check_unique_keys};
 pub use validation::require_field;
 pub use version::{
     CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, ClusterVersion,
-    MAX_CLUSTER_VERSION, check_cluster_version,
+    FULL_STOP_UPGRADE_STEP, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION, check_cluster_version,
+    check_min_cluster_version, create_old_program_error,
 };
 pub use write_id::{ALLOCATED_ID_PREFIX, scope_to_tenant};
 

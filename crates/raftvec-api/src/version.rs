@@ -16,6 +16,9 @@ pub const CLUSTER_VERSION_2: u32 = 2;
 pub const CLUSTER_VERSION_3: u32 = 3;
 /// The formats of release 0.4.0.
 pub const CLUSTER_VERSION_4: u32 = 4;
+/// The least version at which this build serves clients. Data of earlier versions opens, and serves
+/// once the version has risen.
+pub const MIN_CLUSTER_VERSION: u32 = CLUSTER_VERSION_3;
 /// The greatest version that this build supports, and the version of a new cluster.
 pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_4;
 
@@ -38,6 +41,30 @@ impl ClusterVersion {
     pub fn raise_to(&self, version: u32) {
         self.0.fetch_max(version, Ordering::AcqRel);
     }
+}
+
+/// How to upgrade a cluster whose version is below [`MIN_CLUSTER_VERSION`].
+pub const FULL_STOP_UPGRADE_STEP: &str = "stop all nodes of releases before 0.3.0 and start them \
+    upgraded, or do a rolling upgrade to 0.3.0 first";
+
+/// Fails with `UNAVAILABLE` if `cluster_version` is less than [`MIN_CLUSTER_VERSION`].
+pub fn check_min_cluster_version(cluster_version: u32) -> Result<()> {
+    if cluster_version >= MIN_CLUSTER_VERSION {
+        return Ok(());
+    }
+    Err(Error::unavailable(format!(
+        "the cluster has version {cluster_version}, and this release needs {MIN_CLUSTER_VERSION} or \
+         greater; the version rises once every node runs upgraded or has been removed: \
+         {FULL_STOP_UPGRADE_STEP}"
+    )))
+}
+
+/// Refuses a request that `evidence` shows to come from a `program` of release 0.1.0 or 0.2.0.
+pub fn create_old_program_error(program: &str, evidence: &str) -> Error {
+    Error::failed_precondition(format!(
+        "{evidence}: {program} of a release before 0.3.0 is not supported; use that of release {}",
+        env!("CARGO_PKG_VERSION")
+    ))
 }
 
 /// Refuses `feature` if `cluster_version` is less than `required_version`.

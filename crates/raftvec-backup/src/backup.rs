@@ -7,11 +7,11 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use prost::Message;
-use raftvec_api::{CLUSTER_VERSION_1, Collection};
+use raftvec_api::{Collection, check_min_cluster_version};
 use raftvec_snapshot::{Manifest, SnapshotFile};
 use raftvec_store::ShardMetadata;
 
-use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard, pin_shards};
+use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard};
 use crate::directory::BackupRecord;
 use crate::messages::access_repository;
 use crate::replica::{PinnedSnapshot, RemoteReplica};
@@ -29,8 +29,6 @@ pub struct BackupReport {
     pub copied_bytes: u64,
     /// The position of each shard.
     pub log_indexes: Vec<u64>,
-    /// False at cluster version 1, where the shards are captured at different times.
-    pub is_point_in_time: bool,
 }
 
 /// Adds a backup of `collection` to `directory`. `progress` counts bytes.
@@ -45,10 +43,9 @@ pub async fn create_backup(
 ) -> Result<BackupReport> {
     let spec = collection.spec.clone().unwrap_or_default();
     let backup_id = directory.create_backup_id(&spec.name)?;
-    // A leader of version 0.1.0 would not pause, and the old command must still read the backup.
     let topology = connection.client.refresh_topology().await?;
-    let mut backup = Backup {
-        is_point_in_time: topology.get_cluster_version() > CLUSTER_VERSION_1,
+    check_min_cluster_version(topology.get_cluster_version())?;
+    let backup = Backup {
         directory,
         progress,
         copied_bytes: AtomicU64::new(0),
@@ -60,23 +57,18 @@ pub async fn create_backup(
         let shards = directory.load_metadata(&manifests)?;
         let shard_counts = shards.iter().map(ShardMetadata::get_min_shard_count);
         let shard_count = shard_counts.max().unwrap_or(0);
-        let is_upgraded = |shard: &ShardMetadata| shard.format_version > CLUSTER_VERSION_1;
-        if !backup.is_point_in_time && shards.iter().any(is_upgraded) {
-            backup.is_point_in_time = true;
-        } else if shard_count > manifests.len() {
-            collection = connection
-                .find_collection(&collection.uuid, shard_count)
-                .await?;
-        } else {
+        if shard_count <= manifests.len() {
             break manifests;
         }
+        collection = connection
+            .find_collection(&collection.uuid, shard_count)
+            .await?;
     };
-    let is_point_in_time = backup.is_point_in_time;
     let record = BackupRecord {
         collection_uuid: collection.uuid.clone(),
         spec: spec.encode_to_vec(),
         manifests,
-        is_point_in_time,
+        is_point_in_time: true,
     };
     directory.write_record(&backup_id, &record)?;
     Ok(BackupReport {
@@ -89,12 +81,10 @@ pub async fn create_backup(
                 .iter()
                 .map(|manifest| manifest.last_applied_index),
         ),
-        is_point_in_time,
     })
 }
 
 struct Backup<'a> {
-    is_point_in_time: bool,
     directory: &'a BackupDirectory,
     progress: &'a ProgressBar,
     copied_bytes: AtomicU64,
@@ -134,11 +124,7 @@ impl Backup<'_> {
         sources: &[&RemoteReplica],
         replicas: &[&RemoteReplica],
     ) -> ShardResult<Vec<Manifest>> {
-        let snapshots = if self.is_point_in_time {
-            capture_shards(sources, replicas).await?
-        } else {
-            pin_shards(sources).await?
-        };
+        let snapshots = capture_shards(sources, replicas).await?;
         let sizes = snapshots
             .iter()
             .map(|snapshot| snapshot.manifest.get_total_bytes());

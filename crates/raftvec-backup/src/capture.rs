@@ -32,15 +32,6 @@ pub(crate) fn name_shard<T>(shard_index: usize, result: Result<T>) -> ShardResul
     result.map_err(|error| ShardFailure { shard_index, error })
 }
 
-/// Returns a snapshot from each of `sources`, each of its own time. Version 0.1.0 can do no more.
-pub(crate) async fn pin_shards(sources: &[&RemoteReplica]) -> ShardResult<Vec<PinnedSnapshot>> {
-    let sources = sources.iter().enumerate();
-    try_join_all(
-        sources.map(async |(index, source)| name_shard(index, source.pin_snapshot().await)),
-    )
-    .await
-}
-
 /// Returns a snapshot from each of `sources`, which has one replica of each shard. `replicas` has
 /// every replica, since any may lead its shard.
 pub(crate) async fn capture_shards(

@@ -273,12 +273,12 @@ impl BackupDirectory {
             OsFileSystem.sync_directory(&self.get_shard_path(shard_index))?;
         }
         let path = self.get_record_path(id);
-        let version = if record.is_point_in_time {
-            POINT_IN_TIME_VERSION
-        } else {
-            SEPARATE_SHARDS_VERSION
-        };
-        Ok(write_record(&OsFileSystem, &path, version, record)?)
+        Ok(write_record(
+            &OsFileSystem,
+            &path,
+            POINT_IN_TIME_VERSION,
+            record,
+        )?)
     }
 
     fn parse_names<T>(&self, parse_name: impl Fn(&str) -> Option<T>) -> Result<Vec<T>> {

@@ -14,7 +14,7 @@ use raftvec_api::{
 use raftvec_client::{Client, GrpcChannel, GrpcConfig, GrpcConnector, NodeConnector};
 use raftvec_snapshot::{FileRef, Manifest, Repository};
 use raftvec_transfer::UploadPacer;
-use tonic::{Code, Response, Streaming};
+use tonic::{Response, Streaming};
 
 use crate::file_stream::{FileSink, FileSource, get_stream_bytes};
 use crate::messages::{decode_manifest, encode_file_id};
@@ -80,7 +80,6 @@ impl ClusterConnection {
         (node.cloned()).with_context(|| format!("the topology lacks node {node_id}"))
     }
 
-    /// Succeeds without a reservation if `node` runs an earlier release.
     pub(crate) async fn reserve_restore_memory(
         &self,
         node: &Node,
@@ -89,7 +88,6 @@ impl ClusterConnection {
         let mut service = self.connector.get_backup_client(node)?;
         let call = service.reserve_restore_memory(request);
         match tokio::time::timeout(RESERVATION_TIMEOUT, call).await {
-            Ok(Err(status)) if status.code() == Code::Unimplemented => Ok(()),
             Ok(response) => extract_body(response).map(drop),
             Err(_) => Err(Error::outcome_unknown("the reservation timed out").into()),
         }
@@ -194,11 +192,6 @@ impl RemoteReplica {
     /// Delays the replica's proposals until the result is dropped.
     pub async fn pause_writes(&self) -> Result<Streaming<PauseWritesResponse>> {
         extract_body(self.service.clone().pause_writes(self.route.clone()).await)
-    }
-
-    pub async fn pin_snapshot(&self) -> Result<PinnedSnapshot> {
-        let mut stream = extract_body(self.service.clone().pin_snapshot(self.route.clone()).await)?;
-        PinnedSnapshot::new(stream.message().await.map_err(Error::from)?, stream)
     }
 
     pub async fn download_file(&self, file: FileRef, repository: &Repository) -> Result<()> {

@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use raftvec_api::{
-    CLUSTER_VERSION_3, Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot,
-    check_cluster_version,
+    Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot,
+    check_cluster_version, check_min_cluster_version,
 };
 use raftvec_snapshot::{Manifest, Repository, SnapshotFile};
 use raftvec_store::{ShardMetadata, plan_repairs};
@@ -67,6 +67,7 @@ pub async fn restore_backup(
     let metadata = directory.load_metadata(&record.manifests)?;
     check_all_shards_present(&backup_id, &metadata)?;
     let topology = connection.client.refresh_topology().await?;
+    check_min_cluster_version(topology.get_cluster_version())?;
     for shard in &metadata {
         shard.recover_storage_options(&mut source);
         check_cluster_version(
@@ -83,9 +84,6 @@ pub async fn restore_backup(
         .map(|(shard, manifest)| shard.estimate_resident_bytes(manifest))
         .collect();
     let repairs = plan_repairs(&source, metadata, record.is_point_in_time);
-    if record.is_point_in_time {
-        check_repairs_keep_write_ids(&repairs, topology.get_cluster_version())?;
-    }
     let spec = CollectionSpec {
         name: options.collection.unwrap_or_else(|| source.name.clone()),
         replication_factor: options
@@ -139,20 +137,6 @@ fn check_all_shards_present(backup_id: &str, shards: &[ShardMetadata]) -> Result
         shards.len()
     );
     Ok(())
-}
-
-/// Below cluster version 3, a repaired shard forgets recorded results, so retries would apply twice.
-fn check_repairs_keep_write_ids(repairs: &[ShardRepair], cluster_version: u32) -> Result<()> {
-    if (repairs.iter()).any(|repair| !repair.result_shard_counts.is_empty()) {
-        let feature = "a backup that has a change on only some of its shards";
-        check_cluster_version(feature, CLUSTER_VERSION_3, cluster_version)
-            .context("nothing was restored; finish the upgrade, or select another backup")?;
-    }
-    Ok(())
-}
-
-fn is_empty_repair(repair: &ShardRepair) -> bool {
-    *repair == ShardRepair::default()
 }
 
 struct Restore<'a> {
@@ -274,10 +258,6 @@ impl ShardRestore<'_> {
                 result => break result?,
             }
         };
-        ensure!(
-            state.supports_repair || self.snapshot.repair.iter().all(is_empty_repair),
-            "the shards of the backup disagree, and a node of version 0.1.0 cannot repair that; upgrade it"
-        );
         let missing_files: HashSet<_> = state.missing_files.into_iter().collect();
         let mut files = self.manifest.list_distinct_files();
         files.retain(|entry| missing_files.contains(&encode_file_id(entry.file)));

@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use raftvec_api::{
-    CLUSTER_VERSION_3, ClusterStatus, Collection, Error, ErrorCode, NodeStatus,
-    RestoreMemoryRequest,
-};
+use raftvec_api::{Collection, Error, ErrorCode, RestoreMemoryRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::ClusterConnection;
@@ -29,7 +26,6 @@ impl RestoreMemory<'_> {
     /// The nodes are asked in order of their ids, so that two restores do not wait for each other.
     pub async fn reserve_collection(&self) -> Result<()> {
         let mut status = self.connection.client.get_cluster_status().await?;
-        self.check_available_memory(&status)?;
         status.nodes.retain(|node| node.reachable);
         let mut node_ids = Vec::from_iter(
             status
@@ -100,43 +96,4 @@ impl RestoreMemory<'_> {
             .filter(move |(_, (placement, _))| placement.node_ids.contains(&node_id))
             .map(|(shard_index, (_, &byte_count))| (shard_index, byte_count))
     }
-
-    /// Checks the nodes of earlier releases, which cannot reserve. The usage of the others includes
-    /// vectors that they evict for a reservation.
-    fn check_available_memory(&self, status: &ClusterStatus) -> Result<(), Error> {
-        let nodes = status.nodes.iter();
-        for status in nodes.filter(|status| status.max_cluster_version < CLUSTER_VERSION_3) {
-            let (Some(node), Some(memory)) = (&status.node, &status.memory) else {
-                continue;
-            };
-            let required_bytes: u64 = self
-                .iter_hosted_shards(node.id)
-                .filter(|&(shard_index, _)| {
-                    !has_started_loading(status, self.collection, shard_index)
-                })
-                .map(|(_, byte_count)| byte_count)
-                .sum();
-            let available_bytes = memory.growth_limit_bytes.saturating_sub(memory.used_bytes);
-            if required_bytes > available_bytes {
-                let message = format!(
-                    "the memory of node {:?} is full: the restore needs {} MiB, and {} MiB are available; delete items, or add memory or nodes",
-                    node.name,
-                    required_bytes.div_ceil(1 << 20),
-                    available_bytes >> 20,
-                );
-                return Err(Error::new(ErrorCode::MemoryFull, message));
-            }
-        }
-        Ok(())
-    }
-}
-
-/// When a restore resumes, the node's usage already includes such a replica.
-fn has_started_loading(status: &NodeStatus, collection: &Collection, shard_index: u32) -> bool {
-    let name = collection.spec.as_ref().map(|spec| &spec.name);
-    status.replicas.iter().any(|replica| {
-        Some(&replica.collection) == name
-            && replica.shard_index == shard_index
-            && replica.applied_index.max(replica.snapshot_index) > 0
-    })
 }

@@ -87,11 +87,6 @@ pub async fn restore_items(
         options.from != collection,
         "--from is {collection:?}, the collection to change; restore the backup under another name"
     );
-    if options.overwrite {
-        let cluster_version = client.refresh_topology().await?.get_cluster_version();
-        (UpsertMode::UpdateAtVersion.check_cluster_version(cluster_version))
-            .context("nothing was changed: --overwrite")?;
-    }
     let tenant = options.tenant.clone().unwrap_or_default();
     let [source, target] = [&options.from, collection].map(|name| {
         let client = client.without_payload_key_check();

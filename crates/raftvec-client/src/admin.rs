@@ -103,7 +103,7 @@ impl Client {
         self.topology.find_responsive_node(&nodes).await.map(drop)
     }
 
-    /// Checks the API key and returns its scope, or `None` if the node has no keys or runs 0.1.0.
+    /// Checks the API key and returns its scope, or `None` if the node has no keys.
     pub async fn describe_api_key(&self) -> Result<Option<ApiKeyScope>> {
         let request = PingRequest {
             describe_api_key: true,

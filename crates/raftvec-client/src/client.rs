@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use raftvec_api::{
-    CLUSTER_VERSION_2, Describe, Error, ErrorCode, Filter, ReadRequest, ReadResponse, Result,
-    Target, WriteRequest, WriteResponse, check_cluster_version, read_request,
+    Describe, Error, ErrorCode, MIN_CLUSTER_VERSION, ReadRequest, ReadResponse, Result, Target,
+    WriteRequest, WriteResponse, check_min_cluster_version, read_request,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -200,8 +200,6 @@ impl Client {
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };
-        self.check_filter_version(operation.find_filter(), options.timeout)
-            .await?;
         self.route_request(target, request.is_describe(), options, |route| async move {
             Reader {
                 route: &route,
@@ -214,22 +212,13 @@ impl Client {
         .await
     }
 
-    /// Keeps a condition away from the nodes of release 0.1.0, which would report it as missing.
-    async fn check_filter_version(&self, filter: Option<&Filter>, timeout: Duration) -> Result<()> {
-        let Some(condition) = filter.and_then(Filter::find_version_2_condition) else {
-            return Ok(());
-        };
-        let check = |version| check_cluster_version(condition, CLUSTER_VERSION_2, version);
-        self.check_version(check, timeout).await
-    }
-
     /// Calls `check` with the cluster version, because an older node ignores unknown fields.
     async fn check_version(
         &self,
         check: impl Fn(u32) -> Result<()>,
         timeout: Duration,
     ) -> Result<()> {
-        if check(raftvec_api::CLUSTER_VERSION_1).is_ok() {
+        if check(MIN_CLUSTER_VERSION).is_ok() {
             return Ok(());
         }
         let cached = self.topology.get_cached();
@@ -262,6 +251,12 @@ impl Client {
             )
             .await
             .map_err(|_| create_topology_timeout(timeout))??;
+            if self.topology.get_cluster_version() < MIN_CLUSTER_VERSION {
+                let topology = timeout_at(deadline, Box::pin(self.refresh_topology()))
+                    .await
+                    .map_err(|_| create_topology_timeout(timeout))??;
+                check_min_cluster_version(topology.get_cluster_version())?;
+            }
             let route = Route::new(&self.topology, collection.clone(), &target.tenant, deadline);
             if let Err(error) = route.check_tenant(allows_all_tenants) {
                 // The cached spec may be that of a deleted collection with the same name.

@@ -96,19 +96,8 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// Creates a collection, and returns once every shard accepts writes. Succeeds if a
     /// collection with the same specification exists. With a request id, it succeeds only if that
     /// request created the collection, and returns an empty message if it has been deleted since.
-    pub async fn create_collection(&self, mut spec: CollectionSpec) -> Result<Collection> {
+    pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
         spec.validate()?;
-        if spec.target_shard_item_count > 0 {
-            let version = self.fetch_state().await?.extension.cluster_version;
-            raftvec_api::check_cluster_version(
-                "target_shard_item_count",
-                raftvec_api::CLUSTER_VERSION_2,
-                version,
-            )?;
-        }
-        if (spec.generations.iter()).any(|generation| generation.has_storage_options()) {
-            spec.restrict_to_cluster_version(self.fetch_topology().await?.get_cluster_version())?;
-        }
         if self.request_id.is_some()
             && let Some(request_id) = self.get_request_id(&*self.fetch_state().await?)
         {
@@ -131,11 +120,6 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// Adds empty shards to a collection, and returns once they accept writes.
     pub async fn add_shards(&self, request: raftvec_api::AddShardsRequest) -> Result<Collection> {
         let state = self.fetch_state().await?;
-        let (required_version, version) = (
-            raftvec_api::CLUSTER_VERSION_2,
-            state.extension.cluster_version,
-        );
-        raftvec_api::check_cluster_version("adding shards", required_version, version)?;
         let record = state.find_collection(&request.collection)?;
         let (uuid, shard_count) = (record.uuid, request.shard_count as usize);
         let is_retry = state.find_request(self.request_id).is_some();
@@ -232,10 +216,7 @@ impl<S: ShardMachine> ClusterNode<S> {
 
     /// Changes settings of placement. The replicas follow them in the background.
     pub async fn configure_placement(&self, request: ConfigurePlacementRequest) -> Result<()> {
-        let cluster_version = self.fetch_state().await?.extension.cluster_version;
         let command = Command::ConfigurePlacement(Protobuf(request));
-        // An older leader could not decode the request.
-        command.check_cluster_version(cluster_version)?;
         self.execute_command(command).await.map(drop)
     }
 

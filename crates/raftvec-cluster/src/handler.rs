@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use raftvec_api::{CLUSTER_VERSION_1, Error, Result};
+use raftvec_api::{CLUSTER_VERSION_1, Error, MIN_CLUSTER_VERSION, Result};
 use raftvec_transport::{Handler, Service, TransportError, decode_message};
 
 use crate::encoding::{Protobuf, encode_result};
@@ -46,7 +46,7 @@ impl<S: ShardMachine> PeerHandler<S> {
         self.check_cluster_id(&envelope)?;
         let context = self.node.get_context();
         let sender_version = envelope.max_cluster_version.max(CLUSTER_VERSION_1);
-        if sender_version < context.cluster_version.get() {
+        if sender_version < context.cluster_version.get().max(MIN_CLUSTER_VERSION) {
             return context.answer_older_node(sender_version, &envelope.request);
         }
         let request = match envelope.request {

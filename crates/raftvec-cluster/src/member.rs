@@ -86,6 +86,7 @@ impl<S: ShardMachine> LocalView<S> {
         if self.freshness < Freshness::MembershipVerified {
             return Err(Error::unavailable(REMOVAL_CHECK_MESSAGE));
         }
+        raftvec_api::check_min_cluster_version(self.topology.get_cluster_version())?;
         Ok(shard)
     }
 
@@ -150,6 +151,7 @@ impl<S: ShardMachine> LocalView<S> {
         S: ShardMachine,
     {
         self.freshness >= Freshness::MembershipVerified
+            && self.topology.get_cluster_version() >= raftvec_api::MIN_CLUSTER_VERSION
             && self.list_active_voters().all(|shard| {
                 let is_warm_enough = shard.may_be_cold.load(Relaxed) || !shard.machine.is_cold();
                 (shard.replica.is_serving() && is_warm_enough) || is_exempt(&shard.replica)

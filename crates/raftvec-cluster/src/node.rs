@@ -286,12 +286,14 @@ impl<S: ShardMachine> SharedState<S> {
     ) -> Result<Infallible> {
         let saved_version = stored.as_ref().map(|stored| stored.state.version);
         let node = self.context.join_cluster(stored, &node_file).await?;
+        self.context.check_peer_releases().await?;
         let (member, reconciler) = self.create_member(&node, resources);
         let member = self.member.get_or_init(|| member);
         tokio::select! {
             biased;
             reason = member.host.wait_for_fatal_error() => Err(Error::unavailable(reason)),
             result = member.maintain_contact() => result,
+            Err(error) = self.context.watch_peer_releases() => Err(error),
             never = reconciler.run(member, &node_file, saved_version) => Ok(never),
             never = member.copy_deleted_writes() => Ok(never),
             never = run_load_meters(member) => Ok(never),

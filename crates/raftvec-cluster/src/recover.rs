@@ -4,10 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftvec_api::{
-    CLUSTER_VERSION_2, Error, RecoverClusterRequest, RecoverClusterResponse, Result,
-    check_cluster_version,
-};
+use raftvec_api::{Error, RecoverClusterRequest, RecoverClusterResponse, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::CatalogState;
@@ -35,20 +32,6 @@ impl<S: ShardMachine> ClusterNode<S> {
             ));
         }
         let state = self.collect_newest_state().await?;
-        if let Err(error) = check_cluster_version(
-            "cluster recover",
-            CLUSTER_VERSION_2,
-            self.get_cluster_version(),
-        ) {
-            // The command writes nothing that an older node must read, so only running nodes matter.
-            let nodes = self.get_cluster_status().await?.nodes;
-            if nodes
-                .iter()
-                .any(|node| node.reachable && node.max_cluster_version < CLUSTER_VERSION_2)
-            {
-                return Err(error);
-            }
-        }
         let node_ids = Vec::from_iter(state.nodes.keys().copied());
         let replica_count = self
             .send_override(&state, node_ids, Request::VouchForDisks)

@@ -52,9 +52,6 @@ pub async fn run_backup(command: BackupCommand) -> Result<()> {
         &create_byte_progress(),
     )
     .await?;
-    if !report.is_point_in_time && report.log_indexes.len() > 1 {
-        eprintln!("warning: at cluster version 1, the shards are captured at different times");
-    }
     print_line(format!(
         "Created backup {}: {}, of which {} were copied.",
         report.backup_id,

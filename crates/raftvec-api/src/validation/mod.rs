@@ -1,7 +1,6 @@
 //! The checks on requests that need no stored state.
 
 mod field_checks;
-mod filter_version;
 mod resharding;
 
 use prost::Message;

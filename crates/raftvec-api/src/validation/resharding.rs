@@ -1,52 +1,17 @@
-//! The checks on the requests that cluster version 2 introduces.
+//! The checks on the requests that move tenants, and the classification of operations.
 
 use super::field_checks::{check_batch, check_distinct, check_name, check_range, require_field};
 use crate::limits::{MAX_BATCH_ITEM_COUNT, MAX_SHARD_COUNT};
 use crate::write_request::Operation;
 use crate::{
-    CLUSTER_VERSION_2, Filter, IdSlices, Item, ItemId, MoveStep, MoveTenant, PayloadEdit, Result,
-    RowExport, Target, check_cluster_version, move_step, payload_edit,
+    Filter, IdSlices, Item, ItemId, MoveStep, MoveTenant, PayloadEdit, Result, RowExport, Target,
+    check_min_cluster_version, move_step, payload_edit,
 };
 
 impl Operation {
     /// Refuses the operation if a node of `cluster_version` could not apply it.
     pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
-        if let Self::ConditionalUpsert(upsert) = self {
-            upsert.mode().check_cluster_version(cluster_version)?;
-        }
-        if self.is_recovery_step() {
-            check_cluster_version("a recovery step", crate::CLUSTER_VERSION_3, cluster_version)?;
-        }
-        let require_version_3 =
-            |feature| check_cluster_version(feature, crate::CLUSTER_VERSION_3, cluster_version);
-        let feature = match self {
-            Self::RecordRefusal(_) => return require_version_3("record_refusal"),
-            Self::MergeDeletedTenant(_) => return require_version_3("merge_deleted_tenant"),
-            _ if self.is_dry_run() => return require_version_3("is_dry_run"),
-            Self::DeclareTenant(declaration) if declaration.deleted_layout_version.is_some() => {
-                return require_version_3("deleted_layout_version");
-            }
-            _ if cluster_version >= CLUSTER_VERSION_2 => return Ok(()),
-            Self::ChangeGeneration(crate::GenerationChange {
-                kind: Some(crate::generation_change::Kind::Add(spec)),
-                ..
-            }) => return spec.check_cluster_version(cluster_version),
-            Self::CreateTenant(_) => "creating a tenant",
-            Self::SetTenantPolicy(_) => "a tenant policy",
-            Self::MoveTenant(_) | Self::MoveStep(_) => "moving a tenant",
-            Self::DeleteTenant(deletion) if deletion.remainder.is_some() => "remainder",
-            Self::ChangePayloadIndex(crate::PayloadIndexChange {
-                kind: Some(crate::payload_index_change::Kind::Create(spec)),
-            }) if spec.field_type() == crate::PayloadFieldType::Datetime => "a datetime index",
-            _ => match self
-                .find_filter()
-                .and_then(Filter::find_version_2_condition)
-            {
-                Some(condition) => condition,
-                None => return Ok(()),
-            },
-        };
-        check_cluster_version(feature, CLUSTER_VERSION_2, cluster_version)
+        check_min_cluster_version(cluster_version)
     }
 
     /// Returns whether a shard only checks the operation.
@@ -93,17 +58,15 @@ impl Operation {
     }
 }
 
-impl crate::UpsertMode {
-    /// Refuses the mode if a node of `cluster_version` could not apply it.
-    pub fn check_cluster_version(self, cluster_version: u32) -> Result<()> {
-        if self != Self::UpdateAtVersion {
-            return Ok(());
+impl crate::read_request::Operation {
+    /// Returns the operation's filter.
+    pub fn find_filter(&self) -> Option<&Filter> {
+        match self {
+            Self::Query(query) => query.filter.as_ref(),
+            Self::Scroll(scroll) => scroll.filter.as_ref(),
+            Self::Count(count) => count.filter.as_ref(),
+            _ => None,
         }
-        check_cluster_version(
-            "an upsert at a version",
-            crate::CLUSTER_VERSION_3,
-            cluster_version,
-        )
     }
 }
 

@@ -75,6 +75,11 @@ impl TopologyCache {
         Some(self.table.load().topology.clone()).filter(|topology| !topology.cluster_id.is_empty())
     }
 
+    /// Returns the cluster version of the cached topology.
+    pub fn get_cluster_version(&self) -> u32 {
+        self.table.load().topology.get_cluster_version()
+    }
+
     /// Finds a collection. A node's copy of the topology suffices to find it, so that requests do
     /// not depend on the catalog, but only the catalog can confirm that it does not exist.
     pub async fn resolve_collection(self: &Arc<Self>, name: &str) -> Result<Arc<CollectionState>> {

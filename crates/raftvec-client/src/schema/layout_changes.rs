@@ -12,18 +12,13 @@ use crate::read::merge::merge_descriptions;
 use crate::read::{describe_each_shard, describe_shards};
 use crate::routing::Route;
 use crate::write::Writer;
-use crate::write::doubtful_parts::has_cluster_version_3;
 use crate::write::write_id::scope_to_layout;
 
 /// A declared tenant gets one shard for this many expected items.
 pub const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
 
 /// Returns the version of the route's layout if none of its shards has the explicit tenant.
-/// Below cluster version 3, which cannot resize such a tenant, it returns `None`.
 async fn find_deleted_layout_version(route: &Route<'_>) -> Result<Option<u64>> {
-    if !has_cluster_version_3(route) {
-        return Ok(None);
-    }
     let mut is_deleted = true;
     for result in describe_each_shard(route, Describe::default()).await {
         match result {

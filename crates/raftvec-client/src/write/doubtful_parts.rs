@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use futures::future::try_join_all;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    CLUSTER_VERSION_3, Error, ErrorCode, Filter, GenerationStatus, RecordRefusal, Result,
-    UpdateVectors,
+    Error, ErrorCode, Filter, GenerationStatus, RecordRefusal, Result, UpdateVectors,
 };
 
 use crate::read::{count_matches, find_existing_ids};
@@ -65,9 +64,6 @@ impl Writer<'_> {
     /// Only a shard can tell the size of an edited payload, or whether a vector is identical to the
     /// stored one, and so replaces nothing.
     async fn is_dry_run_refused(&self, shard_index: u32, part: &Operation) -> Result<bool> {
-        if !has_cluster_version_3(self.route) {
-            return Ok(false);
-        }
         let writer = Writer {
             caller_write_id: None,
             ..*self
@@ -135,10 +131,7 @@ impl Writer<'_> {
         refusal: &Error,
         parts: &[(u32, Operation)],
     ) -> Result<PartResults> {
-        if self.caller_write_id.is_none()
-            || !is_final_refusal(refusal)
-            || !has_cluster_version_3(self.route)
-        {
+        if self.caller_write_id.is_none() || !is_final_refusal(refusal) {
             return Err(refusal.clone());
         }
         let writer = Writer {
@@ -165,11 +158,6 @@ impl Writer<'_> {
             }),
         }
     }
-}
-
-pub(crate) fn has_cluster_version_3(route: &Route<'_>) -> bool {
-    let topology = route.topology.get_cached();
-    topology.is_some_and(|topology| topology.get_cluster_version() >= CLUSTER_VERSION_3)
 }
 
 /// Returns whether a shard answers each retry with `error`.

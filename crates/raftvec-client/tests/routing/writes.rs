@@ -368,23 +368,16 @@ async fn write_to_closing_connection(config: GrpcConfig) -> ErrorCode {
 }
 
 #[tokio::test(start_paused = true)]
-async fn operation_of_a_later_cluster_version_is_not_sent() {
+async fn write_is_not_sent_until_the_cluster_version_is_supported() {
     let (cluster, session) = MockCluster::new(1).open_session();
-    cluster.topology.lock().cluster_version = CLUSTER_VERSION_1;
-    let kind = Some(Kind::Add(GenerationSpec {
-        name: "v2".into(),
-        dimension: 2,
-        metric: Metric::Dot.into(),
-        datatype: Datatype::Float16.into(),
-        ..GenerationSpec::default()
-    }));
-    let operation = Operation::ChangeGeneration(GenerationChange {
-        kind,
-        ..Default::default()
-    });
-    let error = session.write(operation, None).await.unwrap_err();
-    assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+    cluster.topology.lock().cluster_version = MIN_CLUSTER_VERSION - 1;
+    let error = session.upsert(vec![build_item(1, 2)]).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unavailable);
+    assert!(error.message.contains(FULL_STOP_UPGRADE_STEP), "{error}");
     assert!(cluster.writes.lock().is_empty());
+    cluster.topology.lock().cluster_version = MIN_CLUSTER_VERSION;
+    cluster.topology.lock().version += 1;
+    session.upsert(vec![build_item(1, 2)]).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use raftvec_api::limits::{DEFAULT_TARGET_SHARD_ITEM_COUNT, MAX_SHARD_COUNT};
-use raftvec_api::{CLUSTER_VERSION_2, CLUSTER_VERSION_3, CollectionSpec, Error, ErrorCode, Result};
+use raftvec_api::{CollectionSpec, Error, ErrorCode, Result, check_min_cluster_version};
 use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
 
@@ -166,6 +166,7 @@ impl CatalogLeader {
     ) -> Result<Option<Uuid>> {
         let _guard = self.state.placement_lock.lock().await;
         let state = self.read_state(ReadConsistency::Linearizable).await?;
+        check_min_cluster_version(state.extension.cluster_version)?;
         if let Some(request) = state.find_request(request_id) {
             return Ok(request.collection_uuid);
         }
@@ -191,8 +192,7 @@ impl CatalogLeader {
             .filter(|node| !node.is_draining)
             .count();
         // A restored collection keeps its setting, since its clients may be as old as its backup.
-        let is_resharded =
-            state.extension.cluster_version >= CLUSTER_VERSION_2 && spec.backup_id.is_empty();
+        let is_resharded = spec.backup_id.is_empty();
         let spec = fill_defaults(
             spec,
             DEFAULT_REPLICATION_FACTOR.min(node_count as u32),
@@ -288,10 +288,7 @@ impl CatalogLeader {
 /// that time instead.
 fn select_version_offset(spec: &CollectionSpec, state: &CatalogState) -> u64 {
     let assigned_id_count = state.next_group_id - state.catalog_group.id;
-    if state.extension.cluster_version < CLUSTER_VERSION_3
-        || !spec.backup_id.is_empty()
-        || state.list_groups().count() as u64 == assigned_id_count
-    {
+    if !spec.backup_id.is_empty() || state.list_groups().count() as u64 == assigned_id_count {
         return 0;
     }
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

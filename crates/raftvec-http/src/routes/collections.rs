@@ -83,9 +83,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
     context.invalidate_token();
     // CreateCollection accepts a repeated specification, but Qdrant's clients expect a conflict.
     // For a request with an id, the catalog distinguishes a conflict from a retry.
-    let is_deduplicated = context.has_idempotency_key()
-        && client.get_topology().await?.get_cluster_version() >= raftvec_api::CLUSTER_VERSION_3;
-    if !is_deduplicated
+    if !context.has_idempotency_key()
         && select_spec(&*client.fetch_current_topology().await?, &spec.name).is_some()
     {
         return Err(

@@ -1,12 +1,10 @@
 //! Tenants, which Qdrant calls shard keys.
 
-use raftvec_api::sharding::get_home_shard;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    CLUSTER_VERSION_2, CLUSTER_VERSION_3, CreateTenant, DeclareTenant, DeleteTenant, Describe,
-    Description, Error, ErrorCode, MergeDeletedTenant, Result, TenantPolicy, TenantStatus,
+    CreateTenant, DeclareTenant, DeleteTenant, Describe, Description, Error, MergeDeletedTenant,
+    Result, TenantPolicy, TenantStatus,
 };
-use raftvec_auth::Action;
 use raftvec_client::DECLARED_ITEMS_PER_SHARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -36,45 +34,7 @@ fn build_declaration(expected_item_count: u64) -> Operation {
     })
 }
 
-/// Records a tenant on its home shard, as cluster version 1 can only with a declaration.
-async fn declare_on_home_shard(context: &Context, shard_key: ShardKey) -> Result<()> {
-    let home_shard = get_home_shard(&shard_key.0, get_spec(context).await?.shard_count);
-    let declaration = Operation::DeclareTenant(DeclareTenant {
-        shard_indexes: vec![home_shard],
-        ..DeclareTenant::default()
-    });
-    let session = context.get_session(Some(shard_key))?;
-    // This declaration chooses no placement, so it needs the role of a creation.
-    let creation = Operation::CreateTenant(CreateTenant {});
-    context.get_client(Action::Write(session.get_tenant(), &creation))?;
-    let check_existence = async || {
-        let description = session
-            .with_linearizable_reads()
-            .describe(Describe { list_tenants: true })
-            .await?;
-        description.check_tenant_listed(session.get_tenant())
-    };
-    match session.write(declaration, None).await {
-        // A tenant that has been written or declared refuses the declaration.
-        Err(error)
-            if matches!(
-                error.code(),
-                ErrorCode::AlreadyExists | ErrorCode::FailedPrecondition
-            ) =>
-        {
-            check_existence().await.map_err(|_| error)
-        }
-        result => result.map(drop),
-    }
-}
-
 async fn create_tenant(context: &Context, shard_key: ShardKey) -> Result<()> {
-    let client = context.get_client(Action::ReadTopology)?;
-    if client.get_topology().await?.get_cluster_version() < CLUSTER_VERSION_2
-        && client.fetch_current_topology().await?.get_cluster_version() < CLUSTER_VERSION_2
-    {
-        return Box::pin(declare_on_home_shard(context, shard_key)).await;
-    }
     let creation = Operation::CreateTenant(CreateTenant {});
     context.write(Some(shard_key), creation).await.map(drop)
 }
@@ -114,11 +74,7 @@ pub async fn create_shard_key(context: Context) -> HttpResult {
         let item_count = u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD;
         create_declared_tenant(&context, body.shard_key, item_count).await?;
     } else {
-        let topology = context
-            .get_client(Action::ReadTopology)?
-            .get_topology()
-            .await?;
-        if body.shards_number == Some(1) && topology.get_cluster_version() >= CLUSTER_VERSION_3 {
+        if body.shards_number == Some(1) {
             let shard_key = ShardKey(body.shard_key.0.clone());
             let merge = Operation::MergeDeletedTenant(MergeDeletedTenant::default());
             context.write(Some(shard_key), merge).await?;

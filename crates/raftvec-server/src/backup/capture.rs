@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use raftvec_api::{
-    CLUSTER_VERSION_3, CaptureRequest, CaptureResponse, Error, Result, ShardSnapshot,
+    CaptureRequest, CaptureResponse, Error, Result, ShardSnapshot, create_old_program_error,
 };
 use raftvec_backup::messages::encode_snapshot;
 use raftvec_replication::{ReadConsistency, SnapshotReservation};
@@ -50,8 +50,11 @@ impl BackupCapture {
             })?;
             Ok::<_, Status>(match request? {
                 None => None,
+                Some(request) if request.save && !request.verifies_shard_count => {
+                    let evidence = "verifies_shard_count is false";
+                    return Err(create_old_program_error("`raftvec backup`", evidence).into());
+                }
                 Some(request) if request.save => {
-                    capture.check_caller(&request)?;
                     let responses = capture.save().await?.map(|snapshot| CaptureResponse {
                         snapshot: Some(snapshot),
                         ..CaptureResponse::default()
@@ -70,22 +73,8 @@ impl BackupCapture {
         responses.map_ok(|part| part.map(Ok)).try_flatten().boxed()
     }
 
-    /// The command of release 0.2.0 omits the added shards that its topology lacks.
-    fn check_caller(&self, request: &CaptureRequest) -> Result<()> {
-        let shard = &self.shard.machine.shard;
-        if request.verifies_shard_count
-            || shard.get_format_version() < CLUSTER_VERSION_3
-            || shard.get_min_shard_count() == 1
-        {
-            return Ok(());
-        }
-        Err(Error::failed_precondition(
-            "the collection has moved tenants; run `raftvec backup` of version 0.3.0 or later",
-        ))
-    }
-
     /// Captures a state that has every entry committed before the call, and returns its log index.
-    pub async fn capture_state(&mut self) -> Result<u64> {
+    async fn capture_state(&mut self) -> Result<u64> {
         let replica = &self.shard.replica;
         let catch_up = replica.wait_for_read(ReadConsistency::Linearizable, CATCH_UP_TIMEOUT);
         let _permit = catch_up.await.map_err(create_unavailable_error)?;
@@ -95,7 +84,7 @@ impl BackupCapture {
     }
 
     /// Saves the last capture. The stream has its manifest, never ends, and pins its files.
-    pub async fn save(mut self) -> Result<BoxStream<'static, ShardSnapshot>> {
+    async fn save(mut self) -> Result<BoxStream<'static, ShardSnapshot>> {
         let repository = get_repository(&self.shard)?;
         let log_index = self.reservation.save_capture().await;
         let log_index = log_index.map_err(create_unavailable_error)?;

@@ -12,9 +12,9 @@ use futures::stream::{self, BoxStream, StreamExt};
 use raftvec_api::backup_server::{Backup, BackupServer};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    CLUSTER_VERSION_1, CaptureRequest, CaptureResponse, Error, FileChunk, FinishRestoreResponse,
-    GenerationSpec, PauseWritesResponse, RestoreMemoryRequest, RestoreMemoryResponse, RestoreState,
-    Result, ShardRoute, ShardSnapshot, require_field,
+    CaptureRequest, CaptureResponse, FileChunk, FinishRestoreResponse, PauseWritesResponse,
+    RestoreMemoryRequest, RestoreMemoryResponse, RestoreState, Result, ShardRoute, ShardSnapshot,
+    create_old_program_error, require_field,
 };
 use raftvec_auth::{Action, Caller};
 use raftvec_backup::file_stream::{FileSink, FileSource};
@@ -24,9 +24,7 @@ use raftvec_backup::messages::{
 use raftvec_replication::Seed;
 use raftvec_resources::Reservation;
 use raftvec_snapshot::Manifest;
-use raftvec_store::{
-    Adoption, ShardConfig, ShardMetadata, adopt_snapshot, estimate_loaded_file_bytes,
-};
+use raftvec_store::{Adoption, ShardConfig, adopt_snapshot, estimate_loaded_file_bytes};
 use tokio::sync::oneshot;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -79,6 +77,17 @@ fn reserve_manifest(snapshot: &ShardSnapshot) -> Result<Reservation<'static>> {
     reserve_elements(snapshot.manifest.len() * MEMORY_PER_MANIFEST_BYTE)
 }
 
+/// An old command reserves no memory on the other voters. Its collection stays hidden.
+fn check_restore_command(snapshot: &ShardSnapshot) -> Result<()> {
+    match snapshot.max_item_version {
+        0 => Err(create_old_program_error(
+            "`raftvec restore`",
+            "max_item_version is 0",
+        )),
+        _ => Ok(()),
+    }
+}
+
 #[async_trait]
 impl Backup for BackupService {
     type CaptureSnapshotStream = BoxStream<'static, tonic::Result<CaptureResponse>>;
@@ -113,15 +122,8 @@ impl Backup for BackupService {
             .into())
     }
 
-    async fn pin_snapshot(
-        &self,
-        request: Request<ShardRoute>,
-    ) -> GrpcResult<Self::PinSnapshotStream> {
-        let shard = self.find_serving_shard(&request.into_inner())?;
-        let mut capture = BackupCapture::reserve(shard.clone()).await?;
-        capture.capture_state().await?;
-        self.check_separate_capture(&shard)?;
-        Ok(capture.save().await?.map(Ok).boxed().into())
+    async fn pin_snapshot(&self, _: Request<ShardRoute>) -> GrpcResult<Self::PinSnapshotStream> {
+        Err(create_old_program_error("`raftvec backup`", "PinSnapshot was removed").into())
     }
 
     async fn read_file(&self, request: Request<Streaming<FileChunk>>) -> GrpcResult<ChunkStream> {
@@ -176,6 +178,7 @@ impl Backup for BackupService {
 
     async fn begin_restore(&self, request: Request<ShardSnapshot>) -> GrpcResult<RestoreState> {
         let snapshot = &request.into_inner();
+        check_restore_command(snapshot)?;
         let Some(shard) = self.find_unstarted_shard(&snapshot.route)? else {
             return Ok(RestoreState {
                 finished: true,
@@ -233,6 +236,7 @@ impl Backup for BackupService {
         request: Request<ShardSnapshot>,
     ) -> GrpcResult<FinishRestoreResponse> {
         let snapshot = request.into_inner();
+        check_restore_command(&snapshot)?;
         if let Some(shard) = self.find_unstarted_shard(&snapshot.route)? {
             let _reservation = reserve_manifest(&snapshot)?;
             let seed = create_seed(&shard, snapshot, self.cluster.get_cluster_version()).await?;
@@ -243,31 +247,6 @@ impl Backup for BackupService {
 }
 
 impl BackupService {
-    /// Checks that the command of release 0.1.0 can back up `shard`. It must follow the capture, so
-    /// that it sees every move in the captured state even if this node's topology is outdated.
-    fn check_separate_capture(&self, shard: &ShardReplica) -> Result<()> {
-        let topology = self.cluster.get_topology()?;
-        let has_several_shards = (topology.collections.iter())
-            .any(|known| known.uuid == shard.collection.uuid && known.shards.len() > 1);
-        let is_upgraded = self.cluster.get_cluster_version() > CLUSTER_VERSION_1;
-        if (has_several_shards && is_upgraded) || shard.machine.shard.get_min_shard_count() > 1 {
-            let message = "PinSnapshot cannot capture several shards at one instant; run `raftvec backup` of version 0.2.0 or later";
-            return Err(Error::failed_precondition(message));
-        }
-        let has_newer_fields = shard.collection.spec.as_ref().is_some_and(|spec| {
-            spec.target_shard_item_count > 0
-                || spec
-                    .generations
-                    .iter()
-                    .any(GenerationSpec::has_storage_options)
-        });
-        if has_newer_fields && is_upgraded {
-            let message = "the backup would lack datatype, on_disk or target_shard_item_count; run `raftvec backup` of version 0.2.0 or later";
-            return Err(Error::failed_precondition(message));
-        }
-        Ok(())
-    }
-
     fn find_serving_shard(&self, route: &ShardRoute) -> Result<Arc<ShardReplica>> {
         self.cluster
             .get_replica(&route.collection_uuid, route.shard_index)
@@ -295,22 +274,11 @@ async fn create_seed(
     let spec = shard.collection.spec.clone().unwrap_or_default();
     let config = ShardConfig::new(&shard.collection.uuid, spec, shard.shard_index);
     let repository = get_repository(shard)?;
-    let (metadata, manifest) = access_repository(&repository, |repository| {
-        Ok((ShardMetadata::load(repository, &manifest)?, manifest))
-    })
-    .await?;
-    // The commands of earlier releases neither reserve memory nor set `max_item_version`.
-    // They would not retry after an eviction.
-    let byte_count = metadata.estimate_resident_bytes(&manifest);
-    reserve_restore_memory(vec![(shard.clone(), byte_count)], 0)?;
     let log_index = select_first_log_index(
-        snapshot
-            .max_item_version
-            .max(metadata.get_max_item_version(&config.spec)),
+        snapshot.max_item_version,
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         &config.collection_uuid,
     );
-    drop(metadata);
     access_repository(&repository, move |repository| {
         let adoption = Adoption {
             source_uuid: snapshot.source_collection_uuid,

@@ -11,14 +11,13 @@ use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    CLUSTER_VERSION_1, Error, ErrorCode, MemoryUsage, MoveStep, PayloadIndexChange, Result,
-    ShardCommand, WriteRequest, move_step, payload_index_change, shard_command,
+    Error, ErrorCode, MemoryUsage, MoveStep, PayloadIndexChange, Result, ShardCommand,
+    WriteRequest, move_step, payload_index_change, shard_command,
 };
 use raftvec_resources::{MemoryRefusal, Reservation, get_memory_budget};
 use raftvec_store::Shard;
 
 use crate::memory::request_size::estimate_filter_bytes;
-use crate::services::shard_service::get_format_version;
 use crate::{ClusterNode, ShardReplica};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -156,18 +155,13 @@ pub fn create_full_error(
     byte_count: u64,
     available_bytes: u64,
 ) -> Error {
-    // Release 0.1.0 would take the new code for an unknown outcome.
-    let code = match get_format_version(shard) {
-        CLUSTER_VERSION_1 => ErrorCode::Overloaded,
-        _ => ErrorCode::MemoryFull,
-    };
     let message = format!(
         "the memory of {role} of shard {} is full: the write needs {:.1} MiB, and {:.1} MiB are available; delete items, or add memory or nodes",
         shard.shard_index,
         byte_count as f64 / MIB,
         available_bytes as f64 / MIB,
     );
-    Error::new(code, message)
+    Error::new(ErrorCode::MemoryFull, message)
 }
 
 /// Returns whether a replica is near its limit, and removing the shard's dead rows is worth copying

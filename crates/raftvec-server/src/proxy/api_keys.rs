@@ -77,7 +77,7 @@ impl ApiKeyCache {
                 return Err(Error::new(
                     ErrorCode::PermissionDenied,
                     "the proxy's --http-addr is not a loopback address, so the nodes need \
-                     --api-key-file and release 0.2.0 or later",
+                     --api-key-file",
                 ));
             }
             check_origin(request.headers())?;
@@ -135,13 +135,10 @@ impl ApiKeyCache {
             }
         })?;
         let is_checked = scope.is_some();
-        // Release 0.1.0 does not describe keys, so any key may be limited to tenants.
-        let may_be_limited = scope
-            .as_ref()
-            .map_or(!key.is_empty(), |scope| !scope.tenants.is_empty());
+        let is_limited = (scope.as_ref()).is_some_and(|scope| !scope.tenants.is_empty());
         let verified_key = VerifiedKey {
             caller: Caller::for_proxy(scope.unwrap_or_default()),
-            connector: create_connector(may_be_limited),
+            connector: create_connector(is_limited),
             is_checked,
             verification_time,
             refresh: None,

@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use prost::Message;
 use raftvec_api::data_server::Data;
 use raftvec_api::{
-    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, Result, Target, WriteRequest, WriteResponse,
+    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, Result, Target, WriteRequest,
+    WriteResponse, create_old_program_error,
 };
 use raftvec_auth::Caller;
 use raftvec_client::{Client, RequestOptions};
@@ -26,8 +27,15 @@ pub struct DataService {
     pub connector: Arc<ForwardingConnector>,
 }
 
-fn has_route(target: &Option<Target>) -> bool {
-    target.as_ref().is_some_and(|target| target.route.is_some())
+/// Fails for the route of an old proxy or client, which can apply a write twice or in part.
+fn has_route(target: &Option<Target>) -> Result<bool> {
+    match target.as_ref().and_then(|target| target.route.as_ref()) {
+        Some(route) if route.layout_epoch.is_none() => Err(create_old_program_error(
+            "a proxy, command or Rust client",
+            "target.route.layout_epoch is missing",
+        )),
+        route => Ok(route.is_some()),
+    }
 }
 
 fn count_refusal(error: &Error) {
@@ -49,7 +57,7 @@ impl DataService {
         caller
             .authorize_write(&mut request)
             .inspect_err(count_refusal)?;
-        if !has_route(&request.target) {
+        if !has_route(&request.target).inspect_err(count_refusal)? {
             let options = build_options(request.timeout_ms);
             // The router's future is many times the size of the other branch's.
             return Box::pin(self.router.write(request, options)).await;
@@ -65,7 +73,7 @@ impl DataService {
         arrival_time: Instant,
     ) -> Result<ReadResponse> {
         caller.authorize_read(&request).inspect_err(count_refusal)?;
-        if !has_route(&request.target) {
+        if !has_route(&request.target).inspect_err(count_refusal)? {
             let options = build_options(request.timeout_ms);
             return Box::pin(self.router.read(*request, options)).await;
         }

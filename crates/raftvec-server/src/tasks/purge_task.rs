@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::join_all;
-use raftvec_api::CLUSTER_VERSION_2;
+use raftvec_api::MIN_CLUSTER_VERSION;
 
 use crate::ClusterNode;
 use crate::memory::should_reclaim_memory;
@@ -19,7 +19,7 @@ pub async fn run_purges(cluster: ClusterNode, interval: Duration) {
     let mut last_schedule_time = Instant::now();
     loop {
         tokio::time::sleep(STEP_INTERVAL).await;
-        if cluster.get_cluster_version() < CLUSTER_VERSION_2 {
+        if cluster.get_cluster_version() < MIN_CLUSTER_VERSION {
             continue;
         }
         let should_schedule = last_schedule_time.elapsed() >= MAX_SCHEDULE_DELAY.min(interval);

@@ -6,10 +6,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use raftvec_api::shard_command::Kind;
 use raftvec_api::sharding::get_tenant;
-use raftvec_api::{
-    CLUSTER_VERSION_2, Error, ErrorCode, PlannedWrite, Result, WritePlan, WriteRequest,
-    WriteResponse,
-};
+use raftvec_api::{Error, ErrorCode, PlannedWrite, Result, WritePlan, WriteRequest, WriteResponse};
 use raftvec_resources::Deadline;
 use raftvec_store::{PreparedWrite, Shard};
 use tokio::time::{sleep, timeout};
@@ -68,15 +65,10 @@ async fn propose_planned_write(
         }
     }
     let mut prepared = prepare_write(shard, scheduler, &request, None).await?;
-    let has_plans = get_format_version(shard) >= CLUSTER_VERSION_2;
-    if !has_plans || !prepared.plan.is_bulk {
+    if !prepared.plan.is_bulk {
         wait_for_tenant(shard, tenant).await?;
         let _reservation = reserve_memory(shard, &request, prepared.copied_bytes).await?;
-        let command = match has_plans {
-            true => create_command(&request, &prepared.plan),
-            false => Kind::Write(WriteRequest::clone(&request)),
-        };
-        match propose_command(shard, command).await {
+        match propose_command(shard, create_command(&request, &prepared.plan)).await {
             Err(error) if error.is_deferred => {}
             result => return result,
         }

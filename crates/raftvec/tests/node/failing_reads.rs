@@ -64,6 +64,7 @@ async fn node_stops_an_expensive_query_at_its_timeout_and_refuses_its_hedge() ->
         collection: "a".into(),
         route: Some(ShardRoute {
             collection_uuid: topology.collections[0].uuid.clone(),
+            layout_epoch: Some(0),
             ..ShardRoute::default()
         }),
         ..Target::default()

@@ -38,6 +38,7 @@ async fn burst_is_partly_refused_and_refused_writes_have_no_effect() -> Result<(
         .with_timeout(std::time::Duration::from_secs(120));
     let route = ShardRoute {
         collection_uuid: collection.uuid,
+        layout_epoch: Some(0),
         ..ShardRoute::default()
     };
     let target = Target {

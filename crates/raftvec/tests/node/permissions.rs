@@ -152,6 +152,7 @@ async fn unary_calls_are_checked_with_and_without_a_route() -> Result<()> {
     let topology = fixture.connect("admin")?.refresh_topology().await?;
     let route = ShardRoute {
         collection_uuid: topology.collections[0].uuid.clone(),
+        layout_epoch: Some(0),
         ..ShardRoute::default()
     };
     let address = &fixture.cluster.list_grpc_addresses()[0];

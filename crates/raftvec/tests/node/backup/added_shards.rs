@@ -1,9 +1,8 @@
 //! A backup has every shard that holds items, whatever topology its command has.
 
 use indicatif::ProgressBar;
-use raftvec_api::{CaptureRequest, ShardRoute};
 use raftvec_backup::{BackupDirectory, ClusterConnection, create_backup};
-use raftvec_client::{GrpcConfig, GrpcConnector};
+use raftvec_client::GrpcConfig;
 use raftvec_snapshot::{OsFileSystem, read_record, write_record};
 
 use super::*;
@@ -67,50 +66,5 @@ async fn restore_of_a_backup_without_an_added_shard_names_what_is_missing() -> R
         r#"lacks the shards from index 1, and its tenants are on the shards {"acme": [1]}"#,
     )
     .await;
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn backup_commands_of_earlier_releases_are_refused_after_a_move() -> Result<()> {
-    let fixture = Fixture::start(1).await?;
-    fixture.move_tenant_to_added_shard().await?;
-    let topology = fixture.cluster.connect()?.refresh_topology().await?;
-    let connector = GrpcConnector::new(GrpcConfig::default())?;
-    for shard_index in 0..2 {
-        let service = connector.get_backup_client(&topology.nodes[0])?;
-        let route = ShardRoute {
-            collection_uuid: topology.collections[0].uuid.clone(),
-            shard_index,
-            ..ShardRoute::default()
-        };
-        // A replica that does not serve yet gives another error.
-        let check_refusals = || async {
-            let error = service
-                .clone()
-                .pin_snapshot(route.clone())
-                .await
-                .unwrap_err();
-            ensure!(error.message().contains("several shards"), "{error}");
-            let requests = [false, false, true].map(|save| CaptureRequest {
-                route: Some(route.clone()),
-                save,
-                verifies_shard_count: false,
-            });
-            let requests = futures::stream::iter(requests);
-            let mut responses = service
-                .clone()
-                .capture_snapshot(requests)
-                .await?
-                .into_inner();
-            let read_responses = async {
-                responses.message().await?;
-                responses.message().await
-            };
-            let error = read_responses.await.unwrap_err();
-            ensure!(error.message().contains("version 0.3.0"), "{error}");
-            Ok(())
-        };
-        wait_until(TIMEOUT, check_refusals).await?;
-    }
     Ok(())
 }

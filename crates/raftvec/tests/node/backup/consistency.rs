@@ -41,6 +41,7 @@ pub async fn begin_change(client: &Client, change: Kind) -> Result<()> {
     let topology = client.get_topology().await?;
     let route = ShardRoute {
         collection_uuid: topology.collections[0].uuid.clone(),
+        layout_epoch: Some(0),
         ..ShardRoute::default()
     };
     let request = WriteRequest {

@@ -1,13 +1,11 @@
-//! The commands of earlier releases omit the fields that they do not know.
-
-use std::sync::Arc;
+//! The commands of releases before 0.3.0 are refused, and their backups restore.
 
 use prost::Message;
-use raftvec_api::{Datatype, FileChunk, ShardRoute, ShardSnapshot};
-use raftvec_backup::file_stream::FileSource;
-use raftvec_backup::messages::{decode_file_id, encode_snapshot};
+use raftvec_api::{CaptureRequest, Datatype, ShardRoute, ShardSnapshot};
+use raftvec_backup::messages::encode_snapshot;
 use raftvec_client::{GrpcConfig, GrpcConnector};
-use raftvec_snapshot::{OsFileSystem, Repository, read_record, write_record};
+use raftvec_snapshot::{OsFileSystem, read_record, write_record};
+use tonic::{Code, Status};
 
 use super::*;
 
@@ -18,9 +16,18 @@ async fn start_with_float16_vectors() -> Result<Fixture> {
     Fixture::start_with_spec(spec).await
 }
 
+fn check_refusal(status: &Status, command: &str) -> Result<()> {
+    let expected = format!("`raftvec {command}` of a release before 0.3.0 is not supported");
+    ensure!(
+        status.code() == Code::FailedPrecondition && status.message().contains(&expected),
+        "{status}"
+    );
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn backup_command_that_would_drop_fields_of_the_specification_is_refused() -> Result<()> {
-    let fixture = start_with_float16_vectors().await?;
+async fn backup_commands_before_0_3_are_refused() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
     let topology = fixture.cluster.connect()?.refresh_topology().await?;
     let service =
         GrpcConnector::new(GrpcConfig::default())?.get_backup_client(&topology.nodes[0])?;
@@ -28,15 +35,23 @@ async fn backup_command_that_would_drop_fields_of_the_specification_is_refused()
         collection_uuid: topology.collections[0].uuid.clone(),
         ..ShardRoute::default()
     };
+    let result = service.clone().pin_snapshot(route.clone()).await;
+    check_refusal(&result.unwrap_err(), "backup")?;
     // A replica that does not serve yet gives another error.
     wait_until(TIMEOUT, || async {
-        let error = service
-            .clone()
-            .pin_snapshot(route.clone())
-            .await
-            .unwrap_err();
-        ensure!(error.message().contains("datatype"), "{error}");
-        Ok(())
+        let requests = [false, false, true].map(|save| CaptureRequest {
+            route: Some(route.clone()),
+            save,
+            verifies_shard_count: false,
+        });
+        let requests = futures::stream::iter(requests);
+        let response = service.clone().capture_snapshot(requests).await?;
+        let mut responses = response.into_inner();
+        let read_responses = async {
+            responses.message().await?;
+            responses.message().await
+        };
+        check_refusal(&read_responses.await.unwrap_err(), "backup")
     })
     .await
 }
@@ -63,54 +78,49 @@ async fn restore_recovers_the_storage_options_that_a_record_lacks() -> Result<()
     Ok(())
 }
 
-impl Fixture {
-    /// Restores `record` as "copy", without `ShardSnapshot.max_item_version`.
-    async fn restore_like_version_2(&self, record: &Record) -> Result<()> {
-        let client = self.cluster.connect()?;
-        let spec = CollectionSpec {
-            name: "copy".into(),
-            backup_id: "old".into(),
-            added_shard_count: record.2.len() as u32 - 1,
-            ..CollectionSpec::decode(&*record.1)?
-        };
-        let collection = client.create_collection(spec).await?;
-        let node = &client.refresh_topology().await?.nodes[0].clone();
-        let service = GrpcConnector::new(GrpcConfig::default())?.get_backup_client(node)?;
-        for (shard_index, manifest) in (0..).zip(&record.2) {
-            let path = self.directory.path().join(format!("shard-{shard_index}"));
-            let repository = Repository::open_backup(Arc::new(OsFileSystem), &path)?;
-            let snapshot = ShardSnapshot {
-                route: Some(ShardRoute {
-                    collection_uuid: collection.uuid.clone(),
-                    shard_index,
-                    ..ShardRoute::default()
-                }),
-                ..encode_snapshot(&record.0, manifest)
-            };
-            let begin_restore =
-                || async { Ok(service.clone().begin_restore(snapshot.clone()).await?) };
-            let state = wait_until(TIMEOUT, begin_restore).await?.into_inner();
-            for file in state.missing_files.into_iter().map(Some) {
-                let mut source = FileSource::new(repository.clone(), decode_file_id(file.clone())?);
-                let chunk = FileChunk {
-                    route: snapshot.route.clone(),
-                    file,
-                    data: source.read_chunk(usize::MAX).await?,
-                    ..FileChunk::default()
-                };
-                // The first request only names the file.
-                let requests = futures::stream::iter([chunk.clone(), chunk]);
-                let mut responses = service.clone().write_file(requests).await?.into_inner();
-                while responses.message().await?.is_some() {}
-            }
-            service.clone().finish_restore(snapshot).await?;
-        }
-        Ok(())
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_command_before_0_3_is_refused_and_loads_nothing() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    tenant.upsert(create_items(0..5)).await?;
+    fixture.run_command("backup passages").await?;
+    let path = fixture.list_files("backup").remove(0);
+    let record: Record = read_record(&OsFileSystem, &path, 2)?.unwrap();
+    let client = fixture.cluster.connect()?;
+    let spec = CollectionSpec {
+        name: "copy".into(),
+        backup_id: "old".into(),
+        ..CollectionSpec::decode(&*record.1)?
+    };
+    let collection = client.create_collection(spec).await?;
+    let node = &client.refresh_topology().await?.nodes[0].clone();
+    let mut service = GrpcConnector::new(GrpcConfig::default())?.get_backup_client(node)?;
+    let snapshot = ShardSnapshot {
+        route: Some(ShardRoute {
+            collection_uuid: collection.uuid,
+            ..ShardRoute::default()
+        }),
+        max_item_version: 0,
+        ..encode_snapshot(&record.0, &record.2[0])
+    };
+    let result = service.begin_restore(snapshot.clone()).await;
+    check_refusal(&result.unwrap_err(), "restore")?;
+    check_refusal(
+        &service.finish_restore(snapshot).await.unwrap_err(),
+        "restore",
+    )?;
+    assert_eq!(client.refresh_topology().await?.collections.len(), 1);
+    for replica in fixture.cluster.nodes[0].get_status().await?.replicas {
+        assert!(
+            replica.collection != "copy" || replica.applied_index == 0,
+            "{replica:?}"
+        );
     }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restore_without_max_item_version_skips_the_versions_of_a_moved_tenant() -> Result<()> {
+async fn restore_skips_the_versions_of_a_moved_tenant() -> Result<()> {
     let fixture = Fixture::start(1).await?;
     let read_newest_record = || -> Result<(PathBuf, Record)> {
         let path = fixture.list_files("backup").pop().unwrap();
@@ -140,9 +150,7 @@ async fn restore_without_max_item_version_skips_the_versions_of_a_moved_tenant()
 
     fixture.run_command("backup source").await?;
     let source_version = upsert_item("source").await?;
-    fixture
-        .restore_like_version_2(&read_newest_record()?.1)
-        .await?;
+    fixture.run_command("restore --collection copy").await?;
     let version = wait_until(TIMEOUT, || upsert_item("copy")).await?;
     assert!(
         version > source_version + (1 << 32),
