@@ -8,6 +8,7 @@ import pytest
 EXAMPLE_PYTHON = os.environ.get("RAFTVEC_EXAMPLE_PYTHON")
 
 
+@pytest.mark.extended
 @pytest.mark.skipif(
     not EXAMPLE_PYTHON,
     reason="RAFTVEC_EXAMPLE_PYTHON must name a Python that has the example's requirements",

@@ -143,6 +143,7 @@ def test_broken_script_is_detected(source, tmp_path):
 
 # Each script has its own timeout, which skips the test. That of pytest would fail it.
 @pytest.mark.timeout(0)
+@pytest.mark.extended
 @pytest.mark.xfail(raises=AssertionError, reason="a known issue of the README")
 @pytest.mark.parametrize("script", list_scripts())
 def test_script_shows_no_bug(script, results):

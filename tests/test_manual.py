@@ -39,7 +39,11 @@ def test_links_resolve_in_the_package(package_directory):
 
 
 def test_guarantees_name_existing_tests():
-    paths = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tools/**/*.rs"), *ROOT.glob("tests/test_*.py")]
+    paths = [
+        *ROOT.glob("crates/**/*.rs"),
+        *ROOT.glob("tools/**/*.rs"),
+        *ROOT.glob("tests/test_*.py"),
+    ]
     source = "".join(path.read_text() for path in paths)
     names = re.findall(r"`((?:[a-z\d]+_){3,}[a-z\d]+)`", (ROOT / "docs/guarantees.md").read_text())
     assert names
