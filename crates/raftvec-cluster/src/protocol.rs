@@ -8,6 +8,7 @@ use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::arbiter::IncarnationRecord;
 use crate::catalog::{CatalogState, Command, NodeRecord, RequestId};
 use crate::encoding::Protobuf;
 use crate::force_rejoin::ReplicaHolders;
@@ -91,6 +92,8 @@ pub(crate) enum LeaderRequest {
     AddShards(Uuid, u32),
     /// Fails if another request has created the collection. Since cluster version 3.
     CreateCollectionOnce(Protobuf<CollectionSpec>, RequestId),
+    /// Returns the group's demotion epoch and the recorded incarnation. Since cluster version 4.
+    RecordIncarnation(IncarnationRecord),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -71,6 +71,7 @@ impl<S: ShardMachine> Member<S> {
                 max_cluster_version: api::MAX_CLUSTER_VERSION,
                 core_count: self.context.config.core_count,
                 is_memory_full: memory.is_full,
+                lacks_join_address: self.context.lacks_join_address(),
                 available_replica_count: Some(count_available_replicas(&memory)),
                 replicas: view
                     .list_shards()

@@ -53,6 +53,10 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         }
         None => {}
     }
+    sections.extend(
+        (status.nodes.iter().flat_map(|node| &node.warnings))
+            .map(|warning| format!("WARNING: {warning}")),
+    );
     sections.extend(format_outages(&status.outages));
     sections.join("\n\n")
 }

@@ -62,6 +62,7 @@ pub(crate) enum Command {
     Keyed(super::KeyedCommand),
     /// Removes the retry records of this and earlier catalog versions.
     ExpireRetryRecords(u64),
+    RecordIncarnation(crate::arbiter::IncarnationRecord),
 }
 
 impl Command {
@@ -71,6 +72,7 @@ impl Command {
             Self::UpdateGroup { updated, .. } if updated.is_extended() => CLUSTER_VERSION_2,
             Self::ConfigurePlacement(_) => CLUSTER_VERSION_2,
             Self::Keyed(_) | Self::ExpireRetryRecords(_) => CLUSTER_VERSION_3,
+            Self::RecordIncarnation(_) => raftvec_api::CLUSTER_VERSION_4,
             Self::Import(_)
             | Self::RegisterNode { .. }
             | Self::SetDraining { .. }
@@ -142,6 +144,7 @@ impl CatalogState {
             Command::AddShards(uuid, addition) => self.add_shards(uuid, addition)?,
             Command::UpdateGroup { expected, updated } => self.update_group(&expected, updated)?,
             Command::RevokeDemotion { group_id, epoch } => self.revoke_demotion(group_id, epoch)?,
+            Command::RecordIncarnation(record) => self.record_incarnation(record)?,
             Command::ConfigurePlacement(request) => self.configure_placement(&request.0)?,
             Command::RaiseClusterVersion { version, node_ids } => {
                 if self.nodes.keys().eq(&node_ids) {

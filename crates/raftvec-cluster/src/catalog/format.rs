@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use raftvec_api::{CLUSTER_VERSION_1, CLUSTER_VERSION_3, MAX_CLUSTER_VERSION};
-use raftvec_replication::GroupId;
+use raftvec_replication::{GroupId, NodeId};
 use serde::de::Error as _;
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -32,6 +32,10 @@ pub(crate) struct CatalogExtension {
     /// Empty before cluster version 3.
     #[serde(skip)]
     pub retry_records: super::RetryRecords,
+    /// By shard and node, the last incarnation whose poll may have skipped a demoted voter. Empty
+    /// before cluster version 4.
+    #[serde(skip)]
+    pub incarnations: BTreeMap<GroupId, BTreeMap<NodeId, u64>>,
 }
 
 impl CatalogExtension {
@@ -43,6 +47,7 @@ impl CatalogExtension {
             demotion_epochs: BTreeMap::new(),
             new_shards: Default::default(),
             retry_records: Default::default(),
+            incarnations: BTreeMap::new(),
         }
     }
 }
@@ -72,6 +77,10 @@ impl Serialize for CatalogState {
             let records = &self.extension.retry_records;
             header = postcard::to_extend(records, header).map_err(S::Error::custom)?;
         }
+        if !self.extension.incarnations.is_empty() {
+            let incarnations = &self.extension.incarnations;
+            header = postcard::to_extend(incarnations, header).map_err(S::Error::custom)?;
+        }
         EncodedState(header.into(), self).serialize(serializer)
     }
 }
@@ -88,8 +97,13 @@ impl<'de> Deserialize<'de> for CatalogState {
             (state.extension, records) =
                 postcard::take_from_bytes(extension).map_err(D::Error::custom)?;
             if !records.is_empty() {
-                state.extension.retry_records =
-                    postcard::from_bytes(records).map_err(D::Error::custom)?;
+                let incarnations;
+                (state.extension.retry_records, incarnations) =
+                    postcard::take_from_bytes(records).map_err(D::Error::custom)?;
+                if !incarnations.is_empty() {
+                    state.extension.incarnations =
+                        postcard::from_bytes(incarnations).map_err(D::Error::custom)?;
+                }
             }
         }
         if state.extension.cluster_version > MAX_CLUSTER_VERSION {

@@ -17,6 +17,7 @@ use raftvec_replication::{ProposeError, ReadConsistency};
 use raftvec_transport::encode_message;
 use tokio::sync::Notify;
 
+use crate::arbiter::IncarnationRecord;
 use crate::catalog::{CatalogState, CatalogUpdate, Command};
 use crate::context::NodeContext;
 use crate::encoding::{decode_result, encode_result};
@@ -71,6 +72,9 @@ impl CatalogLeader {
             LeaderRequest::ReadDemotionEpoch(group_id) => {
                 let state = self.read_state(ReadConsistency::Linearizable).await;
                 encode_result(state.and_then(|state| state.find_demotion_epoch(group_id)))
+            }
+            LeaderRequest::RecordIncarnation(record) => {
+                encode_result(self.record_incarnation(record).await)
             }
             LeaderRequest::WaitForNodes => encode_result(self.wait_for_nodes().await),
             LeaderRequest::Register(registration) => {
@@ -127,6 +131,10 @@ impl CatalogLeader {
             // The node was removed, which it learns from the state.
             return Ok(state);
         }
+        if recorded_id.is_none() {
+            let observations = self.observe_nodes();
+            (self.context.check_cluster_may_grow(&state, &observations)).await?;
+        }
         let previous = recorded_id.map(|node_id| Box::new(state.nodes[&node_id].clone()));
         if let Some(previous) = previous
             .as_ref()
@@ -138,6 +146,14 @@ impl CatalogLeader {
         }
         self.commit_if_changed(state, Command::RegisterNode { node, previous })
             .await
+    }
+
+    async fn record_incarnation(&self, record: IncarnationRecord) -> Result<(u64, u64)> {
+        let state = self.read_state(ReadConsistency::Linearizable).await?;
+        let command = Command::RecordIncarnation(record);
+        let state = self.commit_if_changed(state, command).await?;
+        let incarnation = state.get_incarnation(record.group_id, record.node_id);
+        Ok((state.find_demotion_epoch(record.group_id)?, incarnation))
     }
 
     async fn execute_admin_command(&self, command: Command) -> Result<Arc<CatalogState>> {

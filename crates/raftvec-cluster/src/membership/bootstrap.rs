@@ -1,8 +1,9 @@
 //! `cluster init`: finds the waiting nodes and creates one cluster from them.
 //!
-//! Two rules exclude a second cluster. Every join address of every node found must answer, and
-//! none may be a member of a cluster. And one node decides, whichever received the request: of
-//! the nodes at join addresses, the one with the lowest name.
+//! Three rules exclude a second cluster. Every join address of every node found must answer, and
+//! none may be a member of a cluster. One node decides, whichever received the request: of the
+//! nodes at join addresses, the one with the lowest name. And each of several nodes must have the
+//! join address of another, so that the first rule also holds after it has lost its disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use uuid::Uuid;
 
 use super::contacts::ContactKind;
 use super::join::JOIN_INTERVAL;
+use super::join_addresses::describe_missing_join_address;
 use super::probe::create_duplicate_name_error;
 use crate::catalog::NodeRecord;
 use crate::context::NodeContext;
@@ -38,8 +40,8 @@ pub(crate) struct WaitingNode {
 #[derive(Default)]
 struct Discovery {
     nodes_by_name: BTreeMap<String, WaitingNode>,
-    /// Names of the nodes at join addresses.
-    seed_names: BTreeSet<String>,
+    /// The name of the node at each join address.
+    seed_names: BTreeMap<String, String>,
 }
 
 impl NodeContext {
@@ -62,19 +64,20 @@ impl NodeContext {
         let Some(discovery) = self.discover_waiting_nodes().await? else {
             return Ok(false);
         };
-        if let Some(name) = discovery
-            .seed_names
+        let seed_names = BTreeSet::from_iter(discovery.seed_names.values());
+        if let Some(&name) = seed_names
             .first()
-            .filter(|&name| *name != self.config.name)
+            .filter(|&&name| *name != self.config.name)
         {
             let address = &discovery.nodes_by_name[name].node.peer_address;
             return self
                 .call_address(address, &Request::Initialize, COMMIT_TIMEOUT)
                 .await;
         }
-        if discovery.seed_names.len() < 2 {
+        if seed_names.len() < 2 {
             self.check_no_member_has_probed()?;
         }
+        discovery.check_join_addresses()?;
         self.create_cluster(discovery).await
     }
 
@@ -159,17 +162,33 @@ impl NodeContext {
         }
         let mut discovery = Discovery::default();
         for (address, response) in responses {
-            discovery.add_response(response, join_addresses.contains(&address))?;
+            discovery.add_response(response, join_addresses.take(&address))?;
         }
         Ok(Some(discovery))
     }
 }
 
 impl Discovery {
-    fn add_response(&mut self, response: Result<WaitingNode>, is_seed: bool) -> Result<()> {
+    fn check_join_addresses(&self) -> Result<()> {
+        for (name, waiting) in &self.nodes_by_name {
+            let is_own_address = |address| self.seed_names.get(address) == Some(name);
+            if self.nodes_by_name.len() > 1 && waiting.join_addresses.iter().all(is_own_address) {
+                let message = describe_missing_join_address(name);
+                return Err(Error::failed_precondition(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// `join_address` is the address of the response, if a node has it in its `--join`.
+    fn add_response(
+        &mut self,
+        response: Result<WaitingNode>,
+        join_address: Option<String>,
+    ) -> Result<()> {
         let waiting = match response {
             Ok(waiting) => waiting,
-            Err(_) if !is_seed => return Ok(()),
+            Err(_) if join_address.is_none() => return Ok(()),
             Err(error) => {
                 return Err(Error::unavailable(format!(
                     "every join address must answer as a node's peer port, because any of them may \
@@ -184,8 +203,8 @@ impl Discovery {
                 "node {name:?} holds replicas of an existing cluster, which a new cluster would delete"
             )));
         }
-        if is_seed {
-            self.seed_names.insert(name.clone());
+        if let Some(address) = join_address {
+            self.seed_names.insert(address, name.clone());
         }
         let process_id = waiting.process_id;
         match self.nodes_by_name.insert(name, waiting) {

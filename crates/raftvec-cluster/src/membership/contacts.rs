@@ -1,6 +1,6 @@
 //! What a node has recently learned about peers outside the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -74,9 +74,19 @@ pub(crate) struct Contacts {
     changed_addresses: ExpiringMap<NodeId, ChangedAddress>,
     /// The first member of a cluster that probed this node before it had joined one.
     pub(super) first_member_address: OnceLock<String>,
+    /// Addresses at which this process itself has answered.
+    own_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Contacts {
+    pub(super) fn add_own_address(&self, address: &str) {
+        self.own_addresses.lock().insert(address.to_owned());
+    }
+
+    pub(super) fn is_own_address(&self, address: &str) -> bool {
+        self.own_addresses.lock().contains(address)
+    }
+
     pub(super) fn add_sender(&self, peer_address: String, kind: ContactKind) {
         self.senders.insert(peer_address, kind);
     }

@@ -43,7 +43,13 @@ impl<S: ShardMachine> Member<S> {
     }
 
     async fn run_heartbeats(&self, probe_trigger: &Notify) -> Result<Infallible> {
+        let mut logged_warning = None;
         loop {
+            let warning = self.context.get_join_address_warning();
+            if let Some(warning) = warning.as_ref().filter(|_| warning != logged_warning) {
+                tracing::warn!("{warning}");
+            }
+            logged_warning = warning;
             let delivered = match self.contact_leader().await {
                 Ok(report) => Some(report),
                 Err(error) if is_retryable(&error) => {
@@ -103,11 +109,13 @@ impl<S: ShardMachine> Member<S> {
         Ok(report)
     }
 
-    /// Fails if the node was removed, or if another process has registered under its name.
+    /// Fails if the node was removed, if another process has registered under its name, or if it
+    /// lacks a join address.
     fn check_own_record(&self) -> Result<()> {
         let config = &self.context.config;
         let is_registered = self.context.get_freshness() == Freshness::ConfirmedByLeader;
-        match self.context.get_state()?.nodes.get(&self.node_id) {
+        let state = self.context.get_state()?;
+        match state.nodes.get(&self.node_id) {
             None => Err(Error::failed_precondition(format!(
                 "node {:?} was removed from the cluster; to add it again, start it with an empty \
                  data directory",
@@ -116,7 +124,7 @@ impl<S: ShardMachine> Member<S> {
             Some(node) if is_registered && node.peer_address != config.peer_address => {
                 Err(create_duplicate_name_error(node))
             }
-            Some(_) => Ok(()),
+            Some(_) => self.context.check_join_addresses(&state),
         }
     }
 

@@ -41,6 +41,7 @@ impl NodeContext {
                 (self.find_own_identity(state)?, freshness)
             }
         };
+        self.check_join_addresses(&node.state)?;
         self.name_check.record_own_address(&node);
         self.node_id.get_or_init(|| node.node_id);
         self.install_state(&node.state);

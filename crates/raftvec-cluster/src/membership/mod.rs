@@ -4,6 +4,7 @@ mod bootstrap;
 mod contacts;
 mod heartbeat;
 mod join;
+mod join_addresses;
 mod name_check;
 mod node_file;
 mod older_node;

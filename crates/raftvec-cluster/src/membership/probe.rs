@@ -176,6 +176,9 @@ impl NodeContext {
             .call_address(address, &request, PEER_TIMEOUT)
             .await
             .ok()?;
+        if response.responder.process_id == self.process_id {
+            self.contacts.add_own_address(address);
+        }
         if let (Ok(own_state), Some(member)) = (self.get_state(), response.responder.member)
             && member.cluster_id == own_state.cluster_id
         {

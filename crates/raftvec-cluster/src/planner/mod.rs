@@ -152,16 +152,14 @@ impl Planner<'_> {
         plan
     }
 
-    /// An unreachable node may return with an older release, so it prevents the change.
+    /// An unreachable node may return with an older release, so it prevents the change. So does one
+    /// of several nodes that lacks a join address, which would exit at the new version.
     fn plan_version_raise(self) -> Option<Command> {
         let node_ids: Vec<NodeId> = self.state.nodes.keys().copied().collect();
         let get_version = |&node_id| {
-            Some(
-                self.observations
-                    .get_report(node_id)?
-                    .extension
-                    .max_cluster_version,
-            )
+            let report = &self.observations.get_report(node_id)?.extension;
+            (!report.lacks_join_address || node_ids.len() == 1)
+                .then_some(report.max_cluster_version)
         };
         let version = node_ids.iter().map(get_version).min()??;
         (version > self.state.extension.cluster_version)

@@ -56,6 +56,9 @@ pub(crate) struct ReportExtension {
     /// A lower bound on the further empty replicas that fit into the memory. Release 0.2.0 lacks it.
     #[prost(uint64, optional, tag = "10")]
     pub available_replica_count: Option<u64>,
+    /// Whether the node's `--join` lists no other node.
+    #[prost(bool, tag = "20")]
+    pub lacks_join_address: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

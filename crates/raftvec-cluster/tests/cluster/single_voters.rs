@@ -47,7 +47,7 @@ async fn old_disk_of_a_single_node_does_not_lead_the_catalog() {
     let old_disk = cluster.nodes[0].copy_disk();
     for _ in 0..2 {
         let address = cluster.add_node().config.peer_address.clone();
-        cluster.nodes[0].config.join_addresses.push(address);
+        cluster.restart_first_node_with_join_address(&address).await;
     }
     cluster.start_nodes();
     sleep(SETTLING_TIME).await;

@@ -102,6 +102,14 @@ impl TestCluster {
         &mut self.nodes[index]
     }
 
+    /// Lets a cluster of one node grow.
+    pub async fn restart_first_node_with_join_address(&mut self, address: &str) {
+        let node = &mut self.nodes[0];
+        node.kill().await;
+        node.config.join_addresses.push(address.to_owned());
+        node.start();
+    }
+
     pub fn start_nodes(&mut self) {
         self.nodes.iter_mut().for_each(TestNode::start);
     }
