@@ -5,18 +5,19 @@ use std::path::{Path, PathBuf};
 
 /// The names that differ between the versions.
 struct MemoryFiles {
-    limit: &'static str,
+    /// The lowest applies. Above `memory.high`, the kernel throttles every allocation.
+    limits: &'static [&'static str],
     /// The fields of `memory.stat` that the kernel cannot reclaim without swap.
     unreclaimable_fields: &'static [&'static str],
 }
 
 const MEMORY_FILES: [MemoryFiles; 2] = [
     MemoryFiles {
-        limit: "memory.limit_in_bytes",
+        limits: &["memory.limit_in_bytes"],
         unreclaimable_fields: &["total_rss", "total_shmem", "total_unevictable"],
     },
     MemoryFiles {
-        limit: "memory.max",
+        limits: &["memory.max", "memory.high"],
         unreclaimable_fields: &[
             "anon",
             "shmem",
@@ -59,7 +60,8 @@ impl Cgroups {
     pub fn read_available_bytes(&self) -> Option<u64> {
         let read_group = |directory: &PathBuf| {
             MEMORY_FILES.iter().find_map(|files| {
-                let limit = read_number(&directory.join(files.limit))?;
+                let limits = files.limits.iter().map(|name| directory.join(name));
+                let limit = limits.filter_map(|path| read_number(&path)).min()?;
                 (limit < MIN_UNLIMITED_BYTES).then_some(())?;
                 let statistics = read_to_string(directory.join("memory.stat")).ok()?;
                 let fields = files.unreclaimable_fields.iter();
@@ -134,6 +136,23 @@ mod tests {
             read_limits("0::/pod/node\n", &files),
             (Some(650), Some(1.5))
         );
+    }
+
+    #[test]
+    fn lower_of_memory_high_and_memory_max_decides() {
+        for (high, max) in [
+            ("500", "max"),
+            ("500", "900"),
+            ("900", "500"),
+            ("max", "500"),
+        ] {
+            let files = [
+                ("memory.high", high),
+                ("memory.max", max),
+                ("memory.stat", "anon 100\n"),
+            ];
+            assert_eq!(read_limits("0::/\n", &files).0, Some(400));
+        }
     }
 
     #[test]
