@@ -26,6 +26,7 @@ use crate::backup::service::build_backup_routes;
 use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::{add_authentication_layer, add_host_check_layer};
 use crate::ingress::credentials::{Credentials, TlsIdentity};
+use crate::ingress::draining::add_draining_layer;
 use crate::ingress::grpc_server::serve_grpc;
 use crate::ingress::listeners::{DescriptorShare, Listeners, accept_connections, serve_http};
 use crate::ingress::scheduling_layer::{add_element_layer, add_scheduling_layer};
@@ -270,6 +271,7 @@ impl Node {
             http_routes = add_host_check_layer(http_routes, node.http_address);
         }
         let http_routes = http_routes.merge(self.build_public_routes());
+        let http_routes = add_draining_layer(http_routes, self.shutdown_request.clone());
         let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone(), stop);
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.

@@ -6,6 +6,7 @@ pub(crate) mod connection_backlog;
 pub(crate) mod connection_monitor;
 pub(crate) mod connections;
 pub(crate) mod credentials;
+pub(crate) mod draining;
 pub(crate) mod grpc_server;
 pub(crate) mod key_file;
 pub(crate) mod listeners;

@@ -24,6 +24,7 @@ use crate::get_core_count;
 use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::is_loopback_host;
 use crate::ingress::credentials::{CA_CERTIFICATE_FILE, TlsIdentity, read_credential_file};
+use crate::ingress::draining::add_draining_layer;
 use crate::ingress::listeners::{bind_listener, raise_descriptor_limit, serve_http};
 use crate::ingress::scheduling_layer::add_scheduling_layer;
 use crate::metrics::monitoring_routes::build_probe_routes;
@@ -102,6 +103,7 @@ pub async fn run_proxy(
     let is_public = !listener.local_addr()?.ip().is_loopback();
     let (shutdown_request, stop) = (CancellationToken::new(), CancellationToken::new());
     let routes = build_routes(&config, connector, is_public, shutdown_request.clone());
+    let routes = add_draining_layer(routes, shutdown_request.clone());
     tracing::info!(http = config.http_addr, seeds = ?config.seeds, "proxy is listening");
 
     let shut_down = async {

@@ -152,3 +152,27 @@ async fn rolling_restart_fails_no_grpc_or_http_request() -> Result<()> {
     result.unwrap();
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn responses_during_the_shutdown_delay_close_their_connections() -> Result<()> {
+    let mut options = ClusterOptions::new(BINARY, 1);
+    options.arguments = vec!["--shutdown-delay-ms=600000".into()];
+    let mut cluster = LocalCluster::start(options).await?;
+    let url = format!("http://{}/collections", cluster.nodes[0].http_address);
+    let http = reqwest::Client::new();
+    let has_close_header = async || {
+        let response = http.get(&url).send().await?.error_for_status()?;
+        let header = response.headers().get("connection");
+        anyhow::Ok(header.is_some_and(|value| value == "close"))
+    };
+    ensure!(!has_close_header().await?);
+    let check_header = async || {
+        ensure!(has_close_header().await?, "the connection stays open");
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        status = cluster.nodes[0].terminate() => anyhow::bail!("the node exited with {status:?}"),
+        result = wait_until(TIMEOUT, check_header) => result,
+    }
+}
