@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use raftvec_client::Session;
 use raftvec_harness::{LocalCluster, wait_until};
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::{TIMEOUT, create_data_limit_setter, start_nodes};
@@ -16,6 +16,7 @@ use super::{TIMEOUT, create_data_limit_setter, start_nodes};
 const GUARANTEED_CONNECTION_COUNT: usize = 256;
 /// The responses to this many calls are within a connection's guaranteed backlog.
 const PING_COUNT: u32 = 10;
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
 const SETTINGS_FRAME: u8 = 4;
@@ -56,7 +57,7 @@ async fn connect_until_refused(
 }
 
 /// Returns the type of the next HTTP/2 frame.
-async fn read_frame(connection: &mut TcpStream) -> io::Result<u8> {
+async fn read_frame(connection: &mut (impl AsyncRead + Unpin)) -> io::Result<u8> {
     let prefix = connection.read_u32().await?;
     let mut remainder = vec![0; 5 + (prefix >> 8) as usize];
     connection.read_exact(&mut remainder).await?;
@@ -79,8 +80,7 @@ fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Ve
     .concat()
 }
 
-/// Sends [`PING_COUNT`] calls with a response window of 0, and reads the headers of the responses.
-async fn send_unread_pings(connection: &mut TcpStream) -> io::Result<()> {
+fn encode_ping_headers() -> Vec<u8> {
     let mut header_block = Vec::new();
     for (name, value) in [
         (":method", "POST"),
@@ -94,7 +94,13 @@ async fn send_unread_pings(connection: &mut TcpStream) -> io::Result<()> {
             header_block.extend(text.bytes());
         }
     }
-    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    header_block
+}
+
+/// Sends [`PING_COUNT`] calls with a response window of 0, and reads the headers of the responses.
+async fn send_unread_pings(connection: &mut TcpStream) -> io::Result<()> {
+    let header_block = encode_ping_headers();
+    let mut bytes = PREFACE.to_vec();
     // SETTINGS_INITIAL_WINDOW_SIZE has the identifier 4.
     bytes.extend(encode_frame(SETTINGS_FRAME, 0, 0, &[0, 4, 0, 0, 0, 0]));
     for id in (0..PING_COUNT).map(|index| 2 * index + 1) {
@@ -109,6 +115,23 @@ async fn send_unread_pings(connection: &mut TcpStream) -> io::Result<()> {
     connection.write_all(&bytes).await?;
     for _ in 0..PING_COUNT {
         while read_frame(connection).await? != HEADERS_FRAME {}
+    }
+    Ok(())
+}
+
+/// Sends `call_count` calls without a message, each of which gets an error.
+async fn send_invalid_pings(
+    connection: &mut (impl AsyncWrite + Unpin),
+    call_count: u32,
+) -> io::Result<()> {
+    let header_block = encode_ping_headers();
+    let flags = END_HEADERS_FLAG | END_STREAM_FLAG;
+    connection.write_all(PREFACE).await?;
+    let settings = encode_frame(SETTINGS_FRAME, 0, 0, &[]);
+    connection.write_all(&settings).await?;
+    for index in 0..call_count {
+        let frame = encode_frame(HEADERS_FRAME, flags, 2 * index + 1, &header_block);
+        connection.write_all(&frame).await?;
     }
     Ok(())
 }
@@ -170,5 +193,32 @@ async fn read_buffers_of_idle_connections_stay_within_the_resource_limit() -> Re
         Ok(())
     };
     send_on_each_connection(connections, send_requests).await?;
+    check_node_serves(cluster, session).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_whose_errors_are_unread_are_closed_within_the_resource_limit() -> Result<()> {
+    let (cluster, session) = start_limited_node().await?;
+    for _ in 0..3 {
+        let mut connection = TcpStream::connect(cluster.nodes[0].grpc_address).await?;
+        let result = send_invalid_pings(&mut connection, 10_000_000).await;
+        ensure!(result.is_err(), "the node did not close the connection");
+    }
+    check_node_serves(cluster, session).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connection_whose_errors_are_read_stays_open() -> Result<()> {
+    const CALL_COUNT: u32 = 10_000;
+    let (cluster, session) = start_limited_node().await?;
+    let mut connection = TcpStream::connect(cluster.nodes[0].grpc_address).await?;
+    let (mut reader, mut writer) = connection.split();
+    let read_errors = async {
+        for _ in 0..CALL_COUNT {
+            while read_frame(&mut reader).await? != HEADERS_FRAME {}
+        }
+        Ok(())
+    };
+    tokio::try_join!(send_invalid_pings(&mut writer, CALL_COUNT), read_errors)?;
     check_node_serves(cluster, session).await
 }
