@@ -11,7 +11,7 @@ mod planner;
 mod recovery;
 
 pub use coordinator::{Action, Coordinator};
-pub use placement::{Access, Effect, Placement, StepContext};
+pub use placement::{Access, Effect, Placement, StepContext, StoredPlacement};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
 pub use recovery::{
     RowSource, TenantRecovery, list_lost_declarations, list_outdated_tenants, plan_recoveries,

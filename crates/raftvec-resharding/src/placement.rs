@@ -8,6 +8,7 @@
 //! - A shard that has ended an attempt refuses its delayed steps, and those of earlier attempts.
 
 mod recovery_step;
+mod stored;
 
 use std::collections::BTreeMap;
 
@@ -19,12 +20,14 @@ use raftvec_api::{
     TenantMoveState, require_field,
 };
 use raftvec_mutation::{Mutation, is_enabled};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+
+pub use self::stored::StoredPlacement;
 
 /// A move fails after this many aborted attempts.
 const MAX_ATTEMPT_COUNT: u32 = 5;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 enum Phase {
     /// The attempt has ended on this shard.
     #[default]
@@ -37,7 +40,7 @@ enum Phase {
 }
 
 /// One shard's replicated state for the moves of one tenant.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Placement {
     /// The last layout to which this shard has switched.
     pub layout: Option<TenantLayout>,
@@ -49,7 +52,7 @@ pub struct Placement {
     /// Only the home shard has it.
     pub tenant_move: Option<TenantMove>,
     /// From cluster version 3: the version of the last `layout` under which this shard has deleted the
-    /// tenant, or 0. A snapshot stores it apart from the other fields, whose format is that of 0.2.0.
+    /// tenant, or 0.
     #[serde(skip)]
     pub deletion_layout_version: u64,
     /// The layout version of the latest attempt in which this shard has taken part.

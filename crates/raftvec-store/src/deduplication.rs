@@ -6,25 +6,21 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::{Error, ErrorCode, Result, WriteId};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::collections::MapDelta;
 
 /// A tenant may have this many records for each free entry of the table.
 const TENANT_RECORDS_PER_FREE_ENTRY: usize = 9;
 
-type ClientId = [u8; CLIENT_ID_BYTES];
+pub(crate) type ClientId = [u8; CLIENT_ID_BYTES];
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct ClientRecord {
-    last_write_index: u64,
-    lowest_outstanding_sequence: u64,
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct ClientRecord {
+    pub last_write_index: u64,
+    pub lowest_outstanding_sequence: u64,
     /// Encoded results by ascending sequence number, from `lowest_outstanding_sequence`.
-    results: Vec<(u64, Bytes)>,
+    pub results: Vec<(u64, Bytes)>,
     /// Of the tenant of the client's first write. It is 0 in a record from a snapshot.
-    #[serde(skip)]
-    tenant_hash: u64,
+    pub tenant_hash: u64,
 }
 
 impl ClientRecord {
@@ -40,19 +36,11 @@ impl ClientRecord {
 }
 
 /// The stored part of the table. It clones in constant time.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct ClientRecords {
-    #[serde(deserialize_with = "crate::collections::deserialize_map")]
-    clients: OrdMap<ClientId, ClientRecord>,
+    pub clients: OrdMap<ClientId, ClientRecord>,
     /// Records of writes at or before this log index may have been dropped.
-    expired_index: u64,
-}
-
-/// The difference between two [`ClientRecords`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ClientDelta {
-    clients: MapDelta<ClientId, ClientRecord>,
-    expired_index: u64,
+    pub expired_index: u64,
 }
 
 impl ClientRecords {
@@ -69,18 +57,6 @@ impl ClientRecords {
         self.clients.iter().flat_map(|(client_id, client)| {
             (client.results.iter()).map(move |(sequence, _)| (client_id, *sequence))
         })
-    }
-
-    pub fn compute_delta(&self, previous: &Self) -> ClientDelta {
-        ClientDelta {
-            clients: MapDelta::compute(&previous.clients, &self.clients),
-            expired_index: self.expired_index,
-        }
-    }
-
-    pub fn apply_delta(&mut self, delta: ClientDelta) {
-        delta.clients.apply_to(&mut self.clients);
-        self.expired_index = delta.expired_index;
     }
 }
 

@@ -6,7 +6,6 @@ use bytemuck::{Pod, Zeroable};
 use raftvec_api::{Error, GenerationSpec, Metric, Result, Vector};
 use raftvec_index::{GenerationIndex, IndexConfig, RowSource, VectorReadError, normalize_vector};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
 use crate::item::{ItemRecord, ItemTable};
 use crate::prefetch::prefetch_value;
@@ -57,40 +56,13 @@ pub(crate) fn decode_vector(vector: &Vector, metric: Metric) -> Vec<f32> {
 }
 
 /// What the life cycle commands record about a generation.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct GenerationMetadata {
     /// Unique in the shard's history, and unchanged by a rename.
     pub id: u64,
-    /// Its storage options are in the snapshot's extension, because release 0.1.0 has none.
-    #[serde(with = "released_spec")]
     pub spec: GenerationSpec,
     /// Whether the generation is active for a tenant that has no record yet.
     pub is_active_by_default: bool,
-}
-
-mod released_spec {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(
-        spec: &GenerationSpec,
-        serializer: S,
-    ) -> std::result::Result<S::Ok, S::Error> {
-        (&spec.name, spec.dimension, spec.metric).serialize(serializer)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(
-        deserializer: D,
-    ) -> std::result::Result<GenerationSpec, D::Error> {
-        let (name, dimension, metric) = Deserialize::deserialize(deserializer)?;
-        Ok(GenerationSpec {
-            name,
-            dimension,
-            metric,
-            ..GenerationSpec::default()
-        })
-    }
 }
 
 impl GenerationMetadata {

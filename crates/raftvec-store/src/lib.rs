@@ -7,7 +7,6 @@
 
 mod adoption;
 mod apply;
-mod collections;
 mod config;
 mod deduplication;
 mod describe;

@@ -1,7 +1,6 @@
 //! Invalidates the item versions and layouts of the entries that `force-rejoin` has lost.
 
 use raftvec_api::{Error, Result, Target};
-use serde::{Deserialize, Serialize};
 
 use crate::view::View;
 
@@ -10,7 +9,7 @@ const VERSION_GAP: u64 = 1 << 32;
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
 /// The last override from which the shard has recovered.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct OverrideRecord {
     pub epoch: u64,
     /// A lower bound of the difference between a new item version and its log index.

@@ -4,10 +4,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use raftvec_api::{Error, Result, TenantLayout};
-use serde::{Deserialize, Serialize};
 
 use crate::apply::BulkWrite;
-use crate::collections::MapDelta;
 
 /// The id of a tenant before its first upsert and after its deletion. No row has it.
 const UNUSED_TENANT_ID: u32 = 0;
@@ -21,7 +19,7 @@ pub(crate) fn get_staging_name(tenant_name: &str) -> String {
 }
 
 /// The layout of a declared tenant until its first move. Only its home shard has it.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Declaration {
     pub version: u64,
     pub shard_indexes: Vec<u32>,
@@ -39,13 +37,13 @@ impl Declaration {
 }
 
 /// The state of one generation for one tenant.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Coverage {
     pub is_active: bool,
     pub vector_count: u64,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Tenant {
     /// Names the tenant in rows and indexes. A deleted tenant gets a new one, because the
     /// indexes keep the old one until earlier reads finish.
@@ -54,21 +52,16 @@ pub(crate) struct Tenant {
     pub item_count: u64,
     /// One for each generation of the view, in the same order.
     pub coverages: Vec<Coverage>,
-    /// A snapshot stores it apart from the record, whose format is that of release 0.1.0.
-    #[serde(skip)]
     pub extension: TenantExtension,
 }
 
 /// The state of a tenant that exists from cluster version 2.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct TenantExtension {
     /// Set only while the collection has explicit tenants.
     pub is_deleted: bool,
     pub bulk_write: Option<BulkWrite>,
 }
-
-/// The extensions that differ from the default, in order of tenant names.
-pub(crate) type TenantExtensions = Vec<(Arc<str>, TenantExtension)>;
 
 impl Tenant {
     /// Creates the state of a tenant that has no record, given whether each generation is active.
@@ -99,52 +92,13 @@ impl Tenant {
 }
 
 /// Tenant records by name, in a persistent map that clones in constant time.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct TenantTable {
-    #[serde(deserialize_with = "crate::collections::deserialize_map")]
-    records: OrdMap<Arc<str>, Arc<Tenant>>,
-    last_id: u32,
-}
-
-/// The difference between two [`TenantTable`]s.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct TenantDelta {
-    records: MapDelta<Arc<str>, Arc<Tenant>>,
-    last_id: u32,
+    pub records: OrdMap<Arc<str>, Arc<Tenant>>,
+    pub last_id: u32,
 }
 
 impl TenantTable {
-    pub fn compute_delta(&self, previous: &Self) -> TenantDelta {
-        TenantDelta {
-            records: MapDelta::compute(&previous.records, &self.records),
-            last_id: self.last_id,
-        }
-    }
-
-    pub fn apply_delta(&mut self, delta: TenantDelta) {
-        delta.records.apply_to(&mut self.records);
-        self.last_id = delta.last_id;
-    }
-
-    pub fn list_extensions(&self) -> TenantExtensions {
-        let records = self.records.iter();
-        records
-            .filter(|(_, tenant)| tenant.extension != TenantExtension::default())
-            .map(|(name, tenant)| (name.clone(), tenant.extension.clone()))
-            .collect()
-    }
-
-    /// Returns a copy of a loaded table in which the records have `extensions`.
-    pub fn with_extensions(&self, extensions: &TenantExtensions) -> Self {
-        let mut table = self.clone();
-        for (name, extension) in extensions {
-            if let Some(tenant) = table.records.get_mut(name) {
-                Arc::make_mut(tenant).extension = extension.clone();
-            }
-        }
-        table
-    }
-
     pub fn len(&self) -> usize {
         self.records.len()
     }

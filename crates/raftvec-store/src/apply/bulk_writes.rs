@@ -15,7 +15,6 @@ use raftvec_api::{
     require_field,
 };
 use raftvec_resources::get_memory_budget;
-use serde::{Deserialize, Serialize};
 
 use super::edits::EditSize;
 use super::items::ItemWriter;
@@ -29,15 +28,15 @@ use crate::write_plan::{Dependencies, create_deferral, create_outdated_plan_erro
 pub(crate) const STEP_DELETED_COUNT: usize = 32_768;
 
 /// The stored progress of a tenant's bulk write.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct BulkWrite {
-    action: Action,
+    pub action: Action,
     /// [`WritePlan::matching_rows`].
-    rows: Bytes,
+    pub rows: Bytes,
     /// The earlier steps have finished this many of `rows`.
-    finished_count: u64,
+    pub finished_count: u64,
     /// The client id and the sequence number.
-    write_id: Option<(Bytes, u64)>,
+    pub write_id: Option<(Bytes, u64)>,
 }
 
 impl BulkWrite {
@@ -54,8 +53,8 @@ impl BulkWrite {
     }
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-enum Action {
+#[derive(Clone, PartialEq)]
+pub(crate) enum Action {
     DeleteItems,
     DeleteTenant,
     /// `edit` is an encoded [`PayloadEdit`] without its selection.

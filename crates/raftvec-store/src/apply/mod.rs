@@ -29,7 +29,9 @@ use raftvec_api::{
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_resharding::Access;
 
-pub(crate) use self::bulk_writes::{BulkWrite, EarlierViews, STEP_DELETED_COUNT, list_bulk_writes};
+pub(crate) use self::bulk_writes::{
+    Action as BulkWriteAction, BulkWrite, EarlierViews, STEP_DELETED_COUNT, list_bulk_writes,
+};
 pub(crate) use self::decoding::{DecodedEntry, PreparedVectors, decode_entries};
 pub(crate) use self::edits::EditSize;
 use crate::ShardConfig;

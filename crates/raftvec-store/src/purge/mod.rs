@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use raftvec_api::CLUSTER_VERSION_1;
 use raftvec_api::shard_command::Kind;
-use serde::{Deserialize, Serialize};
 
 use crate::view::View;
 
@@ -19,27 +18,27 @@ use crate::view::View;
 const MAX_MEAN_BYTES_PER_SECOND: usize = 16 << 20;
 
 /// The progress of a shard's purges. Times are Unix times in seconds, from the leader's clock.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct PurgeState {
     /// The last entry that needs a sweep at once. It affects only what a leader proposes.
     pub requested_index: u64,
     /// When a leader noticed that rows had died since the last sweep started.
-    deletion_time_s: Option<u64>,
-    started_index: u64,
-    started_time_s: u64,
+    pub deletion_time_s: Option<u64>,
+    pub started_index: u64,
+    pub started_time_s: u64,
     /// [`View::count_deletions`] at `started_index`.
-    started_deletion_count: u64,
+    pub started_deletion_count: u64,
     /// Present during a sweep.
-    cursor: Option<Cursor>,
+    pub cursor: Option<Cursor>,
     /// No segment has a row that was dead at this log index.
     pub swept_index: u64,
 }
 
 /// The first row that the sweep has not visited. It visits the items before the generations.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-struct Cursor {
-    generation_id: Option<u64>,
-    row_number: u64,
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Cursor {
+    pub generation_id: Option<u64>,
+    pub row_number: u64,
 }
 
 impl PurgeState {

@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use crate::prefetch::prefetch_element;
 
 /// A set bit marks a dead row. Rows beyond the last word are live, so an append changes nothing.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Liveness {
     dead_words: Arc<[u64]>,
 }
 
 impl Liveness {
+    pub fn from_dead_words(dead_words: Vec<u64>) -> Self {
+        Self {
+            dead_words: dead_words.into(),
+        }
+    }
+
     /// Has the words that [`Self::mark_dead_rows`] gives for all offsets below `row_count`.
     pub fn with_dead_rows(row_count: usize) -> Self {
         let compute_word =

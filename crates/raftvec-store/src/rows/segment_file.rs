@@ -5,7 +5,6 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use raftvec_snapshot::{BLOCK_BYTES, FileHandle, FileRef, OpenFile, Repository, Result};
-use serde::{Deserialize, Serialize};
 
 use super::column_file::{COLUMN_ALIGNMENT, check_signature, pad_columns, take_column};
 use super::record_column::RecordColumn;
@@ -33,10 +32,10 @@ struct Header {
 }
 
 /// Covers the part of a segment file before its data, which can therefore be loaded alone.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct MetadataChecksum {
     pub length: u32,
-    hash: u64,
+    pub hash: u64,
 }
 
 impl MetadataChecksum {

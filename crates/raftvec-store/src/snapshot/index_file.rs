@@ -12,9 +12,9 @@ use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_snapshot::{Error, FileHandle, FileRef, Repository, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::StoredIndex;
 use super::kept_files::KeptFiles;
 use super::purged_files::PurgedFiles;
+use super::root::StoredIndex;
 use crate::generation::Generation;
 use crate::rows::{Location, ParseResult, ensure};
 use crate::view::View;

@@ -9,19 +9,19 @@ use crate::{RecordedWrites, ShardMetadata};
 impl ShardMetadata {
     /// Reads the state files of `manifest`.
     pub fn load(repository: &Repository, manifest: &Manifest) -> Result<Self> {
-        let (root, _) = decode_root(manifest)?;
-        let state = SavedState::load(repository, root.state_file, root.state_delta_files)?.state;
+        let root = decode_root(manifest)?;
+        let state = SavedState::load(repository, root.state_files)?.state;
         let generations = state.generations.into_iter();
         Ok(Self {
-            format_version: state.extension.format_version,
+            format_version: state.format_version,
             applied_index: state.applied_index,
-            override_version_offset: state.extension.last_override.version_offset,
-            has_explicit_tenants: state.extension.has_explicit_tenants,
+            override_version_offset: state.last_override.version_offset,
+            has_explicit_tenants: state.has_explicit_tenants,
             generations: generations.map(|(metadata, _)| metadata).collect(),
             dropped_generations: state.dropped_generations,
             indexed_keys: state.indexed_keys,
-            tenants: state.tenants.with_extensions(&state.extension.tenants),
-            placements: state.extension.placements,
+            tenants: state.tenants,
+            placements: state.placements,
             clients: state.clients,
         })
     }
@@ -30,13 +30,13 @@ impl ShardMetadata {
 impl RecordedWrites {
     /// Reads the state files of `manifest`, and none of its rows.
     pub fn load(repository: &Repository, manifest: &Manifest) -> raftvec_snapshot::Result<Self> {
-        let (root, _) = decode_root(manifest)?;
-        let state = SavedState::load(repository, root.state_file, root.state_delta_files)?.state;
+        let root = decode_root(manifest)?;
+        let state = SavedState::load(repository, root.state_files)?.state;
         Ok(Self::new(
             state.applied_index,
             &state.clients,
             &state.tenants,
-            &state.extension.placements,
+            &state.placements,
         ))
     }
 }

@@ -3,19 +3,22 @@
 mod format;
 mod index_file;
 mod kept_files;
+mod legacy;
+mod messages;
 mod metadata;
 mod purged_files;
+mod records;
 mod restore;
+mod root;
 mod save;
-mod state_delta;
 mod state_files;
 mod stored_rows;
+mod stored_state;
 mod vector_files;
 
-pub(crate) use format::{decode_versioned, encode_versioned};
-pub use format::{estimate_loaded_file_bytes, read_purged_index};
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;
+pub use root::{estimate_loaded_file_bytes, read_purged_index};
 pub use save::CapturedSnapshot;
 pub(crate) use state_files::SavedState;
 

@@ -6,9 +6,11 @@ use raftvec_resources::get_memory_budget;
 use raftvec_snapshot::{Error, FileRef, Manifest, Repository, Result};
 use rayon::prelude::*;
 
-use super::format::{RootExtension, SnapshotRoot, StoredState, StoredTable};
 use super::index_file::restore_index;
 use super::purged_files::PurgedFiles;
+use super::root::SnapshotRoot;
+use super::stored_rows::StoredTable;
+use super::stored_state::StoredState;
 use super::vector_files::VectorFiles;
 use super::{SavedState, create_damage_error};
 use crate::ShardConfig;
@@ -27,11 +29,11 @@ pub(crate) fn restore_state(
     repository: &Repository,
     manifest: &Manifest,
 ) -> Result<State> {
-    let (root, extension) = decode_root(manifest)?;
-    let mut saved = SavedState::load(repository, root.state_file, root.state_delta_files)?;
-    saved.purged_files = PurgedFiles::new(extension.purged_index);
+    let root = decode_root(manifest)?;
+    let mut saved = SavedState::load(repository, root.state_files)?;
+    saved.purged_files = PurgedFiles::new(root.purged_index);
     (saved.purged_files).add_files(repository, &manifest.contents.files);
-    let checksums = extension.metadata_checksums;
+    let checksums = root.metadata_checksums;
     let vector_files = VectorFiles::open(repository, config, &saved.state, checksums)?;
     let mut entries = Vec::from_iter(&manifest.contents.files);
     entries.retain(|entry| !vector_files.is_read_on_demand(&entry.file));
@@ -40,7 +42,7 @@ pub(crate) fn restore_state(
     let loader = SnapshotLoader {
         config,
         repository,
-        state_file: root.state_file,
+        state_file: saved.files[0],
         vector_files,
     };
     loader.convert_result(check_stored_state(
@@ -49,7 +51,7 @@ pub(crate) fn restore_state(
         manifest.last_applied_index,
     ))?;
     let (mut view, id_map) = loader.load_rows(&saved.state)?;
-    view.purge = extension.purge;
+    view.purge = root.purge;
 
     let mut payload_indexes = LoadedIndexes::default();
     let indexes = rayon::in_place_scope(|scope| {
@@ -77,7 +79,7 @@ pub(crate) fn restore_state(
     })
 }
 
-pub(super) fn decode_root(manifest: &Manifest) -> Result<(SnapshotRoot, RootExtension)> {
+pub(super) fn decode_root(manifest: &Manifest) -> Result<SnapshotRoot> {
     let index = manifest.last_applied_index;
     SnapshotRoot::decode(&manifest.contents.state).map_err(|reason| Error::Damaged {
         path: format!("manifest at last_applied_index={index}").into(),
@@ -112,12 +114,12 @@ impl SnapshotLoader<'_> {
                     .collect::<Result<_>>()
             },
         );
-        let tenants = stored.tenants.with_extensions(&stored.extension.tenants);
+        let tenants = stored.tenants.clone();
         let view = View {
             config: self.config.clone(),
             applied_index: stored.applied_index,
-            format_version: stored.extension.format_version,
-            last_override: stored.extension.last_override,
+            format_version: stored.format_version,
+            last_override: stored.last_override,
             generations: generations?,
             items,
             dropped_generations: stored.dropped_generations.clone(),
@@ -126,8 +128,8 @@ impl SnapshotLoader<'_> {
             purge: Default::default(),
             earlier_views: list_bulk_writes(&tenants),
             tenants,
-            has_explicit_tenants: stored.extension.has_explicit_tenants,
-            placements: stored.extension.placements.clone(),
+            has_explicit_tenants: stored.has_explicit_tenants,
+            placements: stored.placements.clone(),
         };
         self.convert_result(check_tenants(&view))?;
         Ok((view, id_map))

@@ -10,12 +10,11 @@ use raftvec_snapshot::{
 };
 
 use super::SavedState;
-use super::format::{
-    RootExtension, SnapshotRoot, StateExtension, StoredIndex, StoredState, StoredTable,
-};
 use super::index_file::save_index;
 use super::purged_files::PurgedFiles;
-use super::stored_rows::StoredRows;
+use super::root::{SnapshotRoot, StoredIndex};
+use super::stored_rows::{StoredRows, StoredTable};
+use super::stored_state::StoredState;
 use crate::apply::State;
 use crate::deduplication::ClientRecords;
 use crate::filter::PayloadIndexCapture;
@@ -159,7 +158,7 @@ fn write_snapshot(
     let precedes_sweep = purge_state.swept_index != earlier_purged_index;
     let previous = (saved_state.as_ref()).filter(|_| !precedes_sweep || writer.is_last_attempt);
     let (saved, handles) = SavedState::save(repository, state, previous)?;
-    writer.lists_earlier_files |= precedes_sweep && !saved.delta_files.is_empty();
+    writer.lists_earlier_files |= precedes_sweep && saved.files.len() > 1;
     for handle in handles {
         writer.add_file(handle, false);
     }
@@ -172,20 +171,17 @@ fn write_snapshot(
     purged_files.add_files(repository, &writer.files);
     let mut metadata_checksums = writer.metadata_checksums;
     metadata_checksums.retain(|file, _| file.length > max_loaded_bytes);
-    let extension = RootExtension {
-        purge: purge_state,
-        metadata_checksums,
-        purged_index: purged_files.purged_index,
-    };
-    saved.purged_files = purged_files;
     let root = SnapshotRoot {
-        state_file: saved.base_file,
-        state_delta_files: saved.delta_files.clone(),
+        state_files: saved.files.clone(),
         indexes,
         payload_index_file,
+        purge: purge_state,
+        purged_index: purged_files.purged_index,
+        metadata_checksums,
     };
+    saved.purged_files = purged_files;
     let contents = SnapshotContents {
-        state: root.encode(&extension).into(),
+        state: root.encode(saved.state.format_version).into(),
         files: writer.files,
     };
     Ok((contents, writer.handles))
@@ -211,11 +207,6 @@ impl SnapshotWriter<'_> {
         clients: ClientRecords,
         earlier: Option<&StoredState>,
     ) -> Result<StoredState> {
-        let specs = view
-            .generations
-            .iter()
-            .map(|generation| &generation.metadata.spec);
-        let storage_options = specs.map(|spec| (spec.on_disk, spec.datatype)).collect();
         let generations = view.generations.into_iter();
         Ok(StoredState {
             collection_uuid: view.config.collection_uuid.clone(),
@@ -235,14 +226,10 @@ impl SnapshotWriter<'_> {
             dropped_generations: view.dropped_generations,
             indexed_keys: view.indexed_keys,
             clients,
-            extension: StateExtension {
-                format_version: view.format_version,
-                last_override: view.last_override,
-                has_explicit_tenants: view.has_explicit_tenants,
-                storage_options,
-                tenants: view.tenants.list_extensions(),
-                placements: view.placements,
-            },
+            format_version: view.format_version,
+            last_override: view.last_override,
+            has_explicit_tenants: view.has_explicit_tenants,
+            placements: view.placements,
             tenants: view.tenants,
         })
     }

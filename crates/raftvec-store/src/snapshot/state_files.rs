@@ -1,11 +1,12 @@
 //! Stores a [`StoredState`] as a base file and a chain of deltas, one for each later snapshot.
 
+use raftvec_api::CLUSTER_VERSION_4;
 use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 
 use super::create_damage_error;
-use super::format::{StoredState, decode_extended, encode_extended};
+use super::format::{decode_states, encode_state};
 use super::purged_files::PurgedFiles;
-use super::state_delta::StateDelta;
+use super::stored_state::StoredState;
 
 /// With the limit on their bytes, this bounds what deltas add to a restore.
 const MAX_DELTA_COUNT: usize = 32;
@@ -14,8 +15,8 @@ const MAX_DELTA_COUNT: usize = 32;
 /// full disk releases its space.
 pub(crate) struct SavedState {
     pub(super) state: StoredState,
-    pub(super) base_file: FileRef,
-    pub(super) delta_files: Vec<FileRef>,
+    /// The base, and then the deltas.
+    pub(super) files: Vec<FileRef>,
     pub(super) purged_files: PurgedFiles,
 }
 
@@ -27,57 +28,53 @@ impl SavedState {
         state: StoredState,
         previous: Option<&Self>,
     ) -> Result<(Self, Vec<FileHandle>)> {
+        let encode_base = || encode_state(&state.compute_delta(&StoredState::default()));
         let (mut handles, bytes) = previous
             .and_then(|previous| previous.prepare_delta(repository, &state))
-            .unwrap_or_else(|| (Vec::new(), encode_extended(&state, &state.extension)));
+            .unwrap_or_else(|| (Vec::new(), encode_base()));
         handles.push(repository.write_file(&[&bytes])?);
         let saved = Self {
             state,
-            base_file: handles[0].file_ref(),
-            delta_files: handles[1..].iter().map(FileHandle::file_ref).collect(),
+            files: handles.iter().map(FileHandle::file_ref).collect(),
             purged_files: PurgedFiles::default(),
         };
         Ok((saved, handles))
     }
 
-    pub(super) fn load(
-        repository: &Repository,
-        base_file: FileRef,
-        delta_files: Vec<FileRef>,
-    ) -> Result<Self> {
-        let mut state = decode_extended(&repository.load_file(&base_file)?.bytes)
-            .map(|(state, extension)| StoredState { extension, ..state })
-            .map_err(|reason| create_damage_error(repository, &base_file, reason))?;
-        for (file, loaded) in delta_files.iter().zip(repository.load_files(&delta_files)) {
-            state = decode_extended::<StateDelta>(&loaded?.bytes)
-                .and_then(|(delta, extension)| delta.apply_to(StoredState { extension, ..state }))
-                .map_err(|reason| create_damage_error(repository, file, reason))?;
+    pub(super) fn load(repository: &Repository, files: Vec<FileRef>) -> Result<Self> {
+        let create_error =
+            |(index, reason): (usize, _)| create_damage_error(repository, &files[index], reason);
+        let loaded_files = repository.load_files(&files).into_iter();
+        let loaded_files = loaded_files.collect::<Result<Vec<_>>>()?;
+        let contents = Vec::from_iter(loaded_files.iter().map(|file| &file.bytes[..]));
+        let deltas = decode_states(&contents).map_err(create_error)?;
+        let mut state = StoredState::default();
+        for (index, delta) in deltas.into_iter().enumerate() {
+            state = (state.apply_delta(delta)).map_err(|reason| create_error((index, reason)))?;
         }
-        state.restore_storage_options();
         Ok(Self {
             state,
-            base_file,
-            delta_files,
+            files,
             purged_files: PurgedFiles::default(),
         })
     }
 
-    /// Pins the files and encodes the delta to `state`. Returns `None` if a file is missing, or if
-    /// the deltas would be too many or larger than the base.
+    /// Pins the files and encodes the delta to `state`. Returns `None` if a file is missing, if the
+    /// deltas would be too many or larger than the base, or before cluster version 4.
     fn prepare_delta(
         &self,
         repository: &Repository,
         state: &StoredState,
     ) -> Option<(Vec<FileHandle>, Vec<u8>)> {
-        if self.delta_files.len() >= MAX_DELTA_COUNT {
+        let (base_file, delta_files) = self.files.split_first()?;
+        if delta_files.len() >= MAX_DELTA_COUNT || state.format_version < CLUSTER_VERSION_4 {
             return None;
         }
-        let files = std::iter::once(&self.base_file).chain(&self.delta_files);
-        let handles = files
+        let handles = (self.files.iter())
             .map(|file| repository.pin_existing_file(file))
             .collect::<Option<_>>()?;
-        let bytes = encode_extended(&StateDelta::compute(&self.state, state), &state.extension);
-        let earlier_bytes: u64 = self.delta_files.iter().map(|file| file.length).sum();
-        (earlier_bytes + bytes.len() as u64 <= self.base_file.length).then_some((handles, bytes))
+        let bytes = encode_state(&state.compute_delta(&self.state));
+        let earlier_bytes: u64 = delta_files.iter().map(|file| file.length).sum();
+        (earlier_bytes + bytes.len() as u64 <= base_file.length).then_some((handles, bytes))
     }
 }

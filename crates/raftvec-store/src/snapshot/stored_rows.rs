@@ -5,19 +5,23 @@
 //! describes the others as subsets of the old files, so each snapshot frees space for the next.
 
 use raftvec_snapshot::FileRef;
-use serde::{Deserialize, Serialize};
 
-use super::format::StoredTable;
-use crate::rows::{ParseResult, Record, Segment};
+use crate::rows::{Liveness, ParseResult, Record, Segment};
 
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct StoredRows {
-    first_row_number: u64,
-    source: RowFiles,
+#[derive(Default)]
+pub(super) struct StoredTable {
+    pub next_row_number: u64,
+    pub segments: Vec<(StoredRows, Liveness)>,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum RowFiles {
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct StoredRows {
+    pub first_row_number: u64,
+    pub source: RowFiles,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum RowFiles {
     Whole(FileRef),
     /// A sealed segment.
     Subset {

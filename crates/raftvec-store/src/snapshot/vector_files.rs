@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use raftvec_snapshot::{BLOCK_BYTES, FileRef, OpenFile, Repository, Result};
 
-use super::format::StoredState;
+use super::stored_state::StoredState;
 use crate::ShardConfig;
 use crate::generation::VectorRecord;
 use crate::rows::{FileAccess, MetadataChecksum, Segment};

@@ -47,9 +47,11 @@ fn malformed_command_of_version_1_is_refused_as_in_the_first_release() {
 }
 
 #[test]
-fn snapshot_keeps_the_format_of_the_first_release_until_a_newer_command_applies() {
+fn snapshot_is_positional_until_a_command_of_version_4_applies() {
     let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
-    for (command_version, shard_version, file_version) in [(1, 1, 3), (2, 2, 4), (1, 2, 4)] {
+    for (command_version, shard_version, file_version) in
+        [(1, 1, 6), (3, 3, 6), (1, 3, 6), (4, 4, 7), (3, 4, 7)]
+    {
         replica.apply_command(encode_noop(command_version)).unwrap();
         let snapshot = replica.try_save(&repository).unwrap();
         let state_file = list_files(&snapshot, false).pop().unwrap();

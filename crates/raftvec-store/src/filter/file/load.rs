@@ -13,7 +13,6 @@ use crate::filter::block::{BlockIndex, Space};
 use crate::filter::field::{BlockIndexes, Field};
 use crate::filter::value_index::ValueIndex;
 use crate::rows::{ParseResult, ensure};
-use crate::snapshot::decode_versioned;
 use crate::view::View;
 
 /// Indexes that wait for the vector indexes, whose slots they refer to.
@@ -73,7 +72,7 @@ impl LoadedIndexes {
         applied_index: u64,
     ) -> ParseResult<()> {
         let root_file = repository.load_file(root_file);
-        let root: Root = decode_versioned(&root_file.map_err(|error| error.to_string())?.bytes)?;
+        let root = Root::decode(&root_file.map_err(|error| error.to_string())?.bytes)?;
         ensure!(
             root.applied_index == applied_index,
             "the root has applied_index={}; expected {applied_index}",

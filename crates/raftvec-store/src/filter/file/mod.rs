@@ -13,12 +13,31 @@ pub(crate) use save::PayloadIndexCapture;
 use serde::{Deserialize, Serialize};
 
 use super::block::{BlockId, IndexedRows, Space};
+use crate::rows::{ParseResult, ensure};
+
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Root {
     applied_index: u64,
     packs: Vec<FileRef>,
     fields: Vec<StoredField>,
+}
+
+impl Root {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("every collection has a known length")
+    }
+
+    fn decode(bytes: &[u8]) -> ParseResult<Self> {
+        let describe_error = |error| format!("the root is malformed: {error}");
+        let (version, body) = postcard::take_from_bytes::<u32>(bytes).map_err(describe_error)?;
+        ensure!(
+            version == FORMAT_VERSION,
+            "the root has format_version={version}; expected {FORMAT_VERSION}"
+        );
+        postcard::from_bytes(body).map_err(describe_error)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

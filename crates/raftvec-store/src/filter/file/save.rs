@@ -11,7 +11,6 @@ use super::{Extent, Root, SavedIndex, StoredBlock, StoredField};
 use crate::filter::PayloadIndexes;
 use crate::filter::block::{Block, BlockId, BlockIndex, IndexedRows};
 use crate::filter::field::{BlockIndexes, Field};
-use crate::snapshot::encode_versioned;
 use crate::view::View;
 
 /// A saved index is replaced once that indexes one more row in this many. A changed row therefore
@@ -75,7 +74,7 @@ impl PayloadIndexCapture {
                 .collect(),
             packs,
         };
-        handles.push(repository.write_file(&[&encode_versioned(&root)])?);
+        handles.push(repository.write_file(&[&root.encode()])?);
         Ok(handles)
     }
 }

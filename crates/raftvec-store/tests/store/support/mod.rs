@@ -212,13 +212,27 @@ pub fn assert_mutation_is_caught(mutation: Mutation, test: fn()) {
     );
 }
 
+#[derive(Message)]
+struct FileMessage(
+    #[prost(fixed64)] u64,
+    #[prost(fixed64)] u64,
+    #[prost(uint64)] u64,
+);
+
 /// Replaces the reference to `old_file` in a serialized structure, if it has one.
 pub fn replace_file_reference(bytes: &[u8], old_file: FileRef, new_file: FileRef) -> Vec<u8> {
-    let [old, new] = [old_file, new_file].map(|file| postcard::to_stdvec(&file).unwrap());
-    match bytes.windows(old.len()).position(|window| window == old) {
-        Some(start) => [&bytes[..start], &new, &bytes[start + old.len()..]].concat(),
-        None => bytes.to_vec(),
+    let encode_positional = |file: FileRef| postcard::to_stdvec(&file).unwrap();
+    let encode_tagged = |file: FileRef| {
+        let message = FileMessage((file.hash >> 64) as u64, file.hash as u64, file.length);
+        message.encode_length_delimited_to_vec()
+    };
+    for encode in [encode_positional, encode_tagged] {
+        let (old, new) = (encode(old_file), encode(new_file));
+        if let Some(start) = bytes.windows(old.len()).position(|window| window == old) {
+            return [&bytes[..start], &new, &bytes[start + old.len()..]].concat();
+        }
     }
+    bytes.to_vec()
 }
 
 pub fn replace_in_manifest(manifest: &Manifest, old_file: FileRef, new_file: FileRef) -> Manifest {
