@@ -8,6 +8,7 @@ mod former_voters;
 mod identity;
 mod join_addresses;
 mod list_machine;
+mod older_releases;
 mod overrides;
 mod power_loss;
 mod random_faults;

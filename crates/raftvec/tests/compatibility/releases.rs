@@ -1,24 +1,11 @@
-//! The released versions, whose binaries `scripts/build-previous-release` builds.
+//! The previous release, whose binary `scripts/build-previous-release` builds.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use raftvec_api::{CLUSTER_VERSION_1, CLUSTER_VERSION_2};
 
-#[derive(Clone, Copy)]
-pub struct Release {
-    pub name: &'static str,
-    pub cluster_version: u32,
-}
-
-pub const RELEASE_0_1: Release = Release {
-    name: "0.1.0",
-    cluster_version: CLUSTER_VERSION_1,
-};
-pub const RELEASE_0_2: Release = Release {
-    name: "0.2.0",
-    cluster_version: CLUSTER_VERSION_2,
-};
+pub const PREVIOUS_RELEASE: &str = "0.3.0";
+pub const PREVIOUS_CLUSTER_VERSION: u32 = raftvec_api::CLUSTER_VERSION_3;
 
 pub fn find_release_binary(name: &str) -> Result<PathBuf> {
     let directory = std::env::var_os("RAFTVEC_RELEASE_DIRECTORY");

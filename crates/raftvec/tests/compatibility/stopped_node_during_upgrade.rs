@@ -1,15 +1,14 @@
-//! An upgrade during which a node is stopped or lost.
+//! An upgrade during which a node is stopped.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use raftvec_api::MAX_CLUSTER_VERSION;
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
-use serde_json::json;
 use tokio::time::sleep;
 
-use crate::override_during_upgrade::{send_cluster_command, wait_for_catalog_replica};
-use crate::releases::{RELEASE_0_1, RELEASE_0_2, find_release_binary};
+use crate::full_stop_upgrade::wait_for_catalog_replica;
+use crate::releases::{PREVIOUS_CLUSTER_VERSION, PREVIOUS_RELEASE, find_release_binary};
 use crate::{BINARY, TIMEOUT};
 
 /// Longer than the catalog leader keeps a heartbeat.
@@ -28,7 +27,7 @@ async fn find_catalog_leader(nodes: &[LocalNode]) -> Result<usize> {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
 async fn version_stays_while_an_upgraded_node_is_stopped() -> Result<()> {
-    let previous_binary = find_release_binary(RELEASE_0_2.name)?;
+    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
     let mut cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 4)).await?;
     let client = cluster.connect()?;
     let check_version = async |expected| {
@@ -49,39 +48,7 @@ async fn version_stays_while_an_upgraded_node_is_stopped() -> Result<()> {
     nodes[3].binary = BINARY.into();
     nodes[3].restart()?;
     sleep(OBSERVATION_TIME).await;
-    wait_until(TIMEOUT, || check_version(RELEASE_0_2.cluster_version)).await?;
+    wait_until(TIMEOUT, || check_version(PREVIOUS_CLUSTER_VERSION)).await?;
     nodes[stopped_index].start()?;
     wait_until(TIMEOUT, || check_version(MAX_CLUSTER_VERSION)).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
-async fn recover_resumes_the_upgraded_nodes_at_cluster_version_1() -> Result<()> {
-    let previous_binary = find_release_binary(RELEASE_0_1.name)?;
-    let mut cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
-    let nodes = &mut cluster.nodes;
-    for node in nodes.iter() {
-        wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
-    }
-    nodes.iter_mut().try_for_each(LocalNode::kill)?;
-    for node in &mut nodes[..2] {
-        node.simulate_reboot()?;
-        node.binary = BINARY.into();
-        node.start()?;
-    }
-    // A replica that has not polled yet ignores the command.
-    let check_recovery = async || {
-        let body = json!({"no_disk_restored": true});
-        let response = send_cluster_command(&nodes[0], "recover", body).await?;
-        let replica = nodes[0].get_status().await?.catalog_replica;
-        ensure!(
-            replica.is_some_and(|replica| replica.phase == "serving"),
-            "{response}"
-        );
-        Ok(())
-    };
-    for node in &nodes[..2] {
-        wait_for_catalog_replica(node, |replica| replica.is_blocked_by_rejoin_rule).await?;
-    }
-    wait_until(TIMEOUT, check_recovery).await
 }

@@ -1,6 +1,6 @@
-//! Upgrades a cluster of each earlier release one node at a time, under writes.
+//! Upgrades a cluster of the previous release one node at a time, under writes.
 //!
-//! `scripts/test` builds those releases and sets `RAFTVEC_RELEASE_DIRECTORY`.
+//! `scripts/test` builds that release and sets `RAFTVEC_RELEASE_DIRECTORY`.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,20 +8,20 @@ use std::{fs, future};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use raftvec_api::{
-    CLUSTER_VERSION_1, Error, ErrorCode, Filter, MAX_CLUSTER_VERSION, PayloadFieldType,
-};
+use raftvec_api::{Error, ErrorCode, MAX_CLUSTER_VERSION};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
+use tokio::process::{Child, Command};
 
 use crate::backups::run_directory_command;
 use crate::checked_client::CheckedClient;
 use crate::contents::Contents;
-use crate::releases::{RELEASE_0_1, RELEASE_0_2, Release, find_release_binary};
+use crate::releases::{PREVIOUS_CLUSTER_VERSION, PREVIOUS_RELEASE, find_release_binary};
 use crate::snapshots::compute_digests;
 use crate::versioned_writes::send_versioned_writes;
 use crate::writer::{GRAPH_TENANT, build_spec, check_indexed, load_tenants};
 use crate::{BINARY, COLLECTION, TIMEOUT, check_recall, open_session};
 
+const PROXY_PORT_OFFSET: u16 = 100;
 const CLIENT_COUNT: u64 = 6;
 /// Each client sends this many writes after a node has returned.
 const WRITES_PER_STEP: usize = 30;
@@ -35,12 +35,14 @@ enum Disk {
 struct Upgrade {
     cluster: LocalCluster,
     clients: Vec<CheckedClient>,
-    previous_version: u32,
+    /// A proxy of the previous release, which is never upgraded.
+    _proxy: Child,
+    proxy_url: String,
     restart_count: u64,
 }
 
 impl Upgrade {
-    async fn start(previous_binary: &Path, previous_version: u32) -> Result<Self> {
+    async fn start(previous_binary: &Path) -> Result<Self> {
         let cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
         cluster
             .connect()?
@@ -57,10 +59,12 @@ impl Upgrade {
         let clients = (0..CLIENT_COUNT)
             .map(create_client)
             .collect::<Result<_>>()?;
+        let (proxy, proxy_url) = start_proxy(previous_binary, &cluster).await?;
         let mut upgrade = Self {
             cluster,
             clients,
-            previous_version,
+            _proxy: proxy,
+            proxy_url,
             restart_count: 0,
         };
         upgrade.check_cluster().await?;
@@ -92,7 +96,7 @@ impl Upgrade {
         let may_continue = |_| !is_finished.load(Ordering::Relaxed);
         tokio::try_join!(
             restart_node,
-            send_versioned_writes(&session, self.previous_version, self.restart_count),
+            send_versioned_writes(&session, PREVIOUS_CLUSTER_VERSION, self.restart_count),
             run_clients(&mut self.clients, &urls, may_continue)
         )?;
         if disk == Disk::Empty {
@@ -139,32 +143,41 @@ impl Upgrade {
         let nodes = self.cluster.nodes.iter();
         nodes
             .map(|node| format!("http://{}", node.http_address))
+            .chain([self.proxy_url.clone()])
             .collect()
     }
 
     async fn check_cluster_version(&self, expected: u32) -> Result<()> {
         let topology = self.cluster.connect()?.refresh_topology().await?;
         ensure!(topology.get_cluster_version() == expected, "{topology:?}");
-        let session = self.cluster.connect()?.open_session(COLLECTION);
-        let (tenant, filter) = (session.with_tenant(GRAPH_TENANT), Filter::is_null("absent"));
-        let results = [
-            tenant.count(Some(filter.clone())).await.map(drop),
-            tenant.delete_by_filter(filter).await.map(drop),
-        ];
-        if expected > CLUSTER_VERSION_1 {
-            return Ok(results.into_iter().collect::<Result<(), _>>()?);
-        }
-        for result in results {
-            let error = result.err().context("is_null was accepted")?;
-            ensure!(
-                error.message.contains("requires cluster version 2"),
-                "{error}"
-            );
-        }
-        let result = session.create_payload_index("time", PayloadFieldType::Datetime);
-        ensure!(result.await.is_err(), "a datetime index was accepted");
         Ok(())
     }
+}
+
+/// Returns the process and its URL. It uses a port of the first node's IP address.
+async fn start_proxy(binary: &Path, cluster: &LocalCluster) -> Result<(Child, String)> {
+    let mut address = cluster.nodes[0].http_address;
+    address.set_port(address.port() + PROXY_PORT_OFFSET);
+    let seeds = cluster.list_grpc_addresses().join(",");
+    let mut command = Command::new(binary);
+    command.args([
+        "proxy",
+        "--seeds",
+        &seeds,
+        "--http-addr",
+        &address.to_string(),
+    ]);
+    let proxy = command.env_clear().kill_on_drop(true).spawn()?;
+    let (url, client) = (
+        format!("http://{address}"),
+        reqwest::Client::builder().no_proxy().build()?,
+    );
+    wait_until(TIMEOUT, async || {
+        let response = client.get(format!("{url}/readyz")).send().await?;
+        Ok(response.error_for_status().map(drop)?)
+    })
+    .await?;
+    Ok((proxy, url))
 }
 
 /// A session with a read node does not retry a read that the node refuses during an election.
@@ -255,10 +268,7 @@ async fn check_start_is_refused(node: &mut LocalNode, expected_text: &str) -> Re
         !status.success() && log.contains(expected_text),
         "{status}: {log}"
     );
-    // Release 0.1.0 logs a repair if its exit cancels the load of a snapshot.
-    let lines = log.split_inclusive('\n');
-    let lines = lines.filter(|line| !line.contains(": the replica is stopping"));
-    Ok(fs::write(&node.log_path, String::from_iter(lines))?)
+    Ok(())
 }
 
 async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
@@ -283,9 +293,13 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     ] {
         upgrade.replace_node(node_index, binary, disk).await?;
         upgrade
-            .check_cluster_version(upgrade.previous_version)
+            .check_cluster_version(PREVIOUS_CLUSTER_VERSION)
             .await?;
     }
+    // Both releases take part in this split.
+    let session = open_session(&upgrade.cluster)?.with_tenant("client-1");
+    session.move_tenant(vec![0, 1, 2]).await?;
+    upgrade.check_cluster().await?;
     upgrade.cluster.nodes[2].kill()?;
     let old_disk = upgrade.cluster.nodes[2].copy_disk()?;
     upgrade.cluster.nodes[2].start()?;
@@ -303,7 +317,7 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     node.binary = previous.to_owned();
     let file_error = format!(
         "version={MAX_CLUSTER_VERSION}, supported_version={}",
-        upgrade.previous_version
+        PREVIOUS_CLUSTER_VERSION
     );
     let peer_error = format!("the cluster has version {MAX_CLUSTER_VERSION}");
     check_start_is_refused(node, &file_error).await?;
@@ -317,63 +331,28 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     upgrade.check_cluster().await?;
     check_equal_digests(&upgrade.cluster, &[0, 1, 2]).await?;
 
-    upgrade
-        .cluster
-        .connect()?
-        .delete_collection(COLLECTION)
-        .await?;
-    run_directory_command(current, &upgrade.cluster, &["restore"], backup.path()).await?;
-    Contents::read(&upgrade.cluster)
-        .await?
-        .assert_same_data(&backup_contents);
+    for binary in [previous, current] {
+        upgrade
+            .cluster
+            .connect()?
+            .delete_collection(COLLECTION)
+            .await?;
+        run_directory_command(binary, &upgrade.cluster, &["restore"], backup.path()).await?;
+        Contents::read(&upgrade.cluster)
+            .await?
+            .assert_same_data(&backup_contents);
+    }
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
 async fn rolling_upgrade_keeps_every_answer_and_then_refuses_the_previous_release() -> Result<()> {
-    check_upgrade(RELEASE_0_2).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
-async fn rolling_upgrade_can_skip_a_release() -> Result<()> {
-    check_upgrade(RELEASE_0_1).await
-}
-
-async fn check_upgrade(release: Release) -> Result<()> {
-    let previous = find_release_binary(release.name)?;
-    let mut upgrade = Upgrade::start(&previous, release.cluster_version).await?;
+    let previous = find_release_binary(PREVIOUS_RELEASE)?;
+    let mut upgrade = Upgrade::start(&previous).await?;
     // A panic prints the nodes' logs.
     run_upgrade(&mut upgrade, &previous).await.unwrap();
     let write_counts = upgrade.clients.iter().map(|client| client.write_count);
     println!("checked {} writes", write_counts.sum::<u64>());
     Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
-async fn tenant_creation_at_cluster_version_1_is_recorded() -> Result<()> {
-    let previous = find_release_binary(RELEASE_0_1.name)?;
-    let mut cluster = LocalCluster::start(ClusterOptions::new(&previous, 3)).await?;
-    cluster
-        .connect()?
-        .create_collection(build_spec(COLLECTION))
-        .await?;
-    let node = &mut cluster.nodes[0];
-    node.terminate().await?;
-    node.binary = BINARY.into();
-    node.start()?;
-    node.wait_until_ready().await?;
-    let address = node.http_address;
-    let url = format!("http://{address}/collections/{COLLECTION}/shards?timeout=60");
-    let client = reqwest::Client::builder().no_proxy().build()?;
-    for _ in 0..2 {
-        let request = client.put(&url).header("content-type", "application/json");
-        let response = request.body(r#"{"shard_key": "acme"}"#).send().await?;
-        response.error_for_status()?;
-    }
-    let describe = raftvec_api::Describe { list_tenants: true };
-    let description = open_session(&cluster)?.describe(describe).await?;
-    Ok(description.check_tenant_listed("acme")?)
 }

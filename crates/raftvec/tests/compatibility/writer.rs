@@ -1,4 +1,4 @@
-//! Writes the archives of a release: a data directory and its backup.
+//! Writes the archives of a release: a data directory, its backup, and a cluster with a whole log.
 
 use std::ops::Range;
 use std::path::Path;
@@ -15,6 +15,7 @@ use serde_json::json;
 use crate::archive::{ARCHIVE_DIRECTORY, extract_archive, pack_archive, pack_files};
 use crate::backups::write_backup;
 use crate::contents::{Contents, build_indexed_filter};
+use crate::log_archive::write_log_archive;
 use crate::releases::find_release_binary;
 use crate::snapshots::compute_digests;
 use crate::version_2::{self, MOVED_TENANT, SPLIT_TENANT};
@@ -58,6 +59,13 @@ async fn write_data_directory() -> Result<()> {
     cluster.nodes[0].kill()?;
     pack_archive(&path, extract_archive(&copy_path)?.path(), &expected)?;
     check_archive(&path).await
+}
+
+#[tokio::test]
+#[ignore = "adds an archive to the repository; run it once for each release"]
+async fn write_logs() -> Result<()> {
+    let release = std::env::var("RAFTVEC_RELEASE").context("RAFTVEC_RELEASE is not set")?;
+    write_log_archive(&release, &find_release_binary(&release)?).await
 }
 
 async fn write_collection(cluster: &LocalCluster) -> Result<()> {
@@ -227,7 +235,7 @@ async fn send_every_operation(session: &Session, revision: u64) -> Result<()> {
     Ok(())
 }
 
-fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
+pub fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
     let select_ids = |part: u64| first_id + 5 * part..first_id + 5 * (part + 1);
     let list_ids = |part| select_ids(part).map(ItemId::from);
     let updates = build_items(select_ids(4), revision, &["v1"]).into_iter();

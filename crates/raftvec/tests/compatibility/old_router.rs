@@ -1,0 +1,62 @@
+//! The proxies and Rust clients of releases before 0.3.0 send routes without a `layout_epoch`.
+
+use anyhow::Result;
+use raftvec_api::data_client::DataClient;
+use raftvec_api::*;
+use raftvec_client::{GrpcConfig, GrpcConnector, NodeConnector};
+use raftvec_harness::{ClusterOptions, LocalCluster};
+
+use crate::writer::{build_items, build_spec};
+use crate::{BINARY, COLLECTION, open_session};
+
+#[tokio::test]
+async fn requests_of_a_router_before_0_3_are_refused_and_apply_nothing() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions::new(BINARY, 1)).await?;
+    let client = cluster.connect()?;
+    let spec = CollectionSpec {
+        shard_count: 1,
+        ..build_spec(COLLECTION)
+    };
+    let collection = client.create_collection(spec).await?;
+    let build_target = |layout_epoch| Target {
+        collection: COLLECTION.into(),
+        tenant: "acme".into(),
+        route: Some(ShardRoute {
+            collection_uuid: collection.uuid.clone(),
+            layout_epoch,
+            ..ShardRoute::default()
+        }),
+    };
+    let build_write = |layout_epoch| WriteRequest {
+        target: Some(build_target(layout_epoch)),
+        operation: Some(write_request::Operation::Upsert(Upsert {
+            items: build_items(0..5, 0, &["v1"]),
+        })),
+        ..WriteRequest::default()
+    };
+    let read = ReadRequest {
+        target: Some(build_target(None)),
+        operation: Some(read_request::Operation::Count(Count::default())),
+        ..ReadRequest::default()
+    };
+    let node = &client.refresh_topology().await?.nodes[0].clone();
+    let stream = GrpcConnector::new(GrpcConfig::default())?;
+    let endpoint = tonic::transport::Endpoint::try_from(format!("http://{}", node.grpc_address))?;
+    let mut unary = DataClient::new(endpoint.connect().await?);
+    for error in [
+        stream.write(node, build_write(None)).await.unwrap_err(),
+        stream.read(node, read.clone(), None).await.unwrap_err(),
+        unary.write(build_write(None)).await.unwrap_err().into(),
+        unary.read(read).await.unwrap_err().into(),
+    ] {
+        assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+        assert!(error.message.contains("a release before 0.3.0"), "{error}");
+    }
+    let session = open_session(&cluster)?
+        .with_tenant("acme")
+        .with_linearizable_reads();
+    assert_eq!(session.count(None).await?, 0);
+    stream.write(node, build_write(Some(0))).await?;
+    assert_eq!(session.count(None).await?, 5);
+    Ok(())
+}
