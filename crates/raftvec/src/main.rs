@@ -12,6 +12,7 @@ mod demo;
 mod dev;
 mod generation;
 mod load_report;
+mod local_path;
 mod log_writer;
 mod memory_holder;
 mod option_sources;

@@ -10,12 +10,14 @@ use anyhow::{Context, Result, bail};
 use clap::{Arg, ArgAction, Command, Parser};
 use toml::{Table, Value};
 
+use crate::local_path::refuse_urls;
+
 const SERVE_COMMAND: &str = "serve";
 const CONFIG_OPTION: &str = "config";
 
 /// Parses the command line. Exits after a usage error or `--help`.
 pub fn parse_command<T: Parser>() -> Result<T> {
-    let mut command = T::command()
+    let mut command = refuse_urls(T::command())
         .mut_subcommand(SERVE_COMMAND, |serve| serve.mut_args(add_variable))
         .mut_subcommand("proxy", |proxy| proxy.mut_args(add_variable));
     if let Some(path) = find_config_path(command.clone())

@@ -13,6 +13,7 @@ mod large_writes;
 mod memory;
 mod memory_holder;
 mod overload;
+mod paths;
 mod permissions;
 mod purge;
 mod rolling_restart;
