@@ -2,7 +2,6 @@
 
 import time
 
-import numpy as np
 import pytest
 from local_cluster import run_cluster, wait_until
 
@@ -19,27 +18,6 @@ def private_http(binary, tmp_path):
 def create_collection(http, path, dimension):
     body = {"vectors": {"size": dimension, "distance": "Euclid"}}
     http.put(path, json=body).raise_for_status()
-
-
-def test_approximate_pages_repeat_no_id(private_http):
-    http, path = private_http, "/collections/first"
-    create_collection(http, path, 128)
-    rng = np.random.default_rng(1)
-    centers = rng.normal(size=(16, 128))
-
-    def generate_vectors(count):
-        return (rng.normal(size=(count, 16)) @ centers).round(2).tolist()
-
-    for first_id in range(0, 60_000, 2_000):
-        batch = {"ids": list(range(first_id, first_id + 2_000)), "vectors": generate_vectors(2_000)}
-        http.put(f"{path}/points", json={"batch": batch}).raise_for_status()
-    wait_until(lambda: http.get(path).json()["result"]["status"] == "green")
-    for vector in generate_vectors(200):
-        searches = [{"query": vector, "offset": offset} for offset in range(0, 50, 10)]
-        response = http.post(f"{path}/points/query/batch", json={"searches": searches})
-        assert (
-            len({hit["id"] for page in response.json()["result"] for hit in page["points"]}) == 50
-        )
 
 
 def test_purge_status_covers_a_deleted_item(binary, tmp_path):

@@ -1,6 +1,8 @@
-"""Query pages with an offset: MMR, and candidates that together exceed the response size limit."""
+"""Query pages: approximate ones, MMR, and candidates that exceed the response size limit."""
 
+import numpy as np
 import pytest
+from local_cluster import run_cluster, run_proxy, wait_until
 
 TENANTS = ["acme", "globex"]
 
@@ -62,3 +64,54 @@ def test_size_limit_applies_only_to_the_hits_of_the_page(http, path):
     )
     assert response.status_code == 400
     assert "exceeds" in response.text
+
+
+def test_approximate_pages_repeat_no_id(binary, tmp_path):
+    rng = np.random.default_rng(1)
+    centers = rng.normal(size=(16, 128))
+
+    def generate_vectors(count):
+        return (rng.normal(size=(count, 16)) @ centers).round(2).tolist()
+
+    path, local = "/collections/first", {"x-raftvec-routing": "local"}
+    with run_cluster(binary, tmp_path) as cluster, cluster.nodes[0].connect() as http:
+        http.put(path, json={"vectors": {"size": 128, "distance": "Euclid"}}).raise_for_status()
+        for first_id in range(0, 60_000, 2_000):
+            ids = list(range(first_id, first_id + 2_000))
+            batch = {"ids": ids, "vectors": generate_vectors(2_000)}
+            http.put(f"{path}/points?timeout=60", json={"batch": batch}).raise_for_status()
+        wait_until(lambda: http.get(path, headers=local).json()["result"]["status"] == "green")
+        vectors = generate_vectors(200)
+        for vector in vectors:
+            searches = [{"query": vector, "offset": offset} for offset in range(0, 50, 10)]
+            url = f"{path}/points/query/batch?timeout=60"
+            pages = http.post(url, json={"searches": searches}, headers=local).json()["result"]
+            assert len({hit["id"] for page in pages for hit in page["points"]}) == 50
+
+        # Each page of a cursor is read from another replica, or through the proxy.
+        with (
+            run_proxy(binary, tmp_path, cluster.nodes) as proxy,
+            proxy.connect() as proxy_http,
+            cluster.nodes[1].connect() as second_http,
+            cluster.nodes[2].connect() as third_http,
+        ):
+            proxy.wait_until_ready()
+            found_count = 0
+            for vector in vectors[:20]:
+                hits, cursor = [], {}
+                for client in [http, second_http, proxy_http, third_http, http]:
+                    body = {"query": vector, "search_after": cursor}
+                    headers = {} if client is proxy_http else local
+                    response = client.post(
+                        f"{path}/points/query?timeout=60", json=body, headers=headers
+                    )
+                    hits += response.json()["result"]["points"]
+                    cursor = {"score": hits[-1]["score"], "id": hits[-1]["id"]}
+                keys = [(hit["score"], hit["id"]) for hit in hits]
+                assert len(keys) == 50
+                assert keys == sorted(set(keys))
+                exact_hits = query_points(
+                    http, path, shard_key=None, query=vector, limit=50, params={"exact": True}
+                )
+                found_count += sum(hit in hits for hit in exact_hits)
+            assert found_count >= 0.95 * 20 * 50

@@ -59,6 +59,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".raftvec.v1.DataRequest.kind.read")
         .boxed(".raftvec.v1.DataRequest.kind.write")
         .boxed(".raftvec.v1.Error.layout")
+        .boxed(".raftvec.v1.Query.search_after")
         .boxed(".raftvec.v1.ShardCommand.kind.planned_write")
         .boxed(".raftvec.v1.Error.token")
         .boxed(".raftvec.v1.MoveStep.kind.recover")

@@ -10,7 +10,10 @@ use crate::{
 
 impl From<Kind> for Filter {
     fn from(kind: Kind) -> Self {
-        Self { kind: Some(kind) }
+        Self {
+            kind: Some(kind),
+            has_strict_keys: false,
+        }
     }
 }
 
@@ -88,6 +91,13 @@ impl Filter {
     /// Matches the items that have a vector of `generation`.
     pub fn has_vector(generation: impl Into<String>) -> Self {
         Kind::HasVector(generation.into()).into()
+    }
+
+    /// Returns the filter with keys that enter an array only at `[]`, as on Qdrant's routes.
+    #[must_use]
+    pub fn with_strict_keys(mut self) -> Self {
+        self.has_strict_keys = true;
+        self
     }
 }
 

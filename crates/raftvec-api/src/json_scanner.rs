@@ -76,7 +76,7 @@ impl<'a> JsonScanner<'a> {
                 }
                 (b'{', _) => {
                     let (field, rest) = fields.split_once('.').unwrap_or((fields, ""));
-                    self.visit_object(field, rest, visit)?;
+                    self.visit_object(field, |scanner| scanner.visit_value(rest, visit))?;
                 }
                 (b'"', "") => visit(Some(PayloadValue::Text(
                     str::from_utf8(&self.read_string()?.decode()?).ok()?,
@@ -88,6 +88,55 @@ impl<'a> JsonScanner<'a> {
                 return Some(());
             }
         }
+    }
+
+    /// Like [`Self::visit_value`], but enters an array only at a `[]` of `path` and once at its end.
+    /// An array in that last one is reported as an object.
+    pub fn visit_strict_value(
+        &mut self,
+        path: &str,
+        visit: &mut dyn FnMut(Option<PayloadValue<&str>>),
+    ) -> Option<()> {
+        let start = self.position;
+        match (self.read_token_start()?, path.strip_prefix("[]")) {
+            (b'[', Some(rest)) => self.visit_elements(|scanner| {
+                scanner.visit_strict_value(rest.trim_start_matches('.'), visit)
+            }),
+            (b'[', None) if path.is_empty() && self.flattens_values => {
+                self.visit_elements(|scanner| {
+                    let start = scanner.position;
+                    if scanner.read_token_start()? == b'[' {
+                        visit(Some(PayloadValue::Object));
+                        return scanner.skip_value(b'[');
+                    }
+                    scanner.position = start;
+                    scanner.visit_value("", visit)
+                })
+            }
+            _ if path.is_empty() => {
+                self.position = start;
+                self.visit_value("", visit)
+            }
+            (b'{', None) => {
+                let (field, rest) = path.split_at(path.find(['.', '[']).unwrap_or(path.len()));
+                self.visit_object(field, |scanner| {
+                    scanner.visit_strict_value(rest.trim_start_matches('.'), visit)
+                })
+            }
+            (first_byte, _) => self.skip_value(first_byte),
+        }
+    }
+
+    /// Consumes the rest of an array. `visit_element` must consume one value.
+    fn visit_elements(
+        &mut self,
+        mut visit_element: impl FnMut(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        while self.read_token_start()? != b']' {
+            self.position -= 1;
+            visit_element(self)?;
+        }
+        Some(())
     }
 
     /// Iterates over the name, if any, and the text of each member of an object or an array.
@@ -112,16 +161,15 @@ impl<'a> JsonScanner<'a> {
         }))
     }
 
-    /// Consumes the rest of an object, and descends into its `field`.
+    /// Consumes the rest of an object. `visit_field` must consume the value of `field`.
     fn visit_object(
         &mut self,
         field: &str,
-        rest: &str,
-        visit: &mut dyn FnMut(Option<PayloadValue<&str>>),
+        mut visit_field: impl FnMut(&mut Self) -> Option<()>,
     ) -> Option<()> {
         while self.read_token_start()? == b'"' {
             if self.read_string()?.decode()? == field.as_bytes() {
-                self.visit_value(rest, visit)?;
+                visit_field(self)?;
             } else {
                 let first_byte = self.read_token_start()?;
                 self.skip_value(first_byte)?;

@@ -1,10 +1,15 @@
 //! The values in a JSON payload, and the paths that select them.
 
+use uuid::Uuid;
+
 use crate::datetime::{parse_datetime, truncate_fraction};
 use crate::exact_number::ExactNumber;
 use crate::json_scanner::JsonScanner;
 use crate::limits::MAX_KEY_BYTES;
 use crate::{Error, Result};
+
+/// Follows the fields of a strict path in the key of an index. No valid key ends with it.
+const STRICT_SUFFIX: &str = "[strict]";
 
 /// A value in a payload, other than null or an array. `T` represents a string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,6 +56,8 @@ pub enum Conversion {
     Null,
     /// Each value other than null and `[]` becomes `true`. An array counts as one value.
     Presence,
+    /// Each string that is a UUID becomes its hyphenated, lower-case form. Other values are omitted.
+    Uuid,
 }
 
 impl Conversion {
@@ -70,26 +77,47 @@ impl Conversion {
             Self::LongDatetime => "[long_datetime]",
             Self::Null => "[null]",
             Self::Presence => "[presence]",
+            Self::Uuid => "[uuid]",
         }
     }
 }
 
-/// A dotted path into a payload. Arrays along the path are flattened.
+/// A dotted path into a payload. Arrays along the path are flattened, unless it is strict.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PayloadPath {
-    /// The field names, joined by dots.
+    /// The field names, joined by dots. Only a strict path keeps its `[]`.
     fields: String,
+    is_strict: bool,
     conversion: Option<Conversion>,
 }
 
 impl PayloadPath {
-    /// Parses a key such as `author.name` or `tags[].label`.
+    /// Parses a key such as `author.name` or `tags[].label`, in which `[]` has no effect.
     pub fn parse(key: &str) -> Result<Self> {
+        Self::parse_as(key, false)
+    }
+
+    /// Parses a key. A strict one enters an array only at `[]`, and once at its end.
+    pub fn parse_as(key: &str, is_strict: bool) -> Result<Self> {
         let fields = split_key(key)?.map(|(field, _)| field);
         Ok(Self {
-            fields: Vec::from_iter(fields).join("."),
+            fields: match is_strict {
+                true => key.to_owned(),
+                false => Vec::from_iter(fields).join("."),
+            },
+            is_strict,
             conversion: None,
         })
+    }
+
+    /// Returns whether the path enters arrays only at `[]` and at its end.
+    pub fn is_strict(&self) -> bool {
+        self.is_strict
+    }
+
+    /// Returns the path as a key of a filter or a selection.
+    pub fn get_fields(&self) -> &str {
+        &self.fields
     }
 
     /// Returns the path whose values `conversion` replaces.
@@ -101,30 +129,34 @@ impl PayloadPath {
 
     /// Returns a key that [`Self::from_index_key`] parses to this path.
     pub fn to_key(&self) -> String {
-        self.fields.clone() + self.conversion.map_or("", Conversion::get_suffix)
+        let strict_suffix = if self.is_strict { STRICT_SUFFIX } else { "" };
+        self.fields.clone() + strict_suffix + self.conversion.map_or("", Conversion::get_suffix)
     }
 
-    /// Parses the key of a saved index, which may name a conversion.
+    /// Parses the key of a saved index, which may be strict and may name a conversion.
     pub fn from_index_key(key: &str) -> Result<Self> {
-        for conversion in [
+        let conversion = [
             Conversion::Datetime,
             Conversion::LongDatetime,
             Conversion::Null,
             Conversion::Presence,
-        ] {
-            if let Some(key) = key.strip_suffix(conversion.get_suffix()) {
-                return Ok(Self::parse(key)?.with_conversion(conversion));
-            }
-        }
-        Self::parse(key)
+            Conversion::Uuid,
+        ]
+        .into_iter()
+        .find(|conversion| key.ends_with(conversion.get_suffix()));
+        let key = &key[..key.len() - conversion.map_or("", Conversion::get_suffix).len()];
+        let strict_key = key.strip_suffix(STRICT_SUFFIX);
+        Ok(Self {
+            conversion,
+            ..Self::parse_as(strict_key.unwrap_or(key), strict_key.is_some())?
+        })
     }
 
     /// Calls `visit` with each value at this path in `payload`, which is valid JSON or empty.
     pub fn visit_values(&self, payload: &[u8], mut visit: impl FnMut(PayloadValue<&str>)) {
         let flattens_values = self.conversion != Some(Conversion::Presence);
         let mut scanner = JsonScanner::new(payload, flattens_values);
-        // Payloads are validated before they enter the log, so there is no error to report.
-        scanner.visit_value(&self.fields, &mut |value| match (self.conversion, value) {
+        let mut convert_value = |value: Option<PayloadValue<&str>>| match (self.conversion, value) {
             (None, Some(value)) => visit(value),
             (Some(Conversion::Null), None) | (Some(Conversion::Presence), Some(_)) => {
                 visit(PayloadValue::Boolean(true))
@@ -141,8 +173,21 @@ impl PayloadPath {
                     visit(PayloadValue::Number(i128::from(time_us).into()));
                 }
             }
+            (Some(Conversion::Uuid), Some(PayloadValue::Text(text))) => {
+                if let Ok(uuid) = Uuid::try_parse(text) {
+                    let mut buffer = Uuid::encode_buffer();
+                    visit(PayloadValue::Text(
+                        uuid.hyphenated().encode_lower(&mut buffer),
+                    ));
+                }
+            }
             _ => {}
-        });
+        };
+        // Payloads are validated before they enter the log, so there is no error to report.
+        match self.is_strict {
+            true => scanner.visit_strict_value(&self.fields, &mut convert_value),
+            false => scanner.visit_value(&self.fields, &mut convert_value),
+        };
     }
 }
 

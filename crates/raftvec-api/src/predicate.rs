@@ -1,7 +1,9 @@
 //! Validates a [`Filter`] and evaluates it on items.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
+
+use uuid::Uuid;
 
 use crate::datetime::parse_datetime;
 use crate::exact_number::ExactNumber;
@@ -9,9 +11,9 @@ use crate::filter::Kind;
 use crate::limits::{MAX_FILTER_CONDITION_COUNT, MAX_FILTER_DEPTH};
 use crate::validation::require_field;
 use crate::{
-    Alternatives, CLUSTER_VERSION_3, Conversion, DatetimeRangeCondition, Error, Filter, ItemId,
-    MAX_CLUSTER_VERSION, MatchValue, Number, PayloadPath, PayloadValue, RangeCondition, Result,
-    match_value, number,
+    Alternatives, CLUSTER_VERSION_3, CLUSTER_VERSION_4, Conversion, DatetimeRangeCondition, Error,
+    Filter, ItemId, MAX_CLUSTER_VERSION, MatchCondition, MatchValue, Number, PayloadFieldType,
+    PayloadPath, PayloadValue, RangeCondition, Result, match_value, number,
 };
 
 /// The parts of an item that a filter can test. Only those that it does test are requested.
@@ -40,15 +42,28 @@ impl Predicate {
 
     /// Like [`Self::compile`], with the meaning that `filter` has in a log of `format_version`.
     pub fn compile_for_version(filter: &Filter, format_version: u32) -> Result<Self> {
+        Self::compile_for_shard(filter, format_version, &BTreeMap::new())
+    }
+
+    /// Like [`Self::compile_for_version`], with the [`PayloadFieldType`] of each declared key.
+    pub fn compile_for_shard(
+        filter: &Filter,
+        format_version: u32,
+        field_types: &BTreeMap<String, i32>,
+    ) -> Result<Self> {
+        let uuid_keys = field_types.iter().filter(|&(_, &field_type)| {
+            field_type == i32::from(PayloadFieldType::Uuid) && format_version >= CLUSTER_VERSION_4
+        });
         let mut compiler = Compiler {
             format_version,
+            uuid_keys: uuid_keys.map(|(key, _)| key.as_str()).collect(),
             ..Compiler::default()
         };
         if format_version >= CLUSTER_VERSION_3 {
             compiler.exclusion_condition_count = filter.count_exclusion_conditions();
         }
         let depth = usize::from(compiler.exclusion_condition_count == 0);
-        let root = compiler.compile_filter(filter, depth)?;
+        let root = compiler.compile_filter(filter, depth, false)?;
         Ok(Self {
             root,
             condition_count: compiler.condition_count,
@@ -189,53 +204,73 @@ fn compile_values(values: &[MatchValue]) -> Result<Vec<PayloadValue<String>>> {
             },
         )
     });
-    let mut values = values.collect::<Result<Vec<_>>>()?;
+    values.collect::<Result<_>>().map(sort_distinct_values)
+}
+
+fn sort_distinct_values(mut values: Vec<PayloadValue<String>>) -> Vec<PayloadValue<String>> {
     values.sort_unstable();
     values.dedup();
-    Ok(values)
+    values
+}
+
+/// Returns the form that [`Conversion::Uuid`] gives to `value`.
+fn convert_uuid(value: &PayloadValue<String>) -> Option<PayloadValue<String>> {
+    let PayloadValue::Text(text) = value else {
+        return None;
+    };
+    Some(PayloadValue::Text(Uuid::try_parse(text).ok()?.to_string()))
 }
 
 #[derive(Default)]
-struct Compiler {
+struct Compiler<'a> {
     format_version: u32,
+    /// The keys that are declared with the type UUID.
+    uuid_keys: Vec<&'a str>,
     condition_count: usize,
     /// The conditions of [`Filter::exclude_slices`], to which the limit does not apply.
     exclusion_condition_count: usize,
     generations: BTreeSet<String>,
 }
 
-impl Compiler {
-    fn compile_filter(&mut self, filter: &Filter, depth: usize) -> Result<Condition> {
+impl Compiler<'_> {
+    fn compile_filter(
+        &mut self,
+        filter: &Filter,
+        depth: usize,
+        is_strict: bool,
+    ) -> Result<Condition> {
         self.count_condition(depth)?;
-        let test_key =
-            |key: &str, test| PayloadPath::parse(key).map(|path| Condition::AnyValue(path, test));
+        // Before version 4, other replicas may run a release that does not know the field.
+        let is_strict =
+            is_strict || filter.has_strict_keys && self.format_version >= CLUSTER_VERSION_4;
+        let parse_key = |key: &str| PayloadPath::parse_as(key, is_strict);
         Ok(
             match require_field("filter condition", filter.kind.as_ref())? {
                 Kind::And(list) => {
-                    let operands = self.compile_list(&list.filters, depth + 1)?;
+                    let operands = self.compile_list(&list.filters, depth + 1, is_strict)?;
                     Condition::And(group_negations(merge_value_lists(operands, true)))
                 }
                 Kind::Or(list) => {
-                    let operands = self.compile_list(&list.filters, depth + 1)?;
+                    let operands = self.compile_list(&list.filters, depth + 1, is_strict)?;
                     Condition::Or(Alternatives::group_operands(merge_value_lists(
                         operands, false,
                     )))
                 }
-                Kind::Not(inner) => {
-                    Condition::Not(Box::new(self.compile_filter(inner, depth + 1)?))
+                Kind::Not(inner) => Condition::Not(Box::new(self.compile_filter(
+                    inner,
+                    depth + 1,
+                    is_strict,
+                )?)),
+                Kind::MatchAny(any) => self.compile_match_any(parse_key(&any.key)?, any)?,
+                Kind::MatchExcept(except) => {
+                    self.compile_match_except(parse_key(&except.key)?, except)?
                 }
-                Kind::MatchAny(any) => {
-                    test_key(&any.key, ValueTest::In(compile_values(&any.values)?))?
-                }
-                Kind::MatchExcept(except) => test_key(
-                    &except.key,
-                    ValueTest::NotIn(compile_values(&except.values)?),
-                )?,
                 Kind::Range(range) => {
-                    test_key(&range.key, ValueTest::Range(compile_range(range)?))?
+                    let test = ValueTest::Range(compile_range(range)?);
+                    Condition::AnyValue(parse_key(&range.key)?, test)
                 }
                 Kind::IsEmpty(key) => {
-                    let mut path = PayloadPath::parse(key)?;
+                    let mut path = parse_key(key)?;
                     // In earlier versions, an array of nulls or of empty arrays is empty too.
                     if self.format_version >= CLUSTER_VERSION_3 {
                         path = path.with_conversion(Conversion::Presence);
@@ -246,11 +281,11 @@ impl Compiler {
                     )))
                 }
                 Kind::IsNull(key) => Condition::AnyValue(
-                    PayloadPath::parse(key)?.with_conversion(Conversion::Null),
+                    parse_key(key)?.with_conversion(Conversion::Null),
                     ValueTest::NotIn(Vec::new()),
                 ),
                 Kind::DatetimeRange(range) => Condition::AnyValue(
-                    PayloadPath::parse(&range.key)?
+                    parse_key(&range.key)?
                         .with_conversion(Conversion::for_datetimes(self.format_version)),
                     ValueTest::Range(compile_datetime_range(range)?),
                 ),
@@ -273,11 +308,61 @@ impl Compiler {
         )
     }
 
-    fn compile_list(&mut self, filters: &[Filter], depth: usize) -> Result<Vec<Condition>> {
+    fn compile_list(
+        &mut self,
+        filters: &[Filter],
+        depth: usize,
+        is_strict: bool,
+    ) -> Result<Vec<Condition>> {
         filters
             .iter()
-            .map(|filter| self.compile_filter(filter, depth))
+            .map(|filter| self.compile_filter(filter, depth, is_strict))
             .collect()
+    }
+
+    fn compile_match_any(&self, path: PayloadPath, any: &MatchCondition) -> Result<Condition> {
+        let mut values = compile_values(&any.values)?;
+        let mut uuids = Vec::new();
+        if self.is_uuid_path(&path) {
+            values.retain(|value| convert_uuid(value).map(|uuid| uuids.push(uuid)).is_none());
+        }
+        if uuids.is_empty() {
+            return Ok(Condition::AnyValue(path, ValueTest::In(values)));
+        }
+        let uuid_condition = Condition::AnyValue(
+            path.clone().with_conversion(Conversion::Uuid),
+            ValueTest::In(sort_distinct_values(uuids)),
+        );
+        if values.is_empty() {
+            return Ok(uuid_condition);
+        }
+        let other_condition = Condition::AnyValue(path, ValueTest::In(values));
+        Ok(Condition::Or(vec![uuid_condition, other_condition]))
+    }
+
+    /// As in Qdrant, a list of only UUIDs on a UUID key matches only the other UUIDs.
+    fn compile_match_except(
+        &self,
+        path: PayloadPath,
+        except: &MatchCondition,
+    ) -> Result<Condition> {
+        let values = compile_values(&except.values)?;
+        if !values.is_empty()
+            && self.is_uuid_path(&path)
+            && let Some(uuids) = values.iter().map(convert_uuid).collect()
+        {
+            return Ok(Condition::AnyValue(
+                path.with_conversion(Conversion::Uuid),
+                ValueTest::NotIn(sort_distinct_values(uuids)),
+            ));
+        }
+        Ok(Condition::AnyValue(path, ValueTest::NotIn(values)))
+    }
+
+    fn is_uuid_path(&self, path: &PayloadPath) -> bool {
+        self.uuid_keys.iter().any(|key| {
+            PayloadPath::parse_as(key, path.is_strict()).is_ok_and(|declared| declared == *path)
+        })
     }
 
     fn count_condition(&mut self, depth: usize) -> Result<()> {

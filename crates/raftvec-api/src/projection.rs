@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use crate::json_scanner::JsonScanner;
 use crate::limits::{MAX_KEY_BYTES, MAX_SELECTED_KEY_COUNT};
 use crate::validation::check_range;
-use crate::{Error, KeySelection, PayloadPath, Projection, Result};
+use crate::{
+    CLUSTER_VERSION_4, Error, KeySelection, MAX_CLUSTER_VERSION, PayloadPath, Projection, Result,
+};
 
 impl Projection {
     /// Returns a projection with the whole payload or none, and with all vectors or none.
@@ -26,6 +28,15 @@ impl Projection {
 
     /// Returns the selected part of `payload`, which is valid JSON or empty. Values keep their text.
     pub fn select_payload<'a>(&self, payload: &'a [u8]) -> Cow<'a, [u8]> {
+        self.select_payload_for_version(payload, MAX_CLUSTER_VERSION)
+    }
+
+    /// Like [`Self::select_payload`], with the result that all replicas of `format_version` return.
+    pub fn select_payload_for_version<'a>(
+        &self,
+        payload: &'a [u8],
+        format_version: u32,
+    ) -> Cow<'a, [u8]> {
         let selected = self.payload_keys.as_ref().and_then(|selection| {
             let parent_keys = selection.parent_keys.iter().filter(|_| selection.exclude);
             let paths =
@@ -36,7 +47,8 @@ impl Projection {
                 },
                 false => Mode::Include,
             };
-            prune_value(payload.trim_ascii(), &paths, mode)
+            let is_strict = selection.has_strict_keys && format_version >= CLUSTER_VERSION_4;
+            Pruner { is_strict }.prune_value(payload.trim_ascii(), &paths, mode)
         });
         selected.map_or(payload.into(), Cow::Owned)
     }
@@ -44,16 +56,14 @@ impl Projection {
     /// Extends the selected part of the payload by the values at `path`.
     pub fn include_payload_path(&mut self, path: &PayloadPath) {
         if !std::mem::replace(&mut self.payload, true) {
-            self.payload_keys = Some(KeySelection::default());
+            self.payload_keys = Some(KeySelection {
+                has_strict_keys: path.is_strict(),
+                ..KeySelection::default()
+            });
         }
-        let key = path.to_key();
+        let key = path.get_fields().to_owned();
         match &mut self.payload_keys {
-            Some(selection) if selection.exclude => {
-                let parent_keys =
-                    (selection.keys).extract_if(.., |selector| covers_key(selector, &key));
-                selection.parent_keys = parent_keys.collect();
-                selection.retained_key = key;
-            }
+            Some(selection) if selection.exclude => selection.retained_key = key,
             Some(selection) => selection.keys.push(key),
             None => {}
         }
@@ -81,33 +91,19 @@ impl Projection {
     }
 }
 
-/// Splits a path after its first field name, which may be quoted, and any `[]` that follow it.
+/// Splits a path after its first field name, which may be quoted.
 fn split_first_field(path: &str) -> Option<(&str, &str)> {
-    let (field, suffix) = match path.strip_prefix('"') {
-        Some(quoted) => quoted.split_once('"')?,
+    match path.strip_prefix('"') {
+        Some(quoted) => quoted.split_once('"'),
         None => Some(path.split_at(path.find(['.', '[', ']', '"']).unwrap_or(path.len())))
-            .filter(|(field, _)| !field.is_empty())?,
-    };
-    Some((field, suffix.trim_start_matches("[]")))
-}
-
-/// Returns whether `selector` names the plain, dotted `key` or an object that contains it.
-fn covers_key(mut selector: &str, key: &str) -> bool {
-    for expected_field in key.split('.') {
-        match split_first_field(selector) {
-            Some((field, "")) => return field == expected_field,
-            Some((field, suffix)) if field == expected_field => {
-                selector = suffix.strip_prefix('.').unwrap_or_default();
-            }
-            _ => return false,
-        }
+            .filter(|(field, _)| !field.is_empty()),
     }
-    false
 }
 
 fn check_selector(key: &str) -> Result<()> {
     let mut path = Some(key);
     while let Some((_, suffix)) = path.and_then(split_first_field) {
+        let suffix = suffix.trim_start_matches("[]");
         if suffix.is_empty() {
             return Ok(());
         }
@@ -128,58 +124,82 @@ enum Mode<'a> {
     },
 }
 
-/// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `json` is an
-/// object or an array.
-fn prune_value(json: &[u8], paths: &[&str], mode: Mode<'_>) -> Option<Vec<u8>> {
-    let members = JsonScanner::new(json, false).iter_members()?;
-    let (mut output, end) = match json[0] {
-        b'[' => (vec![b'['], b']'),
-        _ => (vec![b'{'], b'}'),
-    };
-    for (name, value) in members {
-        let Some(name) = name else {
-            output.extend(prune_value(value, paths, mode).as_deref().unwrap_or(value));
-            output.push(b',');
-            continue;
+struct Pruner {
+    /// Paths enter an array only at `[]`.
+    is_strict: bool,
+}
+
+impl Pruner {
+    /// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `json` is an
+    /// object or an array.
+    fn prune_value(&self, json: &[u8], paths: &[&str], mode: Mode<'_>) -> Option<Vec<u8>> {
+        let members = JsonScanner::new(json, false).iter_members()?;
+        let (mut output, end) = match json[0] {
+            b'[' => (vec![b'['], b']'),
+            _ => (vec![b'{'], b'}'),
         };
-        if let Some(value) = prune_field(&name, value, paths, mode) {
-            serde_json::to_writer(&mut output, &name).ok()?;
-            output.push(b':');
+        for (name, value) in members {
+            let Some(value) = self.prune_member(name.as_deref(), value, paths, mode) else {
+                continue;
+            };
+            if let Some(name) = name {
+                serde_json::to_writer(&mut output, &name).ok()?;
+                output.push(b':');
+            }
             output.extend(&*value);
             output.push(b',');
         }
+        output.pop_if(|byte| *byte == b',');
+        output.push(end);
+        Some(output)
     }
-    output.pop_if(|byte| *byte == b',');
-    output.push(end);
-    Some(output)
-}
 
-/// Returns what remains of the field `name` of an object, to which `paths` are relative.
-fn prune_field<'a>(
-    name: &str,
-    value: &'a [u8],
-    paths: &[&str],
-    mode: Mode<'_>,
-) -> Option<Cow<'a, [u8]>> {
-    fn find_suffix<'p>(path: &'p str, name: &str) -> Option<&'p str> {
-        split_first_field(path).and_then(|(field, suffix)| (field == name).then_some(suffix))
+    /// Returns what remains of the field `name`, or of an array's element. `paths` are relative to
+    /// its parent.
+    fn prune_member<'a>(
+        &self,
+        name: Option<&str>,
+        value: &'a [u8],
+        paths: &[&str],
+        mode: Mode<'_>,
+    ) -> Option<Cow<'a, [u8]>> {
+        let suffixes = Vec::from_iter(paths.iter().filter_map(|path| self.find_suffix(path, name)));
+        let is_listed = suffixes.contains(&"");
+        let prune = |paths: &[&str], mode| self.prune_value(value, paths, mode).map(Cow::Owned);
+        let Mode::Exclude { retained_path } = mode else {
+            return match suffixes[..] {
+                [] => None,
+                _ if is_listed => Some(value.into()),
+                // As in Qdrant, a scalar remains where a strict path expects an object or an array.
+                _ => prune(&suffixes, mode)
+                    .or((self.is_strict || name.is_none()).then_some(value.into())),
+            };
+        };
+        let retained_suffix = Some(retained_path)
+            .filter(|path| !path.is_empty())
+            .and_then(|path| self.find_suffix(path, name));
+        match retained_suffix {
+            Some("") => Some(value.into()),
+            _ if suffixes.is_empty() => Some(value.into()),
+            _ if is_listed => prune(&[retained_suffix?], Mode::Include),
+            _ => {
+                let retained_path = retained_suffix.unwrap_or_default();
+                prune(&suffixes, Mode::Exclude { retained_path }).or(Some(value.into()))
+            }
+        }
     }
-    let suffixes = paths.iter().filter_map(|path| find_suffix(path, name));
-    let is_listed = suffixes.clone().any(str::is_empty);
-    let nested_paths = Vec::from_iter(suffixes.filter_map(|suffix| suffix.strip_prefix('.')));
-    let prune = |paths: &[&str], mode| match paths {
-        [] => None,
-        _ => prune_value(value, paths, mode).map(Cow::Owned),
-    };
-    let Mode::Exclude { retained_path } = mode else {
-        return (is_listed.then_some(value.into())).or_else(|| prune(&nested_paths, mode));
-    };
-    let retained_suffix = find_suffix(retained_path, name);
-    let retained_path = (retained_suffix.and_then(|suffix| suffix.strip_prefix('.'))).unwrap_or("");
-    match retained_suffix {
-        None if is_listed => None,
-        Some(suffix) if is_listed && !suffix.is_empty() => prune(&[retained_path], Mode::Include),
-        _ => prune(&nested_paths, Mode::Exclude { retained_path }).or(Some(value.into())),
+
+    /// Returns the rest of `path` within the field `name` or an array's element, if it leads there.
+    fn find_suffix<'p>(&self, path: &'p str, name: Option<&str>) -> Option<&'p str> {
+        let suffix = match name {
+            None if self.is_strict => path.strip_prefix("[]")?,
+            None => path,
+            Some(name) => match split_first_field(path).filter(|(field, _)| *field == name)? {
+                (_, suffix) if self.is_strict => suffix,
+                (_, suffix) => suffix.trim_start_matches("[]"),
+            },
+        };
+        Some(suffix.strip_prefix('.').unwrap_or(suffix))
     }
 }
 

@@ -200,6 +200,8 @@ impl Client {
         let (Some(target), Some(operation)) = (&request.target, &request.operation) else {
             unreachable!("validate requires target and operation");
         };
+        let check = |version| operation.check_cluster_version(version);
+        self.check_version(check, options.timeout).await?;
         self.route_request(target, request.is_describe(), options, |route| async move {
             Reader {
                 route: &route,

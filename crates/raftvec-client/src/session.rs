@@ -256,7 +256,10 @@ impl Session {
         &self,
         kind: payload_index_change::Kind,
     ) -> Result<WriteResponse> {
-        let change = PayloadIndexChange { kind: Some(kind) };
+        let change = PayloadIndexChange {
+            kind: Some(kind),
+            expects_strict_keys: false,
+        };
         self.write(WriteOperation::ChangePayloadIndex(change), None)
             .await
     }

@@ -960,6 +960,7 @@ components:
         distance: {enum: [Cosine, Dot, Euclid]}
         datatype: {enum: [float32, float16], description: How the vectors are stored}
         on_disk: {type: boolean, description: Keeps the original vectors out of memory even if they fit}
+        memory: {enum: [cold, cached], description: Overrides on_disk. cold equals on_disk true}
     CreateCollection:
       type: object
       required: [vectors]
@@ -1112,6 +1113,13 @@ components:
         filter: {$ref: "#/components/schemas/Filter"}
         limit: {type: integer, minimum: 1, maximum: 1000}
         offset: {type: integer}
+        search_after:
+          description: The last hit of the previous page, or an empty object for the first page
+          type: object
+          properties:
+            score: {type: number}
+            id: {$ref: "#/components/schemas/Id"}
+            shard_key: {$ref: "#/components/schemas/ShardKey"}
         score_threshold: {type: number}
         params: {type: object, properties: {exact: {type: boolean}}}
     Mmr:
@@ -1135,7 +1143,7 @@ components:
             - $ref: "#/components/schemas/Nearest"
         using: {type: string, description: The generation of the query}
     QueryGroups:
-      description: limit counts groups, and limit times group_size is at most 1000. Takes no offset or mmr
+      description: limit counts groups, and limit times group_size is at most 1000. Takes no offset, search_after or mmr
       allOf: [{$ref: "#/components/schemas/Query"}]
       type: object
       required: [group_by]

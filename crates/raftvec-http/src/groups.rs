@@ -50,7 +50,8 @@ impl Grouping {
             )));
         }
         Ok(Self {
-            path: PayloadPath::parse(&key).map_err(|error| error.add_context("group_by"))?,
+            path: PayloadPath::parse_as(&key, true)
+                .map_err(|error| error.add_context("group_by"))?,
             key,
             group_count: group_count as usize,
             group_size: group_size as usize,
@@ -75,12 +76,13 @@ impl Grouping {
         loop {
             let RankedHits { hits, metric } = source.find_hits(count, condition.as_ref()).await?;
             for hit in &hits {
-                if !self.add_hit(hit) {
+                // A condition can match a hit that is in no group, as with another spelling of a UUID.
+                if (self.add_hit(hit)).is_none_or(|is_member| !is_member && condition.is_some()) {
                     let id = hit.get_id().cloned().unwrap_or_default();
                     source.excluded_ids.push((hit.tenant_index, id));
                 }
             }
-            condition = self.build_next_condition();
+            condition = self.build_next_condition().map(Filter::with_strict_keys);
             if condition.is_none() || hits.len() < count as usize {
                 return Ok(self.into_sorted_groups(metric));
             }
@@ -102,17 +104,15 @@ impl Grouping {
         }
     }
 
-    /// Returns false if the hit has a value that cannot be a group's id. As in Qdrant, it then
-    /// joins no group.
-    fn add_hit(&mut self, hit: &TenantHit) -> bool {
+    /// Returns whether the hit has the id of a listed group, or `None` if it has a value that cannot
+    /// be an id. As in Qdrant, it then joins no group.
+    fn add_hit(&mut self, hit: &TenantHit) -> Option<bool> {
         let payload = hit.hit.item.as_ref().map_or(&[][..], |item| &item.payload);
         let mut ids = Vec::new();
         self.path
             .visit_values(payload, |value| ids.push(convert_value(value)));
-        let Some(ids) = ids.into_iter().collect::<Option<Vec<_>>>() else {
-            return false;
-        };
-        for id in ids {
+        let mut is_member = false;
+        for id in ids.into_iter().collect::<Option<Vec<_>>>()? {
             if self.groups.len() < self.group_count && !self.indexes_by_id.contains_key(&id) {
                 self.indexes_by_id.insert(id.clone(), self.groups.len());
                 self.groups.push(Group {
@@ -123,6 +123,7 @@ impl Grouping {
             let Some(&index) = self.indexes_by_id.get(&id) else {
                 continue;
             };
+            is_member = true;
             let hits = &mut self.groups[index].hits;
             let is_same = |other: &TenantHit| {
                 other.tenant_index == hit.tenant_index && other.get_id() == hit.get_id()
@@ -131,7 +132,7 @@ impl Grouping {
                 hits.push(hit.clone());
             }
         }
-        true
+        Some(is_member)
     }
 
     /// Returns the condition on the hits that can still change the result, unless it is complete.

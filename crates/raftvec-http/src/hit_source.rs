@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use raftvec_api::{Error, Filter, Hit, ItemId, Metric, Projection, Query, Result, Scroll, Vector};
+use raftvec_api::{
+    Error, Filter, Hit, ItemId, Metric, Projection, Query, QueryCursor, Result, Scroll, Vector,
+};
 use raftvec_client::{Session, reserve_read_copies};
 
 use crate::full_page::read_full_page;
@@ -44,6 +46,12 @@ pub struct RankedHits {
     pub metric: Option<Metric>,
 }
 
+/// The last hit of the previous page.
+pub struct TenantCursor {
+    pub tenant_index: usize,
+    pub position: QueryCursor,
+}
+
 pub struct HitSource {
     pub tenants: Vec<TenantSession>,
     /// Without one, the hits are in id order. It names one generation for all tenants.
@@ -52,6 +60,7 @@ pub struct HitSource {
     /// Each with the index of its tenant.
     pub excluded_ids: Vec<(usize, ItemId)>,
     pub is_exact: bool,
+    pub cursor: Option<TenantCursor>,
     pub score_threshold: Option<f32>,
     pub projection: Projection,
     /// Of all reads together.
@@ -161,7 +170,8 @@ impl HitSource {
         Ok(Some(hits))
     }
 
-    fn get_session(&self, tenant_index: usize) -> Result<Session> {
+    /// Returns the session of a tenant, with the time that remains until the deadline.
+    pub fn get_session(&self, tenant_index: usize) -> Result<Session> {
         let session = &self.tenants[tenant_index].session;
         match self
             .deadline
@@ -208,6 +218,13 @@ impl HitSource {
                 projection: Some(self.projection.clone()),
                 exact: self.is_exact,
                 effective_k: None,
+                // Hits with equal scores and ids are merged in the order of their tenants.
+                search_after: self.cursor.as_ref().map(|cursor| {
+                    Box::new(QueryCursor {
+                        is_inclusive: tenant_index > cursor.tenant_index,
+                        ..cursor.position.clone()
+                    })
+                }),
             };
             let result = session.query(query).await?;
             let (metric, mut hits) = (result.metric(), result.hits);

@@ -12,6 +12,7 @@ mod json;
 mod keyed_request;
 mod mmr;
 mod offload;
+mod paging;
 mod response_writer;
 mod routes;
 mod search;

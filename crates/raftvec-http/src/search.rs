@@ -1,7 +1,7 @@
 //! One query of Qdrant's API, as a sequence of reads and the steps that follow them.
 
 use std::num::NonZeroU32;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use raftvec_api::limits::MAX_K;
 use raftvec_api::{Error, ErrorCode, ItemId, Projection, Result, Vector};
@@ -17,6 +17,7 @@ use crate::json::record::{Record, Selection, WithPayload, WithVector};
 use crate::json::{PointId, Unsupported, UnsupportedEntries, parse_json};
 use crate::mmr::select_diverse_hits;
 use crate::offload::run_by_size;
+use crate::paging::{SearchAfter, read_page};
 use crate::tenant_session::{ShardKeys, TenantSession};
 
 const DEFAULT_LIMIT: u32 = 10;
@@ -36,6 +37,8 @@ pub struct QueryBody<'a> {
     score_threshold: Option<f32>,
     limit: Option<NonZeroU32>,
     offset: Option<u32>,
+    /// Not a field of Qdrant.
+    search_after: Option<SearchAfter>,
     with_payload: WithPayload,
     #[serde(alias = "with_vectors")]
     with_vector: WithVector,
@@ -191,20 +194,29 @@ impl Search {
         if origin.is_none() && body.score_threshold.is_some() {
             return Err(Error::invalid_argument("score_threshold needs a query"));
         }
+        let mmr = mmr.flatten();
+        if body.search_after.is_some() && (origin.is_none() || offset > 0 || mmr.is_some()) {
+            return Err(Error::invalid_argument(
+                "search_after needs a query, and takes neither offset nor mmr",
+            ));
+        }
+        let tenants = TenantSession::open_all(context, body.shard_key)?;
+        let cursor = body.search_after.map(|hit| hit.into_cursor(&tenants));
         let selection = Selection::new(body.with_payload, body.with_vector, false);
         Ok(Self {
             source: HitSource {
-                tenants: TenantSession::open_all(context, body.shard_key)?,
+                tenants,
+                cursor: cursor.transpose()?,
                 vector: None,
                 filter: body.filter.map(Into::into),
                 excluded_ids: Vec::new(),
                 is_exact: body.params.is_some_and(|params| params.exact == Some(true)),
                 score_threshold: body.score_threshold,
-                projection: selection.to_projection(),
+                projection: Projection::default(),
                 deadline: None,
             },
             origin,
-            mmr: mmr.flatten(),
+            mmr,
             hit_count,
             offset,
             selection,
@@ -221,9 +233,21 @@ impl Search {
         candidates_limit.map_or(self.hit_count, NonZeroU32::get)
     }
 
-    pub async fn execute(mut self) -> Result<SearchResult> {
+    /// Makes all reads of the search end at `deadline`.
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        self.source.deadline = Some(deadline);
+    }
+
+    /// Returns the timeout of the request.
+    pub fn get_timeout(&self) -> Duration {
+        self.source.tenants[0].session.get_read_timeout()
+    }
+
+    /// May be called again after an error.
+    pub async fn execute(&mut self) -> Result<SearchResult> {
+        self.source.projection = self.selection.to_projection();
         let generation = self.prepare_source().await?;
-        let deadline = Instant::now() + self.source.tenants[0].session.get_read_timeout();
+        let deadline = Instant::now() + self.get_timeout();
         let hits = match self.find_page(generation.as_deref()).await {
             // The response may be too large. Any other invalid argument is refused again.
             Err(error)
@@ -244,8 +268,8 @@ impl Search {
         if let (Some(mmr), Some(generation)) = (self.mmr, generation) {
             return self.find_diverse_hits(mmr, generation.to_owned()).await;
         }
-        let hits = self.source.find_hits(self.hit_count, None).await?.hits;
-        Ok(skip_hits(hits, self.offset))
+        let limit = self.hit_count - self.offset;
+        Ok(read_page(&mut self.source, self.offset, limit).await?.hits)
     }
 
     /// Returns whether `find_page` reads payloads or vectors of candidates outside the page.
@@ -273,11 +297,12 @@ impl Search {
         context: &Context,
         grouping: Grouping,
     ) -> Result<GroupsResult> {
-        if self.mmr.is_some() || self.offset > 0 {
+        if self.mmr.is_some() || self.offset > 0 || self.source.cursor.is_some() {
             return Err(Error::invalid_argument(
-                "a grouped query takes neither mmr nor offset",
+                "a grouped query takes neither mmr nor offset nor search_after",
             ));
         }
+        self.source.projection = self.selection.to_projection();
         let generation = self.prepare_source().await?;
         let groups = grouping.collect_groups(context, &mut self.source).await?;
         let groups = groups.into_iter().map(|group| RecordGroup {
@@ -297,14 +322,15 @@ impl Search {
             source.start_timeout();
         }
         self.selection
-            .check_generations(&source.tenants[0].session)
+            .check_generations(&source.get_session(0)?)
             .await?;
-        match self.origin.take() {
-            Some(Origin::Vector(vector)) => source.vector = Some(vector),
-            Some(Origin::Item { id, generation }) => {
-                source.use_stored_vector(id, generation).await?
-            }
-            None => {}
+        if let Some(Origin::Item { id, generation }) = &self.origin {
+            source
+                .use_stored_vector(id.clone(), generation.clone())
+                .await?;
+        }
+        if let Some(Origin::Vector(vector)) = self.origin.take() {
+            source.vector = Some(vector);
         }
         Ok(source
             .vector
@@ -318,10 +344,6 @@ impl Search {
             projection.generations.push(generation.clone());
         }
         projection.vectors = true;
-        let RankedHits { hits, metric } = self
-            .source
-            .find_hits(self.get_candidate_count(), None)
-            .await?;
         let diversity = mmr.diversity.unwrap_or(DEFAULT_DIVERSITY);
         // By default, each page has its own `limit` candidates. One set that grew with the offset
         // would have another order for each page, so pages would repeat ids.
@@ -329,7 +351,9 @@ impl Search {
             None => (self.offset, 0),
             Some(_) => (0, self.offset),
         };
-        let hits = skip_hits(hits, candidate_offset);
+        let candidate_count = self.get_candidate_count() - candidate_offset;
+        let RankedHits { hits, metric } =
+            read_page(&mut self.source, candidate_offset, candidate_count).await?;
         let hit_count = (self.hit_count - candidate_offset) as usize;
         let vector_bytes = self
             .source
@@ -344,7 +368,7 @@ impl Search {
                 diversity,
                 hit_count,
             );
-            Ok(skip_hits(hits, result_offset))
+            Ok(hits.into_iter().skip(result_offset as usize).collect())
         })
         .await
     }
@@ -356,8 +380,4 @@ impl Search {
         })
         .collect()
     }
-}
-
-fn skip_hits(hits: Vec<TenantHit>, count: u32) -> Vec<TenantHit> {
-    hits.into_iter().skip(count as usize).collect()
 }

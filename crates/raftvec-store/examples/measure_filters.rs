@@ -184,6 +184,7 @@ impl Testbed {
             projection: Some(Projection::new(true, false)),
             exact,
             effective_k: None,
+            search_after: None,
         })
     }
 

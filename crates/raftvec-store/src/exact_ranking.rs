@@ -1,8 +1,8 @@
-//! Selects the hits of an exact query in an order that no replica, shard or layout changes.
+//! Selects the hits of an exact query, or of one with a cursor, in an order that no replica, shard or layout changes.
 
 use std::cmp::Ordering;
 
-use raftvec_api::Metric;
+use raftvec_api::{Metric, QueryCursor, Result};
 use raftvec_index::Neighbor;
 
 use crate::item::Id;
@@ -14,19 +14,25 @@ type Candidate<'a> = (Neighbor, Id<'a>);
 pub(crate) struct ExactRanking<'a> {
     metric: Metric,
     k: usize,
+    cursor: Option<(&'a QueryCursor, Id<'a>)>,
     candidates: Vec<Candidate<'a>>,
     /// At least `k` candidates have this score or a nearer one.
     threshold: Option<f32>,
 }
 
 impl<'a> ExactRanking<'a> {
-    pub fn new(metric: Metric, k: usize) -> Self {
-        Self {
+    pub fn new(metric: Metric, k: usize, cursor: Option<&'a QueryCursor>) -> Result<Self> {
+        let cursor = match cursor.filter(|cursor| cursor.id.is_some()) {
+            Some(cursor) => Some((cursor, Id::from_message(cursor.id.as_ref())?)),
+            None => None,
+        };
+        Ok(Self {
             metric,
             k,
+            cursor,
             candidates: Vec::new(),
             threshold: None,
-        }
+        })
     }
 
     /// Calls `find_id` only if the row may be among the first `k`.
@@ -37,7 +43,10 @@ impl<'a> ExactRanking<'a> {
         {
             return;
         }
-        self.candidates.extend(find_id().map(|id| (neighbor, id)));
+        let Some(id) = find_id().filter(|&id| self.is_after_cursor(neighbor.score, id)) else {
+            return;
+        };
+        self.candidates.push((neighbor, id));
         if self.candidates.len() > 2 * self.k {
             let (_, (excluded, _), _) = (self.candidates)
                 .select_nth_unstable_by(self.k, |left, right| {
@@ -46,6 +55,14 @@ impl<'a> ExactRanking<'a> {
             self.threshold = Some(excluded.score);
             self.candidates.truncate(self.k);
         }
+    }
+
+    fn is_after_cursor(&self, score: f32, id: Id<'a>) -> bool {
+        self.cursor.is_none_or(|(cursor, cursor_id)| {
+            let order = self.metric.compare_scores(score, cursor.score);
+            let order = order.then_with(|| id.cmp(&cursor_id));
+            order.is_gt() || order.is_eq() && cursor.is_inclusive
+        })
     }
 
     pub fn into_neighbors(mut self) -> Vec<Neighbor> {

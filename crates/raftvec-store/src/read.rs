@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::BytesMut;
 use prost::Message;
-use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_api::limits::{MAX_K, MAX_MESSAGE_BYTES};
 use raftvec_api::{
-    CLUSTER_VERSION_3, Error, Filter, Hit, Item, ItemId, ItemPage, Projection, Query, QueryResult,
-    Result, Scroll, Vector, check_complete, require_field,
+    Error, Filter, Hit, Item, ItemId, ItemPage, Projection, Query, QueryResult, Result, Scroll,
+    Vector, check_complete, require_field,
 };
-use raftvec_index::{ExactSearch, Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
+use raftvec_index::{Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
 use raftvec_resources::{Deadline, Reservation, get_memory_budget};
 
 use crate::exact_ranking::ExactRanking;
@@ -149,7 +149,7 @@ impl View {
             generation: vector.generation.clone(),
             metric: generation.metadata.spec.metric,
             hits: hits.collect(),
-            has_id_order: query.exact && self.has_id_order(),
+            has_id_order: query.exact || query.search_after.is_some(),
         })
     }
 
@@ -266,68 +266,102 @@ impl View {
         query: &Query,
         deadline: &Deadline,
     ) -> Result<Vec<Neighbor>> {
+        let rows = QueryRows {
+            generation,
+            deadline,
+        };
+        let mut filter = None;
+        if query.filter.is_some() || query.exact {
+            let predicate = self.compile_filter(query.filter.as_ref())?;
+            if query.exact || ItemFilter::has_few_ids(self, tenant, &predicate) {
+                let filter = ItemFilter::new(self, tenant, predicate, deadline);
+                return self.scan_matches(&rows, values, query, &filter);
+            }
+            filter = Some(VectorFilter::new(
+                self, tenant, generation, predicate, deadline,
+            ));
+        }
+        let search_index = |k, effective_k| {
+            let count = ResultCount { k, effective_k };
+            let filter = filter.as_ref().map(|filter| filter as _);
+            (generation
+                .index
+                .search(tenant.id, values, count, &rows, filter))
+            .map_err(convert_search_error)
+        };
         let k = query.k as usize;
-        let effective_k = query.effective_k.map_or(k, |count| count as usize);
-        let (count, rows) = (
-            ResultCount { k, effective_k },
-            QueryRows {
-                generation,
-                deadline,
-            },
-        );
-        if query.filter.is_none() && !query.exact {
-            let result = generation
-                .index
-                .search(tenant.id, values, count, &rows, None);
-            return result.map_err(convert_search_error);
+        if query.search_after.is_none() {
+            return search_index(k, query.effective_k.map_or(k, |count| count as usize));
         }
-        let predicate = self.compile_filter(query.filter.as_ref())?;
-        if !query.exact && !ItemFilter::has_few_ids(self, tenant, &predicate) {
-            let filter = VectorFilter::new(self, tenant, generation, predicate, deadline);
-            let result = generation
-                .index
-                .search(tenant.id, values, count, &rows, Some(&filter));
-            return result.map_err(convert_search_error);
+        // The candidates must include the earlier pages, and all rows that tie with the last hit.
+        let mut candidate_count = 2 * k;
+        while candidate_count <= MAX_K {
+            let candidates = search_index(candidate_count, candidate_count)?;
+            let mut ranking = self.create_ranking(generation, query)?;
+            for &neighbor in &candidates {
+                ranking.offer_row(neighbor, || self.find_row_id(generation, neighbor.row));
+            }
+            let neighbors = ranking.into_neighbors();
+            let is_complete = match (candidates.get(candidate_count - 1), neighbors.get(k - 1)) {
+                (None, _) => true,
+                (Some(farthest), last) => last.is_some_and(|last| last.score != farthest.score),
+            };
+            if is_complete {
+                return Ok(neighbors);
+            }
+            candidate_count *= 2;
         }
-        let filter = ItemFilter::new(self, tenant, predicate, deadline);
+        let filter = self.create_item_filter(tenant, query.filter.as_ref(), deadline)?;
+        self.scan_matches(&rows, values, query, &filter)
+    }
+
+    /// Compares `values` with the vector of every match.
+    fn scan_matches(
+        &self,
+        &QueryRows {
+            generation,
+            deadline,
+        }: &QueryRows<'_>,
+        values: &[f32],
+        query: &Query,
+        filter: &ItemFilter<'_>,
+    ) -> Result<Vec<Neighbor>> {
         let mut vectors = filter
             .iter_matches()
             .take_while(|_| deadline.admit_work(generation.estimate_read_ns()))
             .filter_map(|item| generation.find_vector(&self.items, item))
             .peekable();
         let metric = generation.metadata.get_index_config().metric;
-        let mut visit_vectors = |visit: &mut dyn FnMut(u64, &[f32])| -> Result<()> {
-            while vectors.peek().is_some() {
-                let batch = Vec::from_iter(vectors.by_ref().take(READ_BATCH_COUNT));
-                generation
-                    .read_located_vectors(&batch, &mut *visit)
-                    .map_err(convert_read_error)?;
-            }
-            Ok(())
-        };
-        if !self.has_id_order() {
-            let mut search = ExactSearch::new(metric, values, k);
-            visit_vectors(&mut |row, vector| search.offer_vector(row, vector))?;
-            return Ok(search.into_neighbors());
+        let mut ranking = self.create_ranking(generation, query)?;
+        while vectors.peek().is_some() {
+            let batch = Vec::from_iter(vectors.by_ref().take(READ_BATCH_COUNT));
+            generation
+                .read_located_vectors(&batch, &mut |row, vector: &[f32]| {
+                    let score = metric.compute_score(values, vector);
+                    ranking.offer_row(Neighbor { row, score }, || {
+                        self.find_row_id(generation, row)
+                    });
+                })
+                .map_err(convert_read_error)?;
         }
-        let find_id = |row| {
-            Some(
-                self.items
-                    .get_key(generation.find_item(&self.items, row)?)
-                    .id,
-            )
-        };
-        let mut ranking = ExactRanking::new(generation.metadata.spec.metric(), k);
-        visit_vectors(&mut |row, vector| {
-            let score = metric.compute_score(values, vector);
-            ranking.offer_row(Neighbor { row, score }, || find_id(row));
-        })?;
         Ok(ranking.into_neighbors())
     }
 
-    /// Before version 3, other replicas may run a release that orders equal scores by row.
-    fn has_id_order(&self) -> bool {
-        self.format_version >= CLUSTER_VERSION_3
+    fn create_ranking<'a>(
+        &self,
+        generation: &Generation,
+        query: &'a Query,
+    ) -> Result<ExactRanking<'a>> {
+        let metric = generation.metadata.spec.metric();
+        ExactRanking::new(metric, query.k as usize, query.search_after.as_deref())
+    }
+
+    fn find_row_id(&self, generation: &Generation, row: u64) -> Option<Id<'_>> {
+        Some(
+            self.items
+                .get_key(generation.find_item(&self.items, row)?)
+                .id,
+        )
     }
 
     fn project_items(
@@ -363,7 +397,7 @@ impl View {
         if projection.payload {
             let payload = &self.items.get_payload(location);
             check_deadline(deadline, payload.len())?;
-            let payload = projection.select_payload(payload);
+            let payload = projection.select_payload_for_version(payload, self.format_version);
             if buffer.capacity() < payload.len() {
                 *buffer = BytesMut::with_capacity(payload.len().max(PAYLOAD_BUFFER_BYTES));
             }

@@ -255,9 +255,10 @@ impl View {
 
     /// Checks `filter` against the generations. Without one, the predicate matches every item.
     pub fn compile_filter(&self, filter: Option<&Filter>) -> Result<Predicate> {
-        let predicate = Predicate::compile_for_version(
+        let predicate = Predicate::compile_for_shard(
             filter.unwrap_or(&Filter::and([])),
             self.format_version,
+            &self.indexed_keys,
         )?;
         for name in predicate.list_generations() {
             self.resolve_generation(name)

@@ -1,5 +1,6 @@
 //! The checks on requests that need no stored state.
 
+mod cluster_version;
 mod field_checks;
 mod resharding;
 
@@ -83,6 +84,7 @@ impl ReadRequest {
                 require_field("query vector", query.vector.as_ref())?.validate()?;
                 check_range("k", query.k as usize, 1..=MAX_K)?;
                 query.projection.iter().try_for_each(Projection::validate)?;
+                (query.search_after.iter()).try_for_each(|cursor| cursor.validate())?;
                 check_filter(query.filter.as_ref())
             }
             Operation::Get(get) => {
@@ -309,6 +311,16 @@ impl Item {
 impl ItemVectors {
     fn validate(&self) -> Result<()> {
         check_item(&self.id, || check_vectors(&self.vectors, 1))
+    }
+}
+
+impl crate::QueryCursor {
+    fn validate(&self) -> Result<()> {
+        if self.score.is_nan() {
+            return Err(Error::invalid_argument("search_after.score is NaN"));
+        }
+        (self.id.iter().try_for_each(ItemId::validate))
+            .map_err(|error| error.add_context("search_after"))
     }
 }
 

@@ -7,7 +7,7 @@ use raftvec_api::{
 };
 use serde_json::{Value, json};
 
-struct Subject<'a>(&'a str);
+pub struct Subject<'a>(pub &'a str);
 
 impl FilterSubject for Subject<'_> {
     fn get_id(&self) -> ItemId {
@@ -23,7 +23,7 @@ impl FilterSubject for Subject<'_> {
     }
 }
 
-fn evaluate_filter(filter: &Filter, payload: &str) -> bool {
+pub fn evaluate_filter(filter: &Filter, payload: &str) -> bool {
     Predicate::compile(filter)
         .unwrap()
         .matches(&Subject(payload))
@@ -126,7 +126,7 @@ fn deepest_valid_filter_can_be_decoded_from_the_log() {
     assert_eq!(ShardCommand::decode(&*command.encode_to_vec()), Ok(command));
 }
 
-fn generate_payload() -> impl Strategy<Value = Value> {
+pub fn generate_payload() -> impl Strategy<Value = Value> {
     let leaf = prop_oneof![
         Just(Value::Null),
         (-4..4).prop_map(|half| json!(f64::from(half) / 2.0)),
@@ -239,7 +239,9 @@ proptest! {
         let mut bytes = payload.to_string().into_bytes();
         *offsets[0].get_mut(&mut bytes) = byte;
         bytes.truncate(offsets[1].index(bytes.len() + 1));
-        raftvec_api::PayloadPath::parse("a.b").unwrap().visit_values(&bytes, |_| {});
+        for (key, is_strict) in [("a.b", false), ("a.b", true), ("a[].b", true)] {
+            raftvec_api::PayloadPath::parse_as(key, is_strict).unwrap().visit_values(&bytes, |_| {});
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod filters;
 mod memory;
 mod payload_edits;
+mod strict_keys;
 mod tokens;
 mod validation;
 

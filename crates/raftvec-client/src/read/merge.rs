@@ -151,11 +151,7 @@ pub(crate) fn merge_read_results(
 }
 
 fn merge_hits(mut parts: Vec<QueryResult>, query: &Query) -> QueryResult {
-    // Before cluster version 3, other routers may keep the order of the shards.
-    let has_id_order = query.exact
-        && parts
-            .iter()
-            .all(|part| part.has_id_order || part.hits.is_empty());
+    let has_id_order = query.exact || query.search_after.is_some();
     let mut merged = parts.pop().unwrap_or_default();
     merged.has_id_order = has_id_order;
     merged

@@ -227,26 +227,23 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn equal_scores_are_merged_by_id_only_if_the_shards_order_them_by_id() {
-    for (has_id_order, expected_ids) in [(false, [2, 0, 1]), (true, [0, 1, 2])] {
-        let (_, session) = MockCluster::new(3)
-            .script_reads(move |call| {
-                let item = Some(build_item(call.route.shard_index.into(), 1));
-                Ok(ReadResult::Query(QueryResult {
-                    hits: vec![Hit { item, score: 1.0 }],
-                    has_id_order,
-                    ..Default::default()
-                }))
-            })
-            .open_session();
-        let query = Query {
-            exact: true,
-            ..build_query(3)
-        };
-        let hits = session.query(query).await.unwrap().hits;
-        let ids = Vec::from_iter(hits.into_iter().filter_map(|hit| hit.item?.id));
-        assert_eq!(ids, build_ids(expected_ids));
-    }
+async fn equal_scores_are_merged_by_id_for_an_exact_query() {
+    let (_, session) = MockCluster::new(3)
+        .script_reads(move |call| {
+            let item = Some(build_item(call.route.shard_index.into(), 1));
+            Ok(ReadResult::Query(QueryResult {
+                hits: vec![Hit { item, score: 1.0 }],
+                ..Default::default()
+            }))
+        })
+        .open_session();
+    let query = Query {
+        exact: true,
+        ..build_query(3)
+    };
+    let hits = session.query(query).await.unwrap().hits;
+    let ids = Vec::from_iter(hits.into_iter().filter_map(|hit| hit.item?.id));
+    assert_eq!(ids, build_ids([0, 1, 2]));
 }
 
 /// Answers for a shard whose items have the ascending `distances`.

@@ -21,7 +21,7 @@ impl TryFrom<FilterValue> for JsonFilter {
     type Error = String;
 
     fn try_from(Bounded(value): FilterValue) -> ParseResult<Self> {
-        parse_clauses(&value).map(Self)
+        parse_clauses(&value).map(|filter| Self(filter.with_strict_keys()))
     }
 }
 

@@ -20,6 +20,14 @@ enum Datatype {
     Float16,
 }
 
+/// Qdrant refuses its third placement, `pinned`, for vectors too.
+#[derive(Deserialize, PartialEq)]
+#[serde(rename_all = "lowercase")]
+enum Memory {
+    Cold,
+    Cached,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 #[expect(dead_code, reason = "some fields are only accepted or refused")]
@@ -31,7 +39,8 @@ pub struct VectorParameters {
     hnsw_config: Ignored,
     quantization_config: Ignored,
     on_disk: Option<bool>,
-    memory: Ignored,
+    /// Overrides `on_disk`.
+    memory: Option<Memory>,
 }
 
 impl VectorParameters {
@@ -49,7 +58,8 @@ impl VectorParameters {
             name,
             dimension: self.size,
             metric: metric.into(),
-            on_disk: self.on_disk == Some(true),
+            on_disk: (self.memory)
+                .map_or(self.on_disk == Some(true), |memory| memory == Memory::Cold),
             datatype: datatype.into(),
         }
     }

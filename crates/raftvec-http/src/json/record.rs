@@ -55,6 +55,7 @@ impl Selection {
                 Some(KeySelection {
                     keys,
                     exclude,
+                    has_strict_keys: true,
                     ..KeySelection::default()
                 }),
             )
@@ -108,7 +109,7 @@ impl Selection {
         Projection::clone(&self.projection)
     }
 
-    /// Selects the parts again, because a node of release 0.1.0 returns whole items.
+    /// Selects the parts again, because grouping and MMR read more than the request asks for.
     pub fn format_item(&self, mut item: Item, tenant: &TenantSession) -> Record {
         let projection = &self.projection;
         item.vectors

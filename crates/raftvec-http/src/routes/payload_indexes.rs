@@ -1,4 +1,4 @@
-//! Payload indexes. Filters work on every field, so an index changes no result.
+//! Payload indexes. Filters work on every field, and only the type `uuid` changes their matches.
 
 use raftvec_api::payload_index_change::Kind;
 use raftvec_api::write_request::Operation;
@@ -29,7 +29,10 @@ struct IndexBody {
 }
 
 async fn change_index(context: &Context, kind: Kind) -> HttpResult {
-    let operation = Operation::ChangePayloadIndex(PayloadIndexChange { kind: Some(kind) });
+    let operation = Operation::ChangePayloadIndex(PayloadIndexChange {
+        kind: Some(kind),
+        expects_strict_keys: true,
+    });
     // A client that names its tenant in a header sends that header with every request.
     let response = context.write_for_all_tenants(operation).await?;
     Ok(context.build_response(format_write_result(&response)))

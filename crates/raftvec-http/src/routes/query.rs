@@ -1,11 +1,12 @@
 //! Nearest-neighbor queries. The `search` routes are those of older Qdrant clients.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use axum::response::{AppendHeaders, IntoResponse};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
-use raftvec_api::{Error, Result};
+use raftvec_api::{Error, ErrorCode, Result};
 use raftvec_resources::{Reservation, get_memory_budget};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,10 @@ use crate::search::{QueryBody, Search, SearchResult};
 /// Its value is given as bytes, because a header value made from a `str` must be ASCII.
 const GENERATION_HEADER: &str = "x-raftvec-generation";
 const MAX_SEARCH_COUNT: usize = 1_000;
-const CONCURRENT_SEARCH_COUNT: usize = 16;
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
+/// A batch runs as many searches at once as finish in this time. It is a quarter of the time that a
+/// node lets a read wait for a thread, so the searches do not overload a node by themselves.
+const TARGET_ROUND_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,7 +81,7 @@ async fn execute_search<T: Serialize + Send + 'static>(
     context: Context,
     format_result: fn(SearchResult) -> T,
 ) -> HttpResult {
-    let search = Search::new(&context, context.parse_body()?)?;
+    let mut search = Search::new(&context, context.parse_body()?)?;
     context.count_queries(search.get_tenant_count())?;
     let result = search.execute().await?;
     let header = build_generation_header(result.generation.as_deref());
@@ -111,7 +115,9 @@ fn parse_searches(context: &Context) -> Result<Vec<Search>> {
 
 /// Returns the result of `search`, and a reservation of its size. A full node still admits small
 /// reads, so only these reservations bound the results that batches accumulate.
-async fn execute_batched_search(search: Search) -> Result<(SearchResult, Reservation<'static>)> {
+async fn execute_batched_search(
+    search: &mut Search,
+) -> Result<(SearchResult, Reservation<'static>)> {
     let result = search.execute().await?;
     let reservation = get_memory_budget()
         .reserve_response(measure_records(&result.points) as u64)
@@ -123,18 +129,35 @@ async fn execute_batch<T: Serialize + Send + 'static>(
     context: Context,
     format_result: fn(SearchResult) -> T,
 ) -> HttpResult {
-    let (context, searches) = context.convert_body(parse_searches).await?;
-    let mut executions = stream::iter(searches)
-        .map(execute_batched_search)
-        .buffered(CONCURRENT_SEARCH_COUNT);
+    let start_time = Instant::now();
+    let (context, mut searches) = context.convert_body(parse_searches).await?;
+    for search in &mut searches {
+        search.set_deadline(start_time + search.get_timeout());
+    }
     let (mut results, mut headers, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
     let mut reservations = Vec::new();
-    while let Some((result, reservation)) = executions.try_next().await? {
-        byte_count += reservation.get_byte_count() as usize;
-        reservations.push(reservation);
-        check_result_size(byte_count)?;
-        headers.extend(build_generation_header(result.generation.as_deref()));
-        results.push(format_result(result));
+    let (mut searches, mut round_length) = (searches.into_iter(), 1);
+    while searches.len() > 0 {
+        let mut round = Vec::from_iter(searches.by_ref().take(round_length));
+        let round_start_time = Instant::now();
+        let outcomes = join_all(round.iter_mut().map(execute_batched_search)).await;
+        for (search, outcome) in std::iter::zip(&mut round, outcomes) {
+            let (result, reservation) = match outcome {
+                // The searches of this round may have been slower than the earlier ones.
+                Err(error) if error.code() == ErrorCode::Overloaded && round_length > 1 => {
+                    Box::pin(execute_batched_search(search)).await?
+                }
+                outcome => outcome?,
+            };
+            byte_count += reservation.get_byte_count() as usize;
+            reservations.push(reservation);
+            check_result_size(byte_count)?;
+            headers.extend(build_generation_header(result.generation.as_deref()));
+            results.push(format_result(result));
+        }
+        let speedup = TARGET_ROUND_DURATION.div_duration_f64(round_start_time.elapsed());
+        round_length =
+            ((round_length as f64 * speedup) as usize).clamp(1, MAX_CONCURRENT_SEARCH_COUNT);
     }
     // The measured usage includes `results`, and the JSON gets its own reservations.
     drop(reservations);

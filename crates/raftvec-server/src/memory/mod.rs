@@ -97,6 +97,7 @@ fn estimate_data_bytes(
         Operation::Backfill(backfill) => backfill.vectors.len(),
         Operation::ChangePayloadIndex(PayloadIndexChange {
             kind: Some(payload_index_change::Kind::Create(_)),
+            ..
         }) => {
             let item_count = shard.machine.shard.get_statistics().item_count;
             return Some(item_count * GROWTH_PER_INDEXED_ITEM_BYTES);

@@ -21,6 +21,8 @@ impl View {
                         spec.key
                     )));
                 }
+                self.payload_indexes
+                    .set_expected_form(change.expects_strict_keys);
                 indexed_keys.insert(spec.key.clone(), spec.field_type)
             }
             Kind::Drop(key) => indexed_keys.remove(key),

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::block::{Block, Space};
 use super::block_filter::{BlockFilter, IndexedCondition};
 use super::field::{BlockIndexes, Field};
+use super::maintenance::is_declared_path;
 use super::registry::Priority;
 use crate::tenant::Tenant;
 use crate::view::View;
@@ -48,9 +49,14 @@ impl IndexedFilter {
                 .iter()
                 .position(|(field, _)| field.path == *path)
                 .or_else(|| {
-                    let field =
-                        view.payload_indexes
-                            .find_or_add_field(space, path, max_field_count)?;
+                    let registry = &view.payload_indexes;
+                    registry.set_expected_form(path.is_strict());
+                    let field = registry
+                        .find_or_add_field(space, path, max_field_count)
+                        .or_else(|| {
+                            is_declared_path(view, path)
+                                .then(|| registry.find_or_add_field(space, path, usize::MAX))?
+                        })?;
                     field.idle_refresh_count.store(0, Relaxed);
                     let indexes = field.indexes.load_full();
                     fields.push((field, indexes));

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
-use raftvec_api::{Conversion, PayloadFieldType, PayloadPath};
+use raftvec_api::{CLUSTER_VERSION_4, Conversion, PayloadFieldType, PayloadPath};
 
 use super::block::Space;
+use super::field::Field;
 use super::registry::{PayloadIndexes, Priority};
 use crate::view::{IndexedKeys, View};
 
@@ -47,10 +48,10 @@ impl PayloadIndexes {
             indexed_keys: view.indexed_keys.clone(),
             format_version: view.format_version,
         });
-        let previous_paths = previous
+        let previous_keys = previous
             .as_ref()
             .map(|refresh| parse_keys(&refresh.indexed_keys, refresh.format_version));
-        self.update_fields(view, &previous_paths.unwrap_or_default());
+        self.update_fields(view, &previous_keys.unwrap_or_default());
         if previous.is_none_or(|refresh| refresh.applied_index != view.applied_index) {
             for field in self.fields.read().values().flatten() {
                 self.schedule_field(field, Priority::Background);
@@ -79,38 +80,81 @@ impl PayloadIndexes {
         false
     }
 
-    fn update_fields(&self, view: &View, previous_paths: &[PayloadPath]) {
-        let (paths, spaces) = (
+    fn update_fields(&self, view: &View, previous_keys: &[DeclaredKey]) {
+        let (keys, spaces) = (
             parse_keys(&view.indexed_keys, view.format_version),
             list_spaces(view),
         );
         self.fields.write().retain(|space, fields| {
+            let declared_paths =
+                Vec::from_iter(keys.iter().filter_map(|key| key.find_used_path(fields)));
             fields.retain(|field| {
-                paths.contains(&field.path)
-                    || !previous_paths.contains(&field.path)
-                        && field.idle_refresh_count.fetch_add(1, Relaxed) < MAX_IDLE_REFRESH_COUNT
+                let is_in = |keys: &[DeclaredKey]| keys.iter().any(|key| key.has_path(&field.path));
+                let idle_count = field.idle_refresh_count.load(Relaxed);
+                (field.idle_refresh_count).store(idle_count.saturating_add(1), Relaxed);
+                declared_paths.contains(&&field.path)
+                    || (is_in(&keys) || !is_in(previous_keys))
+                        && idle_count < MAX_IDLE_REFRESH_COUNT
             });
             spaces.contains_key(space) && !fields.is_empty()
         });
+        let is_strict = self.expects_strict_keys.load(Relaxed);
         for (space, _) in spaces.into_iter().filter(|&(_, is_eager)| is_eager) {
-            for path in &paths {
-                self.find_or_add_field(space, path, usize::MAX);
+            for DeclaredKey(paths) in &keys {
+                if paths
+                    .iter()
+                    .all(|path| self.find_field(space, path).is_none())
+                {
+                    self.find_or_add_field(space, &paths[usize::from(is_strict)], usize::MAX);
+                }
             }
         }
     }
 }
 
+/// The paths that a declared key has in ordinary and in strict filters. Each has a field of its own,
+/// so only the one that reads use is kept.
+struct DeclaredKey([PayloadPath; 2]);
+
+impl DeclaredKey {
+    fn has_path(&self, path: &PayloadPath) -> bool {
+        self.0.contains(path)
+    }
+
+    /// Returns the path of the key's most recently used field among `fields`.
+    fn find_used_path(&self, fields: &[Arc<Field>]) -> Option<&PayloadPath> {
+        let field = (fields.iter().filter(|field| self.has_path(&field.path)))
+            .min_by_key(|field| field.idle_refresh_count.load(Relaxed))?;
+        self.0.iter().find(|path| **path == field.path)
+    }
+}
+
+/// Returns whether `path` is either form of a declared key.
+pub(super) fn is_declared_path(view: &View, path: &PayloadPath) -> bool {
+    let keys = parse_keys(&view.indexed_keys, view.format_version);
+    keys.iter().any(|key| key.has_path(path))
+}
+
 /// Keys are validated before they enter the log, so there is no error to report.
-fn parse_keys(keys: &IndexedKeys, format_version: u32) -> Vec<PayloadPath> {
-    let paths = keys.iter().filter_map(|(key, &field_type)| {
-        let path = PayloadPath::parse(key).ok()?;
-        Some(if field_type == i32::from(PayloadFieldType::Datetime) {
-            path.with_conversion(Conversion::for_datetimes(format_version))
-        } else {
-            path
-        })
+fn parse_keys(keys: &IndexedKeys, format_version: u32) -> Vec<DeclaredKey> {
+    // Release 0.3.0 cannot load the index of a strict path or of UUIDs.
+    let is_version_4 = format_version >= CLUSTER_VERSION_4;
+    let keys = keys.iter().filter_map(|(key, &field_type)| {
+        let parse_path = |is_strict| {
+            let path = PayloadPath::parse_as(key, is_strict).ok()?;
+            Some(match PayloadFieldType::try_from(field_type) {
+                Ok(PayloadFieldType::Datetime) => {
+                    path.with_conversion(Conversion::for_datetimes(format_version))
+                }
+                Ok(PayloadFieldType::Uuid) if is_version_4 => {
+                    path.with_conversion(Conversion::Uuid)
+                }
+                _ => path,
+            })
+        };
+        Some(DeclaredKey([parse_path(false)?, parse_path(is_version_4)?]))
     });
-    paths.collect()
+    keys.collect()
 }
 
 /// Returns all spaces, each with whether its declared keys are indexed before a read needs them.

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -38,9 +38,19 @@ pub(crate) struct PayloadIndexes {
     pub(super) parsed_row_count: AtomicU64,
     /// `parsed_row_count` at the capture of the last completed save.
     pub(super) saved_row_count: AtomicU64,
+    /// Whether a declared key that has no field gets the one for strict filters.
+    pub(super) expects_strict_keys: AtomicBool,
 }
 
 impl PayloadIndexes {
+    /// Records the form of keys that filters are expected to have. It affects only speed.
+    pub fn set_expected_form(&self, is_strict: bool) {
+        // Every filtered read calls this, so it writes the shared cache line only for a change.
+        if self.expects_strict_keys.load(Relaxed) != is_strict {
+            self.expects_strict_keys.store(is_strict, Relaxed);
+        }
+    }
+
     /// Estimates the CPU time to repeat the builds that no snapshot holds.
     pub fn estimate_unsaved_duration(&self) -> Duration {
         let saved_count = self.saved_row_count.load(Relaxed);

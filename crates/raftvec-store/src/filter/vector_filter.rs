@@ -58,7 +58,7 @@ impl<'a> VectorFilter<'a> {
         filter: &Filter,
     ) -> Result<bool> {
         let space = get_space(tenant, generation);
-        let root = Predicate::compile(filter)?;
+        let root = view.compile_filter(Some(filter))?;
         Ok(
             estimate_cost(view, space, root.get_root(), tenant.item_count as usize)
                 <= MAX_BOUNDED_COST,

@@ -432,6 +432,7 @@ fn retry_of_a_finished_index_creation_is_recognized_after_a_partial_drop() {
     }
     shards[0].write(Write::ChangePayloadIndex(PayloadIndexChange {
         kind: Some(payload_index_change::Kind::Drop("group".into())),
+        expects_strict_keys: false,
     }));
     for mut restored in restore_shards(&shards, true) {
         write_with_key(&mut restored, 1, create_payload_index("group")).unwrap();

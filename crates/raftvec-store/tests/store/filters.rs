@@ -134,6 +134,7 @@ fn indexes_follow_declarations_and_reads() {
     assert!(get_index_bytes(&replica) > initial_bytes);
     replica.write(Write::ChangePayloadIndex(PayloadIndexChange {
         kind: Some(payload_index_change::Kind::Drop("group".into())),
+        ..PayloadIndexChange::default()
     }));
     assert_eq!(get_index_bytes(&replica), initial_bytes);
 
@@ -151,6 +152,53 @@ fn indexes_follow_declarations_and_reads() {
     assert!(get_index_bytes(&replica) > initial_bytes);
     assert_eq!(replica.shard.read(&request), response);
     assert!(!replica.shard.may_scan(&request));
+}
+
+#[test]
+fn strict_and_uuid_matches_do_not_depend_on_the_built_indexes() {
+    const UUID: &str = "550e8400-e29b-41d4-a716-446655440000";
+    let payloads = [
+        json!({"user": {"id": UUID}}),
+        json!({"user": {"id": UUID.to_uppercase()}}),
+        json!({"user": [{"id": UUID}]}),
+    ];
+    let mut replica = Replica::new(&["a"]);
+    let items = (0..900).map(|id| create_item_with_payload(id, id, &payloads[id as usize % 3]));
+    replica.write(upsert_items(items));
+    replica.write(Write::ChangePayloadIndex(PayloadIndexChange {
+        kind: Some(payload_index_change::Kind::Create(PayloadIndexSpec {
+            key: "user.id".into(),
+            field_type: PayloadFieldType::Uuid.into(),
+        })),
+        expects_strict_keys: true,
+    }));
+    let check_matches = |replica: &Replica, key: &str, is_strict, remainders: &[u64]| {
+        let filter = Filter {
+            has_strict_keys: is_strict,
+            ..Filter::match_any(key, [UUID])
+        };
+        let mut ids = replica.query_ids(create_filtered_query(0, 900, &filter));
+        ids.sort_unstable();
+        assert_eq!(
+            ids,
+            Vec::from_iter((0..900).filter(|id| remainders.contains(&(id % 3))))
+        );
+        assert_eq!(replica.count_items(Some(filter)), Ok(ids.len() as u64));
+    };
+    let check_all_forms = |replica: &Replica| {
+        check_matches(replica, "user.id", true, &[0, 1]);
+        check_matches(replica, "user[].id", true, &[2]);
+        check_matches(replica, "user.id", false, &[0, 1, 2]);
+    };
+    // The declaration has built all that a strict filter needs.
+    let declared_bytes = get_index_bytes(&replica);
+    check_matches(&replica, "user.id", true, &[0, 1]);
+    assert_eq!(get_index_bytes(&replica), declared_bytes);
+
+    check_all_forms(&replica);
+    assert!(get_index_bytes(&replica) > declared_bytes);
+    check_all_forms(&replica);
+    check_all_forms(&replica.save_and_restore());
 }
 
 #[test]

@@ -89,6 +89,7 @@ fn long_fraction_is_in_a_datetime_range_from_format_version_3() {
     };
     let filter = raftvec_api::Filter {
         kind: Some(raftvec_api::filter::Kind::DatetimeRange(range)),
+        has_strict_keys: false,
     };
     let mut replica = Replica::new(&["a"]);
     for (format_version, digit_count, expected_ids) in

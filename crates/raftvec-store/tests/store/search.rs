@@ -179,14 +179,10 @@ fn uncalibrated_graph_counts_for_the_shard_but_not_for_another_tenant() {
 }
 
 #[test]
-fn equal_scores_are_ordered_by_row_before_format_version_3() {
+fn equal_scores_of_an_exact_query_are_ordered_by_id() {
     let mut replica = Replica::new(&["a"]);
-    for (format_version, expected_ids) in [(2, [3, 1, 2]), (3, [1, 2, 3])] {
-        replica.format_version = format_version;
-        let items = [3, 1, 2].map(|id| create_item(id, 1, &["a"]));
-        replica.select_tenant("t").write(upsert_items(items));
-        let mut query = create_query(create_vector("a", 1));
-        query.exact = true;
-        assert_eq!(replica.query_ids(query), expected_ids);
-    }
+    replica.write(upsert_items([3, 1, 2].map(|id| create_item(id, 1, &["a"]))));
+    let mut query = create_query(create_vector("a", 1));
+    query.exact = true;
+    assert_eq!(replica.query_ids(query), [1, 2, 3]);
 }

@@ -48,7 +48,14 @@ pub async fn send_versioned_writes(
             gte: Some("2026-01-01T00:00:00Z".into()),
             ..DatetimeRangeCondition::default()
         }));
-        delete_if_matching(datetime_id, Filter { kind }).await?;
+        delete_if_matching(
+            datetime_id,
+            Filter {
+                kind,
+                has_strict_keys: false,
+            },
+        )
+        .await?;
     }
 
     let items = [(1, &["v1", "v2"][..]), (2, &["v1"])]

@@ -149,3 +149,24 @@ async fn unnamed_alias_is_not_listed_again_after_a_rollback() {
         .await;
     assert_eq!(list_vector_names().await, ["v1"]);
 }
+
+#[tokio::test]
+async fn memory_overrides_on_disk_or_is_refused() {
+    let build_configuration = |memory, on_disk| json!({"vectors": {"size": 2, "distance": "Dot", "memory": memory, "on_disk": on_disk}});
+    let api = Api::start().await;
+    for (memory, is_on_disk) in [("cold", true), ("cached", false)] {
+        let path = format!("/collections/{memory}");
+        api.call(
+            &format!("PUT {path}"),
+            build_configuration(memory, !is_on_disk),
+        )
+        .await;
+        let collection = api.call(&format!("GET {path}"), "").await;
+        let on_disk = &collection["config"]["params"]["vectors"]["on_disk"];
+        assert_eq!(on_disk == true, is_on_disk, "{memory}");
+    }
+    let reply = api
+        .send("PUT /collections/c", build_configuration("pinned", false))
+        .await;
+    reply.assert_error(400, &["memory", "pinned"]);
+}

@@ -1,4 +1,4 @@
-//! The two kinds of paging that never repeat or skip an id.
+//! The kinds of paging that never repeat or skip an id.
 
 use std::collections::HashSet;
 
@@ -51,6 +51,13 @@ async fn pages_neither_repeat_nor_skip_an_id_among_equal_scores() {
             json!({"query": [1, 0], "limit": PAGE_LENGTH, "filter": {"must_not": [{"has_id": ids}]}})
         })
         .await;
+        for is_exact in [false, true] {
+            assert_pages_list_each_id_once(&api, |ids| {
+                let cursor = ids.last().map_or(json!({}), |id| json!({"score": id % 5, "id": id}));
+                json!({"query": [1, 0], "limit": PAGE_LENGTH, "search_after": cursor, "params": {"exact": is_exact}})
+            })
+            .await;
+        }
     }
 }
 
@@ -73,5 +80,45 @@ async fn exact_pages_of_several_tenants_keep_their_order_across_a_split() {
         let body = json!({"shard_key": ["acme", "globex"], "query": [1, 1], "limit": 10, "offset": offset, "params": {"exact": true}});
         let ids = list_ids(&api.call(QUERY, body).await["points"]);
         assert_eq!(ids, Value::from_iter(offset..offset + 10));
+    }
+}
+
+#[tokio::test]
+async fn cursor_passes_more_ties_than_one_search_returns_in_two_tenants() {
+    const TENANTS: [&str; 2] = ["globex", "acme"];
+    let vectors = json!({"size": 2, "distance": "Cosine"});
+    let api =
+        Api::start_with_collection(json!({"vectors": vectors, "sharding_method": "custom"})).await;
+    let points = Value::from_iter(
+        (0..1_100)
+            .rev()
+            .map(|id| json!({"id": id, "vector": [1, 3]})),
+    );
+    for tenant in TENANTS {
+        let body = json!({"shard_key": tenant, "points": points});
+        api.call("PUT /collections/c/points", body).await;
+    }
+    let mut body = json!({"shard_key": TENANTS, "query": [2, 1], "limit": 201, "search_after": {}});
+    let mut keys = Vec::new();
+    while let page @ [.., last] = &api.call(QUERY, &body).await["points"].as_array().unwrap()[..] {
+        keys.extend(page.iter().map(|hit| json!([hit["id"], hit["shard_key"]])));
+        body["search_after"] =
+            json!({"score": last["score"], "id": last["id"], "shard_key": last["shard_key"]});
+    }
+    let expected = (0..1_100).flat_map(|id| TENANTS.map(|tenant| json!([id, tenant])));
+    assert_eq!(keys, Vec::from_iter(expected));
+
+    for (field, value, fragment) in [
+        ("offset", json!(1), "neither offset"),
+        ("search_after", json!({"id": 1}), "both score and id"),
+        (
+            "search_after",
+            json!({"id": 1, "score": 0}),
+            "shard_key is missing",
+        ),
+    ] {
+        let mut body = body.clone();
+        body[field] = value;
+        api.send(QUERY, body).await.assert_error(400, &[fragment]);
     }
 }

@@ -157,3 +157,84 @@ async fn edit_at_the_reserved_key_is_refused_without_a_matching_item() {
     assert_eq!(response.status(), 400);
     assert!(response.text().await.unwrap().contains("is reserved"));
 }
+
+#[tokio::test]
+async fn key_enters_an_array_only_at_brackets() {
+    let owners = json!([{"owner": {"name": "a"}}, {"owner": [{"name": "a"}]}]);
+    let api = start_with_payloads(owners).await;
+    let build_filter = |key| json!({"must": {"key": key, "match": {"value": "a"}}});
+    for (key, id) in [("owner.name", 0), ("owner[].name", 1)] {
+        for (key, id) in [("owner.name", 0), ("owner[].name", 1)] {
+            let page = api.call(SCROLL, json!({"filter": build_filter(key)})).await;
+            assert_eq!(list_ids(&page["points"]), json!([id]), "{key}");
+        }
+        let index = json!({"field_name": key, "field_schema": "keyword"});
+        api.call("PUT /collections/c/index", index).await;
+
+        let body = json!({"query": [1, 0], "group_by": key});
+        let result = api
+            .call("POST /collections/c/points/query/groups", body)
+            .await;
+        assert_eq!(list_ids(&result["groups"][0]["hits"]), json!([id]), "{key}");
+
+        let edit = json!({"filter": build_filter(key), "payload": {"key": key}});
+        let result = api.call("POST /collections/c/points/payload", edit).await;
+        assert_eq!(result["affected_count"], 1, "{key}");
+    }
+    let page = api
+        .call(SCROLL, json!({"with_payload": ["owner.name", "key"]}))
+        .await;
+    let expected = json!({"owner": [], "key": "owner[].name"});
+    assert_eq!(page["points"][1]["payload"], expected);
+    api.call(DELETE, json!({"filter": build_filter("owner.name")}))
+        .await;
+    assert_eq!(list_ids(&api.call(SCROLL, "").await["points"]), json!([1]));
+}
+
+#[tokio::test]
+async fn uuid_index_makes_all_spellings_match() {
+    let uuid = "550e8400-e29b-41d4-a716-446655440000";
+    let api = start_with_payloads(json!([
+        {"user": uuid},
+        {"user": uuid.to_uppercase()},
+        {"user": [uuid.replace('-', "")]},
+        {"user": format!("urn:uuid:{uuid}")},
+        {"user": format!("{{{uuid}}}")},
+        {"user": uuid.replace("55", "66")},
+        {"user": "anonymous"},
+    ]))
+    .await;
+    let build_body = |condition| json!({"filter": {"must": {"key": "user", "match": condition}}});
+    let list_matches =
+        async |condition| list_ids(&api.call(SCROLL, build_body(condition)).await["points"]);
+    assert_eq!(list_matches(json!({"value": uuid})).await, json!([0]));
+
+    let index = json!({"field_name": "user", "field_schema": "uuid"});
+    api.call("PUT /collections/c/index", index).await;
+    for (condition, expected) in [
+        (
+            json!({"value": uuid.to_uppercase()}),
+            json!([0, 1, 2, 3, 4]),
+        ),
+        (
+            json!({"any": [uuid, "anonymous"]}),
+            json!([0, 1, 2, 3, 4, 6]),
+        ),
+        (json!({"except": [uuid]}), json!([5])),
+        (json!({"value": "anonymous"}), json!([6])),
+    ] {
+        assert_eq!(list_matches(condition).await, expected);
+    }
+    // The other spellings fill each round of the search for the rest of group 0.
+    let body = json!({"query": [-1, 0], "group_by": "user", "limit": 1, "group_size": 2});
+    let result = api
+        .call("POST /collections/c/points/query/groups", body)
+        .await;
+    assert_eq!(list_ids(&result["groups"][0]["hits"]), json!([0]));
+
+    api.call(DELETE, build_body(json!({"value": uuid}))).await;
+    assert_eq!(
+        list_ids(&api.call(SCROLL, "").await["points"]),
+        json!([5, 6])
+    );
+}

@@ -163,6 +163,7 @@ impl CheckedReplica {
                     exact: random.random_bool(0.5),
                     effective_k: [None, Some(0), Some(2), Some(u32::MAX)]
                         [random.random_range(0..4)],
+                    search_after: None,
                 };
                 check_query(&reader, tenant, query);
             }

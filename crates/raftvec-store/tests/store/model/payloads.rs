@@ -79,5 +79,6 @@ pub fn draw_index_change(random: &mut Random) -> Write {
     }
     Write::ChangePayloadIndex(PayloadIndexChange {
         kind: Some(payload_index_change::Kind::Drop(key.into())),
+        expects_strict_keys: false,
     })
 }

@@ -117,6 +117,7 @@ pub fn create_payload_index(key: &str) -> Write {
             key: key.into(),
             ..PayloadIndexSpec::default()
         })),
+        ..PayloadIndexChange::default()
     })
 }
 

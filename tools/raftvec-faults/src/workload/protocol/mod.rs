@@ -164,6 +164,7 @@ pub fn encode_lookup(tenant: &Tenant, lookup: &Lookup) -> ReadOperation {
             projection,
             exact: query.is_exact,
             effective_k: None,
+            search_after: None,
         }),
     }
 }

@@ -32,8 +32,12 @@ pub fn list_writes() -> Vec<KeyedWrite> {
             }),
         )
     };
-    let change_index =
-        |kind| Operation::ChangePayloadIndex(PayloadIndexChange { kind: Some(kind) });
+    let change_index = |kind| {
+        Operation::ChangePayloadIndex(PayloadIndexChange {
+            kind: Some(kind),
+            expects_strict_keys: false,
+        })
+    };
     let mut index_spec = PayloadIndexSpec {
         key: "value".into(),
         ..PayloadIndexSpec::default()
