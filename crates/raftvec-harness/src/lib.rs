@@ -26,7 +26,7 @@ mod wait;
 mod workload;
 mod write_stream;
 
-pub use check::{Recall, Verdict, check_read_only_run, check_run};
+pub use check::{Period, Recall, Verdict, check_read_only_run, check_run, check_run_by_period};
 pub use conditions::{
     MAX_QUERY_P99_MS, check_query_failures, check_query_latency, check_write_resumption,
     check_writes,
@@ -40,12 +40,12 @@ pub use local::{
     list_allowed_cores, pin_current_thread,
 };
 pub use migration::{Migration, MigrationProgress};
-pub use open_loop::{LoadRates, OpenLoop};
+pub use open_loop::{LoadRates, LoadShape, OpenLoop};
 pub use payload::{
     BUCKET_COUNT, BUCKET_FIELD, LANGUAGE_FIELD, Payload, RowFilter, TEXT_FIELD, hash_payload,
 };
 pub use query_mix::{QueryMix, QueryParameters};
-pub use raftvec_database::{RaftvecDatabase, is_recovered};
+pub use raftvec_database::{AttemptCounts, RaftvecDatabase, is_recovered};
 pub use record::{LatencySummary, RequestSample};
 pub use recovery::{Recovery, RecoveryPlan, measure_recovery};
 pub use sharded_database::ShardedDatabase;

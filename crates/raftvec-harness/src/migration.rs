@@ -1,13 +1,17 @@
-//! Moves tenants to the second generation of a dataset, one after another, while the load runs.
+//! Moves tenants to the second generation of a dataset, while the load runs.
 
+use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use raftvec_api::generation_change::Kind;
 use raftvec_api::{BackfillVector, Describe, Item, Vector};
 use raftvec_synthetic::Passage;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
 use crate::raftvec_database::{build_collection_spec, decode_id};
 use crate::write_stream::INITIAL_REVISION;
@@ -15,10 +19,12 @@ use crate::{ShardedDatabase, Workload, wait_until};
 
 const NEW_GENERATION_INDEX: usize = 1;
 const PAGE_SIZE: u32 = 500;
+/// A small tenant takes longer to activate than to backfill, so one at a time would miss the rate.
+const TENANT_CONCURRENCY: usize = 8;
 /// A step is repeated for this long, which outlasts any outage.
 const RETRY_TIMEOUT: Duration = Duration::from_mins(10);
 
-/// What a [`Migration`] has done so far.
+/// What a [`Migration`] has done in some time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MigrationProgress {
     /// Vectors that were attached to existing items.
@@ -27,19 +33,35 @@ pub struct MigrationProgress {
     pub migrated_tenant_count: u32,
 }
 
-/// The migration of a workload whose bulk load has only the first generation.
-pub struct Migration<'a> {
-    /// Its queries switch to the second generation, tenant by tenant.
-    pub workload: &'a Workload,
-    /// The workload's database.
-    pub database: &'a ShardedDatabase,
-    /// The backfill rate.
-    pub rows_per_s: f64,
-    /// Remains valid if [`Self::migrate_tenant`] is cancelled.
-    pub progress: MigrationProgress,
+impl AddAssign for MigrationProgress {
+    fn add_assign(&mut self, other: Self) {
+        self.backfilled_row_count += other.backfilled_row_count;
+        self.migrated_tenant_count += other.migrated_tenant_count;
+    }
 }
 
-impl Migration<'_> {
+/// The migration of a workload whose bulk load has only the first generation.
+pub struct Migration {
+    /// Its queries switch to the second generation, tenant by tenant.
+    workload: Arc<Workload>,
+    database: ShardedDatabase,
+    rows_per_s: f64,
+    next_send_time: Mutex<Duration>,
+    steps: Mutex<Vec<(Duration, MigrationProgress)>>,
+}
+
+impl Migration {
+    /// `database` is the workload's, and `rows_per_s` is the rate of the backfill.
+    pub fn new(workload: Arc<Workload>, database: ShardedDatabase, rows_per_s: f64) -> Self {
+        Self {
+            workload,
+            database,
+            rows_per_s,
+            next_send_time: Mutex::default(),
+            steps: Mutex::default(),
+        }
+    }
+
     /// Returns whether some process has called [`Self::add_generation`].
     pub async fn has_started(&self) -> Result<bool> {
         let description = self
@@ -61,13 +83,26 @@ impl Migration<'_> {
         Ok(())
     }
 
+    /// Migrates `tenants`, starting them in that order. It may be cancelled.
+    pub async fn migrate_tenants(&self, tenants: impl Iterator<Item = u32>) -> Result<()> {
+        stream::iter(tenants)
+            .map(|tenant| self.migrate_tenant(tenant))
+            .buffer_unordered(TENANT_CONCURRENCY)
+            .try_collect()
+            .await
+    }
+
+    /// Returns when each step so far was acknowledged, on the workload's clock, and its progress.
+    pub fn list_steps(&self) -> Vec<(Duration, MigrationProgress)> {
+        self.steps.lock().clone()
+    }
+
     /// Backfills `tenant`, activates the generation for it, and switches its queries.
-    pub async fn migrate_tenant(&mut self, tenant: u32) -> Result<()> {
+    async fn migrate_tenant(&self, tenant: u32) -> Result<()> {
         let session = &self.database.open_session(Some(tenant));
         let name = &self.workload.dataset.generations[NEW_GENERATION_INDEX].name;
         let mut start_id = None;
         loop {
-            let started_at = Instant::now();
             let list_page = || async {
                 Ok(session
                     .list_missing(name, start_id.clone(), PAGE_SIZE)
@@ -77,14 +112,11 @@ impl Migration<'_> {
             let vectors = page.items.iter().map(|item| self.embed_item(tenant, item));
             let vectors: Vec<_> = vectors.collect::<Result<_>>()?;
             if !vectors.is_empty() {
+                sleep(self.reserve_send_time(vectors.len())).await;
                 let send_page = || async { Ok(session.backfill(vectors.clone()).await?) };
-                self.progress.backfilled_row_count +=
-                    wait_until(RETRY_TIMEOUT, send_page).await?.affected_count;
+                let row_count = wait_until(RETRY_TIMEOUT, send_page).await?.affected_count;
+                self.record_step(row_count, 0);
             }
-            sleep_until(
-                started_at + Duration::from_secs_f64(vectors.len() as f64 / self.rows_per_s),
-            )
-            .await;
             start_id = page.next_id;
             if start_id.is_none() {
                 break;
@@ -100,8 +132,24 @@ impl Migration<'_> {
             .get_session(tenant)
             .merge_token(session.get_token());
         self.workload.mark_tenant_migrated(tenant);
-        self.progress.migrated_tenant_count += 1;
+        self.record_step(0, 1);
         Ok(())
+    }
+
+    /// Returns the delay of a page of `row_count` rows. Time that was lost is not made up.
+    fn reserve_send_time(&self, row_count: usize) -> Duration {
+        let (mut next_time, now) = (self.next_send_time.lock(), self.workload.get_time());
+        let send_time = now.max(*next_time);
+        *next_time = send_time + Duration::from_secs_f64(row_count as f64 / self.rows_per_s);
+        send_time - now
+    }
+
+    fn record_step(&self, backfilled_row_count: u64, migrated_tenant_count: u32) {
+        let progress = MigrationProgress {
+            backfilled_row_count,
+            migrated_tenant_count,
+        };
+        self.steps.lock().push((self.workload.get_time(), progress));
     }
 
     /// Only rows of the bulk load can lack the generation.

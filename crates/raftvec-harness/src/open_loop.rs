@@ -3,10 +3,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use rand::RngExt;
+use rand_distr::Exp1;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::{QueryPlan, WRITE_BATCH_SIZE, Workload};
+use crate::{Database, QueryPlan, WRITE_BATCH_SIZE, Workload};
 
 /// A staleness probe accompanies one query in this many. With this period, probes cycle through
 /// three replicas, two generations, and the presence and absence of a token.
@@ -21,11 +23,23 @@ pub struct LoadRates {
     pub operations_per_s: u32,
 }
 
+/// The options of an [`OpenLoop`] besides its rates.
+#[derive(Clone, Default)]
+pub struct LoadShape {
+    /// Requests arrive as a Poisson process, instead of at equal intervals.
+    pub is_poisson: bool,
+    /// A tenant, and the share of the queries that go to it regardless of its size.
+    pub hot_tenant: Option<(u32, f64)>,
+    /// A [`Database::reconnect_session`] of the workload's database, which sends the queries.
+    pub session: Option<Arc<dyn Database>>,
+}
+
 type Routing = Box<dyn Fn(u32, usize) -> Option<usize> + Send + Sync>;
 
 /// Running load. Dropping it ends the schedule.
 pub struct OpenLoop {
     pub(crate) workload: Arc<Workload>,
+    shape: LoadShape,
     routing: Arc<OnceLock<Routing>>,
     stop: CancellationToken,
     tasks: TaskTracker,
@@ -34,8 +48,14 @@ pub struct OpenLoop {
 impl OpenLoop {
     /// Starts queries and mixed writes.
     pub fn start(workload: &Arc<Workload>, rates: LoadRates) -> Self {
+        Self::start_with_shape(workload, rates, LoadShape::default())
+    }
+
+    /// Like [`Self::start`]. The requests run on the current runtime.
+    pub fn start_with_shape(workload: &Arc<Workload>, rates: LoadRates, shape: LoadShape) -> Self {
         let load = Self {
             workload: workload.clone(),
+            shape,
             routing: Arc::default(),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
@@ -78,23 +98,32 @@ impl OpenLoop {
 
     fn schedule_queries(&self, queries_per_s: u32) {
         let (workload, tasks) = (self.workload.clone(), self.tasks.clone());
-        let routing = self.routing.clone();
+        let (routing, shape) = (self.routing.clone(), self.shape.clone());
         self.run_schedule(queries_per_s.into(), move |tick, scheduled_at| {
-            let probe = tick
-                .is_multiple_of(PROBE_PERIOD)
+            let hot_tenant = shape
+                .hot_tenant
+                .filter(|(_, share)| rand::random_bool(*share));
+            // A probe beside a hot tenant's query would add to the load of the other tenants.
+            let probe = (hot_tenant.is_none() && tick.is_multiple_of(PROBE_PERIOD))
                 .then(|| workload.plan_staleness_probe());
-            for plan in probe.into_iter().chain([workload.plan_query(scheduled_at)]) {
+            let query = match hot_tenant {
+                Some((tenant, _)) => workload.plan_tenant_query(tenant, scheduled_at),
+                None => workload.plan_query(scheduled_at),
+            };
+            for plan in probe.into_iter().chain([query]) {
                 let replica_index = routing.get().and_then(|select_replica| {
                     select_replica(workload.dataset.get_query_tenant(plan.source), tick)
                 });
-                let (workload, plan) = (
-                    workload.clone(),
-                    QueryPlan {
-                        replica_index,
-                        ..plan
-                    },
-                );
-                tasks.spawn(async move { workload.send_query(plan).await });
+                let plan = QueryPlan {
+                    replica_index,
+                    ..plan
+                };
+                let (workload, session) = (workload.clone(), shape.session.clone());
+                tasks.spawn(async move {
+                    let session = session.as_deref().unwrap_or(&*workload.database);
+                    let now = workload.get_time();
+                    workload.send_query_in_session(plan, session, now).await
+                });
             }
         });
     }
@@ -106,10 +135,12 @@ impl OpenLoop {
             return;
         }
         let (workload, stop) = (self.workload.clone(), self.stop.clone());
+        let is_poisson = self.shape.is_poisson;
         self.tasks.spawn_blocking(move || {
             let started_at = workload.get_time();
-            for tick in (0..).take_while(|_| !stop.is_cancelled()) {
-                let scheduled_at = started_at + Duration::from_secs_f64(tick as f64 / ticks_per_s);
+            let offsets = generate_offsets(ticks_per_s, is_poisson, rand::rng());
+            for (tick, offset) in offsets.enumerate().take_while(|_| !stop.is_cancelled()) {
+                let scheduled_at = started_at + offset;
                 std::thread::sleep(scheduled_at.saturating_sub(workload.get_time()));
                 send(tick, scheduled_at);
             }
@@ -117,8 +148,37 @@ impl OpenLoop {
     }
 }
 
+/// Returns the time of each tick since the first.
+fn generate_offsets(
+    ticks_per_s: f64,
+    is_poisson: bool,
+    mut rng: impl RngExt,
+) -> impl Iterator<Item = Duration> {
+    let advance = move |time: &f64| Some(time + if is_poisson { rng.sample(Exp1) } else { 1.0 });
+    std::iter::successors(Some(0.0), advance)
+        .map(move |time| Duration::from_secs_f64(time / ticks_per_s))
+}
+
 impl Drop for OpenLoop {
     fn drop(&mut self) {
         self.stop.cancel();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    #[test]
+    fn poisson_arrivals_have_the_rate_and_exponential_intervals() {
+        let rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        let offsets = Vec::from_iter(generate_offsets(1_000.0, true, rng).take(10_001));
+        assert!((9.7..10.3).contains(&offsets[10_000].as_secs_f64()));
+        let is_long = |pair: &&[Duration]| pair[1] - pair[0] > Duration::from_millis(2);
+        // A share of exp(-2) exceeds twice the mean.
+        assert!((1_250..1_450).contains(&offsets.windows(2).filter(is_long).count()));
     }
 }

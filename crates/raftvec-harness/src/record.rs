@@ -34,6 +34,8 @@ pub struct RequestSample<'a> {
     pub tenant: u32,
     /// When it was due to be sent.
     pub scheduled_at: Duration,
+    /// How much later the load generator sent it.
+    pub send_lag: Duration,
     /// From `scheduled_at`. A failed request counts as 10 s or more.
     pub latency: Duration,
     /// Why it failed.
@@ -44,13 +46,14 @@ impl<'a> RequestSample<'a> {
     fn new(
         tenant: u32,
         scheduled_at: Duration,
-        ended_at: Duration,
+        interval: &Range<Duration>,
         error: Option<&'a String>,
     ) -> Self {
         Self {
             tenant,
             scheduled_at,
-            latency: apply_failure_latency(ended_at - scheduled_at, error),
+            send_lag: interval.start.saturating_sub(scheduled_at),
+            latency: apply_failure_latency(interval.end - scheduled_at, error),
             error: error.map(String::as_str),
         }
     }
@@ -63,12 +66,7 @@ fn apply_failure_latency(latency: Duration, error: Option<&String>) -> Duration 
 impl WriteRecord {
     pub fn to_sample(&self) -> RequestSample<'_> {
         let error = self.result.as_ref().err().map(|error| &error.message);
-        RequestSample::new(
-            self.batch.tenant,
-            self.scheduled_at,
-            self.interval.end,
-            error,
-        )
+        RequestSample::new(self.batch.tenant, self.scheduled_at, &self.interval, error)
     }
 }
 
@@ -79,7 +77,7 @@ impl QueryRecord {
         Some(RequestSample::new(
             self.tenant,
             scheduled_at,
-            self.interval.end,
+            &self.interval,
             error,
         ))
     }

@@ -5,25 +5,33 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
+use raftvec_api::limits::MIN_TARGET_SHARD_ITEM_COUNT;
 use raftvec_api::sharding::{get_home_shard, get_item_shard};
-use raftvec_api::{Collection, CollectionSpec, Describe, Node, ShardPlacement, TenantMoveState};
+use raftvec_api::{
+    Collection, CollectionSpec, ConfigurePlacementRequest, Describe, Node, ShardPlacement,
+    TenantMoveState,
+};
 use raftvec_client::{GrpcConfig, Session};
 
-use crate::raftvec_database::build_collection_spec;
+use crate::raftvec_database::{AttemptCounter, build_collection_spec};
 use crate::{
-    Answer, Database, Dataset, QueryRequest, RaftvecDatabase, ReplicaState, Row, WriteError,
+    Answer, AttemptCounts, Database, Dataset, QueryRequest, RaftvecDatabase, ReplicaState, Row,
+    WriteError, wait_until,
 };
 
 /// Tenants declare their size as if a shard had this many rows, so that they span the same number
 /// of shards in a small run as in a full one.
 const FULL_SHARD_ROW_COUNT: u64 = 3_125_000;
 const MIN_DECLARED_ROW_COUNT: u64 = 250_000;
+/// Bounds the time in which a client and the nodes agree on a placement that has changed.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Clones share the sessions.
 #[derive(Clone)]
@@ -33,6 +41,8 @@ pub struct ShardedDatabase {
     /// One for each tenant.
     sessions: Arc<[RaftvecDatabase]>,
     placement: Arc<RwLock<Placement>>,
+    /// When the last refresh after a failure began. Operations that fail together share one.
+    refresh_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -75,6 +85,7 @@ impl ShardedDatabase {
             sessions: tenants.map(|_| collection.copy_session()).collect(),
             collection: Arc::new(collection),
             placement: Arc::default(),
+            refresh_time: Arc::default(),
         };
         database.refresh_layouts().await?;
         Ok(database)
@@ -82,7 +93,7 @@ impl ShardedDatabase {
 
     /// Declares the large tenants of `dataset`, which must have no rows yet.
     pub async fn declare_tenants(&self, dataset: &Dataset) -> Result<()> {
-        let (corpus, shard_count) = (&dataset.corpus, self.get_placement().voters.len() as u64);
+        let (corpus, shard_count) = (&dataset.corpus, self.get_shard_count() as u64);
         for tenant in 0..corpus.get_tenant_count() {
             let row_count = corpus.get_row_count(tenant) * FULL_SHARD_ROW_COUNT * shard_count
                 / corpus.get_total_row_count();
@@ -93,6 +104,30 @@ impl ShardedDatabase {
             }
         }
         Ok(())
+    }
+
+    /// Replaces `target_shard_item_count` by a function of its current value.
+    pub async fn update_shard_target(&self, update: impl Fn(u64) -> u64) -> Result<()> {
+        let spec = self.collection.fetch_collection().await?.spec;
+        let spec = spec.context("the collection has no spec")?;
+        let target = update(spec.target_shard_item_count).max(MIN_TARGET_SHARD_ITEM_COUNT);
+        let request = ConfigurePlacementRequest {
+            collection: spec.name,
+            target_shard_item_count: Some(target),
+            ..ConfigurePlacementRequest::default()
+        };
+        let client = self.collection.select_client();
+        Ok(client.configure_placement(request).await?)
+    }
+
+    /// Returns the totals of all sessions and connections.
+    pub fn get_attempt_counts(&self) -> AttemptCounts {
+        self.collection.get_attempt_counts()
+    }
+
+    /// Returns the number of shards at the last refresh.
+    pub fn get_shard_count(&self) -> usize {
+        self.placement.read().voters.len()
     }
 
     fn get_placement(&self) -> Placement {
@@ -168,12 +203,57 @@ impl ShardedDatabase {
             let placement = self.get_placement();
             let result = operation(placement.clone()).await;
             if result.is_err() && self.get_placement() == placement {
-                _ = self.refresh_layouts().await;
+                let failed_at = Some(Instant::now());
+                let mut refresh_time = self.refresh_time.lock().await;
+                if *refresh_time < failed_at {
+                    *refresh_time = Some(Instant::now());
+                    _ = self.refresh_layouts().await;
+                }
             }
             if result.is_ok() || self.get_placement() == placement {
                 return result;
             }
         }
+    }
+
+    /// Like [`Self::follow_placement`], for a read of the final check. A client learns the layout of
+    /// `tenant` from a node, which it does not reach by a read with the wrong local routing.
+    async fn read_replica<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: u32,
+        read: impl Fn(Placement) -> F,
+    ) -> Result<T> {
+        wait_until(MOVE_TIMEOUT, || async {
+            let result = self.follow_placement(&read).await;
+            if result.is_err() {
+                _ = self.open_session(Some(tenant)).count(None).await;
+            }
+            result
+        })
+        .await
+    }
+
+    async fn send_query(&self, mut request: QueryRequest) -> Result<Answer> {
+        let (tenant, session) = (request.tenant, self.get_session(request.tenant));
+        if let Some(replica_index) = request.replica_index.take() {
+            let result = self
+                .follow_placement(|placement| {
+                    let response = session.find_neighbors(QueryRequest {
+                        replica_index: placement.find_tenant_node(tenant, replica_index),
+                        ..request.clone()
+                    });
+                    response.map(|result| match result {
+                        // The client has yet to learn that the tenant or the replica has moved there.
+                        Err(_) if !AttemptCounter::has_called_node() => Ok(None),
+                        result => result.map(Some),
+                    })
+                })
+                .await;
+            if let Some(answer) = result? {
+                return Ok(answer);
+            }
+        }
+        session.find_neighbors(request).await
     }
 
     /// Returns the nodes that may hold a replica.
@@ -240,6 +320,18 @@ impl Database for ShardedDatabase {
         })
     }
 
+    fn reconnect_session(&self) -> Result<Option<Box<dyn Database>>> {
+        let collection = self.collection.reconnect()?;
+        let sessions = self.sessions.iter();
+        Ok(Some(Box::new(Self {
+            sessions: sessions
+                .map(|session| session.use_connections(&collection))
+                .collect(),
+            collection: Arc::new(collection),
+            ..self.clone()
+        })))
+    }
+
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError> {
         self.get_session(tenant).upsert_rows(tenant, rows).await
     }
@@ -249,22 +341,12 @@ impl Database for ShardedDatabase {
     }
 
     async fn find_neighbors(&self, request: QueryRequest) -> Result<Answer> {
-        let (tenant, session) = (request.tenant, self.get_session(request.tenant));
-        let Some(replica_index) = request.replica_index else {
-            return session.find_neighbors(request).await;
-        };
-        self.follow_placement(|placement| {
-            session.find_neighbors(QueryRequest {
-                replica_index: placement.find_tenant_node(tenant, replica_index),
-                ..request.clone()
-            })
-        })
-        .await
+        AttemptCounter::track_query(self.send_query(request)).await
     }
 
     async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {
         let session = self.get_session(tenant);
-        self.follow_placement(|placement| async move {
+        self.read_replica(tenant, |placement| async move {
             let mut ids_by_node = BTreeMap::<usize, Vec<u64>>::new();
             for &id in ids {
                 let shard =
@@ -281,7 +363,7 @@ impl Database for ShardedDatabase {
     }
 
     async fn count_rows(&self, replica_index: usize, tenant: u32) -> Result<u64> {
-        self.follow_placement(|placement| async move {
+        self.read_replica(tenant, |placement| async move {
             match placement.find_tenant_node(tenant, replica_index) {
                 Some(node_index) => {
                     self.get_session(tenant)

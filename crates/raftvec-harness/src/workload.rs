@@ -46,7 +46,6 @@ pub struct Workload {
     /// `None` in a read-only workload.
     write_stream: Option<Mutex<WriteStream>>,
     next_query_index: AtomicU64,
-    hot_tenant: std::sync::OnceLock<(u32, f64)>,
     query_mix: RwLock<QueryMix>,
     migrated_tenants: Vec<AtomicBool>,
     /// A passage that the last acknowledged write replaced or deleted.
@@ -77,7 +76,6 @@ impl Workload {
             database,
             record: Mutex::default(),
             created_at: Instant::now(),
-            hot_tenant: Default::default(),
             next_query_index: AtomicU64::new(first_query_index),
             query_mix: RwLock::default(),
             last_superseded: Mutex::default(),
@@ -117,13 +115,19 @@ impl Workload {
 
     /// Gives every live row a new vector, in random order, and returns their number.
     pub async fn replace_all_rows(self: &Arc<Self>) -> Result<usize> {
-        let batch_size = BULK_BATCH_BYTES / self.dataset.get_row_bytes();
-        let batches = self.lock_write_stream().generate_replacements(batch_size);
+        let batches = self.plan_replacements(1.0);
         let row_count = batches.iter().map(WriteBatch::get_operation_count).sum();
         self.send_batches(batches.into_iter(), BULK_CONCURRENCY, |_| {})
             .await
             .context("cannot replace the rows")?;
         Ok(row_count)
+    }
+
+    /// Returns upserts that give `fraction` of each tenant's live rows a new vector.
+    pub fn plan_replacements(&self, fraction: f64) -> Vec<WriteBatch> {
+        let batch_size = BULK_BATCH_BYTES / self.dataset.get_row_bytes();
+        self.lock_write_stream()
+            .generate_replacements(batch_size, fraction)
     }
 
     /// Records the initial rows as written, for a database that has restored them from a copy.
@@ -244,39 +248,36 @@ impl Workload {
 
     /// Returns a query with a vector that no earlier query had.
     pub fn plan_query(&self, scheduled_at: Duration) -> QueryPlan {
-        self.build_query_plan(None, Some(scheduled_at))
+        self.build_query_plan(QuerySource::Sample, Some(scheduled_at))
+    }
+
+    /// Like [`Self::plan_query`], for `tenant`.
+    pub(crate) fn plan_tenant_query(&self, tenant: u32, scheduled_at: Duration) -> QueryPlan {
+        // No row has such an id, so the passage is a new sample from the tenant's topics.
+        let select_source = |index| {
+            QuerySource::Passage(Passage {
+                tenant,
+                id: u64::MAX - index,
+                revision: 0,
+            })
+        };
+        self.build_query_plan(select_source, Some(scheduled_at))
     }
 
     /// Returns a query for the passage that was superseded last. An ordinary query rarely has a
     /// recently written row among its hits, whereas a stale replica returns this one first.
     pub(crate) fn plan_staleness_probe(&self) -> QueryPlan {
-        self.build_query_plan(*self.last_superseded.lock(), None)
-    }
-
-    /// From now on, `share` of the queries go to `tenant`. Only the first call has an effect.
-    pub fn set_hot_tenant(&self, tenant: u32, share: f64) {
-        self.hot_tenant.get_or_init(|| (tenant, share));
+        let source = self.last_superseded.lock().map(QuerySource::Passage);
+        self.build_query_plan(|index| source.unwrap_or(QuerySource::Sample(index)), None)
     }
 
     fn build_query_plan(
         &self,
-        passage: Option<Passage>,
+        select_source: impl FnOnce(u64) -> QuerySource,
         scheduled_at: Option<Duration>,
     ) -> QueryPlan {
         let index = self.next_query_index.fetch_add(1, Ordering::Relaxed);
-        let hot_tenant = self
-            .hot_tenant
-            .get()
-            .filter(|(_, share)| rand::random_bool(*share));
-        // No row has such an id, so the passage is a new sample from the tenant's topics.
-        let hot_passage = hot_tenant.map(|&(tenant, _)| Passage {
-            tenant,
-            id: u64::MAX - index,
-            revision: 0,
-        });
-        let source = passage
-            .or(hot_passage)
-            .map_or(QuerySource::Sample(index), QuerySource::Passage);
+        let source = select_source(index);
         let generation_index = if self.dataset.is_migrating {
             self.has_all_generations(self.dataset.get_query_tenant(source))
                 .into()

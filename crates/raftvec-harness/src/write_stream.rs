@@ -116,8 +116,9 @@ impl WriteStream {
         self.generate_batch(corpus, 1, 0.0)
     }
 
-    /// Returns upserts of at most `batch_size` rows that replace every live row, in random order.
-    pub fn generate_replacements(&mut self, batch_size: usize) -> Vec<WriteBatch> {
+    /// Returns upserts of at most `batch_size` rows that replace `fraction` of each tenant's live
+    /// rows, in random order.
+    pub fn generate_replacements(&mut self, batch_size: usize, fraction: f64) -> Vec<WriteBatch> {
         let mut batches = Vec::new();
         for (tenant, state) in (0..).zip(&mut self.tenants) {
             let mut slots = Vec::from_iter(
@@ -127,6 +128,7 @@ impl WriteStream {
                     .filter(|slot| slot.revision.is_some()),
             );
             slots.shuffle(&mut self.rng);
+            slots.truncate((slots.len() as f64 * fraction).ceil() as usize);
             for slots in slots.chunks_mut(batch_size) {
                 self.last_revision += 1;
                 let revision = Some(self.last_revision);

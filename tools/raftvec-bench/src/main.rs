@@ -42,6 +42,10 @@ enum Command {
     Faults(faults::Faults),
     /// Time and check get, scroll, count, deletes and backfill, beside another tenant's load
     Operations(operations::Operations),
+    /// Overload the deployment on one machine with queries, with one tenant and with writes
+    Overload(scale::Overload),
+    /// Find the highest query rate that the deployment on one machine sustains through rack outages
+    Peak(scale::Peak),
     /// Restart a rack of nodes behind one capped link that queries share
     Rack(rack::Rack),
     /// Run a whole deployment with many shards and tenants through node and rack outages
@@ -58,6 +62,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Compare(comparison) => comparison.run(),
         Command::Faults(scenario) => scenario.run(),
         Command::Operations(scenario) => scenario.run(),
+        Command::Overload(scenario) => scenario.run(),
+        Command::Peak(scenario) => scenario.run(),
         Command::Rack(scenario) => scenario.run(),
         Command::Scale(scenario) => scenario.run(),
         Command::ScaleReport(merge) => merge.run(),

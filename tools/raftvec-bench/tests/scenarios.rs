@@ -175,6 +175,60 @@ fn scale_migrates_tenants_and_observes_each_outage() {
     assert!(return_count >= 2 + 6, "{report}");
 }
 
+const TINY_DEPLOYMENT: &str =
+    "--nodes 4 --racks 4 --shards 3 --tenants 30 --clients 2 --write-rate 200 --backfill-rate 100";
+
+fn run_tiny_deployment(arguments: &str) -> Value {
+    let output = run_bench(&format!(
+        "{arguments} {TINY_DEPLOYMENT} --rows 3000 --phase-s 1 --json"
+    ));
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["check"]["violation_count"], 0, "{report}");
+    // The aging replaces a fifth of the rows.
+    assert!(report["check"]["acknowledged_operation_count"].as_u64() > Some(3_600));
+    report
+}
+
+#[test]
+fn peak_reshards_undeclared_tenants_and_searches_with_an_outage() {
+    let report = run_tiny_deployment(
+        "peak --first-rate 100 --max-rate-count 1 --outages empty-rack --settle-s 5",
+    );
+    assert!(report["load"]["shard_count"].as_u64() > Some(3), "{report}");
+    let (steady, outage) = (&report["trials"][0], &report["trials"][1]);
+    assert_positive(steady, &["cpu_us_per_query", "generator_cores", "recall"]);
+    assert_positive(&steady["cores_by_thread"], &["tokio"]);
+    assert_positive(
+        steady,
+        &["attempts_per_shard_request", "shard_requests_per_query"],
+    );
+    assert_eq!(outage["outage"], "empty-rack");
+    assert_positive(&outage["observed_outages"][0], &["time_to_serve_s"]);
+}
+
+#[test]
+fn overload_adds_each_excess_to_the_given_capacity() {
+    let report =
+        run_tiny_deployment("overload --declare-tenants --capacity 100 --burst-write-rate 2000");
+    let overload = &report["overload"];
+    // Each bound is five standard deviations below the offered count, and far above the base load's.
+    for (kind, requests, min_count) in [
+        ("queries", "queries", 210),
+        ("tenant", "queries", 280),
+        ("writes", "writes", 220),
+    ] {
+        let request_count = overload[kind][requests]["request_count"].as_u64();
+        assert!(request_count > Some(min_count), "{kind} in {report}");
+        assert_positive(&overload[kind], &["attempts_per_shard_request"]);
+    }
+    assert_positive(&overload["tenant"], &["remaining_tenants_p99_ms"]);
+}
+
 #[tokio::test]
 async fn scale_report_covers_all_load_generators() {
     let options = ClusterOptions::new(find_raftvec_binary().unwrap(), 3);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
 use super::versions::Version;
@@ -17,6 +18,7 @@ use crate::{Database, Row, Workload};
 const INITIAL_ROW_SAMPLE_SIZE: u64 = 200_000;
 /// At the greatest dimension, two generations of this many rows fit in one response.
 const READ_BATCH_SIZE: usize = 1_000;
+const TENANT_CONCURRENCY: usize = 8;
 
 /// Compares each replica's row counts and rows with the record.
 pub struct ContentCheck<'a> {
@@ -36,7 +38,7 @@ impl<'a> ContentCheck<'a> {
         workload: &'a Workload,
         time: Duration,
     ) -> Result<Self> {
-        let mut check = Self {
+        let create_check = move || Self {
             evidence,
             workload,
             database: workload.database.as_ref(),
@@ -47,24 +49,33 @@ impl<'a> ContentCheck<'a> {
         let corpus = &evidence.dataset.corpus;
         let tenants =
             (0..corpus.get_tenant_count()).filter(|&tenant| corpus.get_row_count(tenant) > 0);
-        let stride = corpus
-            .get_total_row_count()
-            .div_ceil(INITIAL_ROW_SAMPLE_SIZE);
+        let mut checks = stream::iter(tenants)
+            .map(|tenant| create_check().check_tenant(tenant))
+            .buffer_unordered(TENANT_CONCURRENCY);
+        let mut total = create_check();
+        while let Some(check) = checks.try_next().await? {
+            total.checked_row_count += check.checked_row_count;
+            total.violations.extend(check.violations);
+        }
+        Ok(total)
+    }
+
+    async fn check_tenant(mut self, tenant: u32) -> Result<Self> {
+        let row_count = self.evidence.dataset.corpus.get_total_row_count();
+        let stride = row_count.div_ceil(INITIAL_ROW_SAMPLE_SIZE);
         let is_selected = |version: &Version| {
             version.revision != Some(INITIAL_REVISION) || version.id.is_multiple_of(stride)
         };
-        for tenant in tenants {
-            let versions = evidence.versions.get_tenant_versions(tenant);
-            let mut rows: Vec<_> = versions
-                .chunk_by(|left, right| left.id == right.id)
-                .collect();
-            check.check_row_count(tenant, &rows).await?;
-            rows.retain(|versions| versions.iter().any(is_selected));
-            for batch in rows.chunks(READ_BATCH_SIZE) {
-                check.check_rows(tenant, batch).await?;
-            }
+        let versions = self.evidence.versions.get_tenant_versions(tenant);
+        let mut rows: Vec<_> = versions
+            .chunk_by(|left, right| left.id == right.id)
+            .collect();
+        self.check_row_count(tenant, &rows).await?;
+        rows.retain(|versions| versions.iter().any(is_selected));
+        for batch in rows.chunks(READ_BATCH_SIZE) {
+            self.check_rows(tenant, batch).await?;
         }
-        Ok(check)
+        Ok(self)
     }
 
     fn list_possible<'v>(&self, versions: &'v [Version]) -> impl Iterator<Item = &'v Version> {

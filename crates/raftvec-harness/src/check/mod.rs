@@ -7,6 +7,8 @@ mod recall;
 mod versions;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -87,6 +89,14 @@ impl Verdict {
     }
 }
 
+/// The queries that were scheduled in `window`.
+pub struct Period {
+    /// The key in [`Verdict::recall`].
+    pub name: String,
+    /// On the workload's clock.
+    pub window: Range<Duration>,
+}
+
 /// What all checks work from.
 struct Evidence<'a> {
     dataset: &'a Dataset,
@@ -98,6 +108,15 @@ struct Evidence<'a> {
 ///
 /// It occupies all cores, so no load may be running. A later call checks only the later answers.
 pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<Verdict> {
+    check_run_by_period(workload, recoveries, &[]).await
+}
+
+/// Like [`check_run`], and also measures the recall of each of `periods`.
+pub async fn check_run_by_period(
+    workload: &Workload,
+    recoveries: &[Recovery],
+    periods: &[Period],
+) -> Result<Verdict> {
     let mut record = std::mem::take(&mut *workload.record.lock());
     let (dataset, queries, now) = (
         &workload.dataset,
@@ -140,7 +159,7 @@ pub async fn check_run(workload: &Workload, recoveries: &[Recovery]) -> Result<V
         checked_answer_count: queries.iter().filter(|query| query.result.is_ok()).count(),
         partly_checked_answer_count: 0,
         checked_row_count: contents.checked_row_count,
-        recall: recall::measure_recall(&evidence, recoveries),
+        recall: recall::measure_recall(&evidence, recoveries, periods),
     };
     workload.record.lock().writes = record.writes;
     Ok(verdict)

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use raftvec_synthetic::{Candidates, Neighbor, Passage, find_neighbors_in_batch};
 use serde::{Deserialize, Serialize};
 
-use super::Evidence;
 use super::versions::Version;
+use super::{Evidence, Period};
 use crate::dataset::QuerySource;
 use crate::record::QueryRecord;
 use crate::{Dataset, Recovery};
@@ -26,9 +26,13 @@ pub struct Recall {
     pub query_count: usize,
 }
 
-/// Measures recall for each tenant size, the filtered queries and each returning replica.
-pub fn measure_recall(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<String, Recall> {
-    let mut groups = group_queries(evidence, recoveries);
+/// Measures recall for each tenant size, the filtered queries, each returning replica and each period.
+pub fn measure_recall(
+    evidence: &Evidence,
+    recoveries: &[Recovery],
+    periods: &[Period],
+) -> BTreeMap<String, Recall> {
+    let mut groups = group_queries(evidence, recoveries, periods);
     let mut batches = BTreeMap::<_, BTreeSet<usize>>::new();
     for indexes in groups.values_mut() {
         let sample_size = SAMPLE_SIZE.min(indexes.len());
@@ -60,7 +64,11 @@ pub fn measure_recall(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<
 }
 
 /// Returns the indexes of the answered queries, without probes, in each group that has any.
-fn group_queries(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<String, Vec<usize>> {
+fn group_queries(
+    evidence: &Evidence,
+    recoveries: &[Recovery],
+    periods: &[Period],
+) -> BTreeMap<String, Vec<usize>> {
     let mut groups = BTreeMap::<String, Vec<usize>>::new();
     for (index, query) in evidence.queries.iter().enumerate() {
         if query.result.is_err() || matches!(query.plan.source, QuerySource::Passage(_)) {
@@ -74,6 +82,11 @@ fn group_queries(evidence: &Evidence, recoveries: &[Recovery]) -> BTreeMap<Strin
         groups.entry(size_class.to_owned()).or_default().push(index);
         if query.plan.parameters.filter.is_some() {
             groups.entry("filtered".to_owned()).or_default().push(index);
+        }
+        for Period { name, window } in periods {
+            if (query.plan.scheduled_at).is_some_and(|time| window.contains(&time)) {
+                groups.entry(name.clone()).or_default().push(index);
+            }
         }
         let recovery = recoveries.iter().find(|recovery| {
             query.plan.replica_index == Some(recovery.node_index)

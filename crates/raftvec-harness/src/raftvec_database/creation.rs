@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use raftvec_api::{CollectionSpec, ErrorCode, PayloadFieldType, SessionToken};
-use raftvec_client::{Client, GrpcConfig};
+use raftvec_client::GrpcConfig;
 
-use super::{Collection, RaftvecDatabase, build_collection_spec};
+use super::{AttemptCounter, Collection, RaftvecDatabase, build_collection_spec};
 use crate::{BUCKET_FIELD, Dataset, LANGUAGE_FIELD};
 
 /// One connection cannot carry enough unary calls to saturate a node. One stream can.
@@ -40,8 +40,9 @@ impl RaftvecDatabase {
         } else {
             1
         };
+        let attempts = Arc::<AttemptCounter>::default();
         let clients = (0..client_count)
-            .map(|_| Client::new(grpc_addresses, config.clone()))
+            .map(|_| attempts.create_client(grpc_addresses, config))
             .collect::<Result<Vec<_>, _>>()?;
         let mut initial_spec = spec.clone();
         if dataset.is_migrating {
@@ -70,6 +71,7 @@ impl RaftvecDatabase {
                 spec,
                 config: config.clone(),
                 clients,
+                attempts,
                 replica_nodes,
                 has_string_ids: dataset.has_payloads,
             }),

@@ -1,5 +1,6 @@
 //! [`Database`] over the raftvec client.
 
+mod attempts;
 mod creation;
 
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use raftvec_api::{
 use raftvec_client::{Client, GrpcConfig, RequestOptions, Session};
 use raftvec_synthetic::Neighbor;
 
+pub(crate) use self::attempts::AttemptCounter;
+pub use self::attempts::AttemptCounts;
 use crate::{
     Answer, BUCKET_FIELD, Database, Dataset, LANGUAGE_FIELD, QueryRequest, ReplicaState, Row,
     RowFilter, WriteError, hash_payload,
@@ -36,12 +39,13 @@ struct Collection {
     spec: CollectionSpec,
     config: GrpcConfig,
     clients: Vec<Client>,
+    attempts: Arc<AttemptCounter>,
     replica_nodes: Vec<Node>,
     has_string_ids: bool,
 }
 
 impl RaftvecDatabase {
-    fn select_client(&self) -> &Client {
+    pub(crate) fn select_client(&self) -> &Client {
         let clients = &self.collection.clients;
         &clients[rand::random_range(..clients.len())]
     }
@@ -51,6 +55,30 @@ impl RaftvecDatabase {
             collection: self.collection.clone(),
             token: Arc::new(self.get_token().into()),
         }
+    }
+
+    /// Returns this session on new connections.
+    pub(crate) fn reconnect(&self) -> Result<Self> {
+        let mut collection = Collection::clone(&self.collection);
+        let addresses = self.list_nodes().iter().map(|node| &node.grpc_address);
+        let client = (collection.attempts).create_client(addresses, &collection.config)?;
+        collection.clients = vec![client];
+        Ok(Self {
+            collection: Arc::new(collection),
+            token: self.token.clone(),
+        })
+    }
+
+    /// Returns this session on the connections of `other`.
+    pub(crate) fn use_connections(&self, other: &Self) -> Self {
+        Self {
+            collection: other.collection.clone(),
+            token: self.token.clone(),
+        }
+    }
+
+    pub(crate) fn get_attempt_counts(&self) -> AttemptCounts {
+        self.collection.attempts.get_counts()
     }
 
     pub(crate) fn get_token(&self) -> SessionToken {
@@ -253,13 +281,7 @@ impl Database for RaftvecDatabase {
     }
 
     fn reconnect_session(&self) -> Result<Option<Box<dyn Database>>> {
-        let mut collection = Collection::clone(&self.collection);
-        let addresses = self.list_nodes().iter().map(|node| &node.grpc_address);
-        collection.clients = vec![Client::new(addresses, collection.config.clone())?];
-        Ok(Some(Box::new(Self {
-            collection: Arc::new(collection),
-            token: self.token.clone(),
-        })))
+        Ok(Some(Box::new(self.reconnect()?)))
     }
 
     async fn upsert_rows(&self, tenant: u32, rows: Vec<Row>) -> Result<(), WriteError> {

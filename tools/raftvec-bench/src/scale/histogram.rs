@@ -1,8 +1,9 @@
 //! Latencies in a form that several load generators can add up.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use raftvec_harness::{LatencySummary, RequestSample};
+use raftvec_harness::{LatencySummary, MAX_QUERY_P99_MS, RequestSample};
 use serde::{Deserialize, Serialize};
 
 /// Latencies are rounded up to whole milliseconds, and to two significant digits.
@@ -17,15 +18,25 @@ pub struct Histogram {
 
 impl Histogram {
     pub fn record(&mut self, sample: &RequestSample) {
-        let latency_ms = sample.latency.as_micros().div_ceil(1_000).max(1) as u64;
+        self.record_duration(sample.latency);
+        if let Some(error) = sample.error {
+            self.add_failures(1, error);
+        }
+    }
+
+    pub fn record_duration(&mut self, duration: Duration) {
+        let latency_ms = duration.as_micros().div_ceil(1_000).max(1) as u64;
         let step = 10_u64.pow(latency_ms.ilog10().saturating_sub(1));
         *self
             .counts
             .entry(latency_ms.next_multiple_of(step))
             .or_default() += 1;
-        if let Some(error) = sample.error {
-            self.add_failures(1, error);
-        }
+    }
+
+    /// Counts the requests that succeeded within [`MAX_QUERY_P99_MS`].
+    pub fn count_timely_requests(&self) -> usize {
+        let buckets = self.counts.range(..=MAX_QUERY_P99_MS as u64);
+        buckets.map(|(_, count)| count).sum()
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -41,7 +52,7 @@ impl Histogram {
         self.failures.get_or_insert_with(|| (0, error.to_owned())).0 += count;
     }
 
-    pub fn summarize(self) -> LatencySummary {
+    pub fn summarize(&self) -> LatencySummary {
         let request_count: usize = self.counts.values().sum();
         let get_percentile_ms = |percent: usize| {
             let (rank, mut cumulative_count) = ((request_count * percent).div_ceil(100), 0);
@@ -51,7 +62,7 @@ impl Histogram {
             });
             bucket.map_or(0.0, |(&latency_ms, _)| latency_ms as f64)
         };
-        let (failed_count, first_error) = self.failures.unzip();
+        let (failed_count, first_error) = self.failures.clone().unzip();
         LatencySummary {
             request_count,
             failed_count: failed_count.unwrap_or(0),
@@ -75,8 +86,6 @@ impl<'a> FromIterator<&'a Self> for Histogram {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -86,6 +95,7 @@ mod tests {
             histograms[index].record(&RequestSample {
                 tenant: 0,
                 scheduled_at: Duration::ZERO,
+                send_lag: Duration::ZERO,
                 latency: Duration::from_micros(latency_us),
                 error,
             });

@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 
 use super::report::ScaleReport;
 use super::trace::Trace;
-use super::trace_set::TraceSet;
 use crate::report::print_report;
 
 #[derive(clap::Args)]
@@ -30,8 +29,8 @@ impl MergeTraces {
 
 /// Prints the report on the traces of all load generators.
 pub fn print_traces(traces: Vec<Trace>, is_json: bool) -> Result<()> {
-    let traces = TraceSet::new(traces)?;
-    let mut report = ScaleReport::new(&traces);
+    let trace = Trace::merge(traces)?;
+    let mut report = ScaleReport::new(&trace);
     if !is_json {
         report.timeline.clear();
     }

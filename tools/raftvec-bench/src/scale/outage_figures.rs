@@ -7,7 +7,7 @@ use raftvec_harness::LatencySummary;
 use serde::Serialize;
 
 use super::monitor::NodeReturn;
-use super::trace_set::{ShardLatency, TraceSet};
+use super::timeline::{ShardLatency, Timeline};
 
 /// Nodes that failed at overlapping times.
 #[derive(Serialize)]
@@ -24,17 +24,20 @@ pub struct OutageFigures {
     transferred_bytes: u64,
     /// Tenants that switched generations between the first return and the last.
     migrated_tenant_count: u32,
-    /// Among the affected shards, from the first return until the end of the observation.
+    /// From the first return until the end of the observation.
     pub slowest_shard: Option<ShardLatency>,
-    /// Among the affected shards, from the failure until the first return.
+    /// From the failure until the first return.
     pub slowest_shard_while_down: Option<ShardLatency>,
     /// From the failure until the end of the observation.
     pub queries: LatencySummary,
     pub writes: LatencySummary,
+    /// In the second half of the observation. Absent once the migration has ended.
+    pub backfill_rows_per_s: Option<f64>,
 }
 
-pub fn summarize_outages(traces: &TraceSet) -> Vec<OutageFigures> {
-    let mut returns = traces.get_first().returns.clone();
+/// Each outage is observed for `observation_time` after its last node serves.
+pub fn summarize_outages(timeline: &Timeline, observation_time: Duration) -> Vec<OutageFigures> {
+    let mut returns = timeline.returns.clone();
     returns.sort_by_key(|event| event.failed_at);
     let mut served_at = Duration::ZERO;
     let outages = returns.chunk_by(move |earlier, later| {
@@ -42,12 +45,16 @@ pub fn summarize_outages(traces: &TraceSet) -> Vec<OutageFigures> {
         later.failed_at < served_at
     });
     outages
-        .map(|returns| summarize_outage(traces, returns))
+        .map(|returns| summarize_outage(timeline, returns, observation_time))
         .collect()
 }
 
 /// `returns` is not empty, and is sorted by the time of failure.
-fn summarize_outage(traces: &TraceSet, returns: &[NodeReturn]) -> OutageFigures {
+fn summarize_outage(
+    timeline: &Timeline,
+    returns: &[NodeReturn],
+    observation_time: Duration,
+) -> OutageFigures {
     let (failed_at, mut returned_at, mut served_at) =
         (returns[0].failed_at, Duration::MAX, Duration::ZERO);
     let (mut failed_replicas, mut has_kept_majorities) = (BTreeMap::new(), true);
@@ -62,11 +69,10 @@ fn summarize_outage(traces: &TraceSet, returns: &[NodeReturn]) -> OutageFigures 
         }
     }
     times_to_serve.sort();
-    let is_affected = |shard| failed_replicas.contains_key(&shard);
-    let ended_at = served_at + traces.get_first().options.get_phase_duration();
+    let ended_at = served_at + observation_time;
     OutageFigures {
-        failed_at_s: traces.get_offset_s(failed_at),
-        returned_at_s: traces.get_offset_s(returned_at),
+        failed_at_s: timeline.get_offset_s(failed_at),
+        returned_at_s: timeline.get_offset_s(returned_at),
         node_count: BTreeSet::from_iter(returns.iter().map(|event| event.node_index)).len(),
         has_kept_majorities,
         time_to_serve_s: times_to_serve.last().map(Duration::as_secs_f64),
@@ -74,13 +80,15 @@ fn summarize_outage(traces: &TraceSet, returns: &[NodeReturn]) -> OutageFigures 
             .get(times_to_serve.len() / 2)
             .map(Duration::as_secs_f64),
         transferred_bytes: returns.iter().map(|event| event.transferred_bytes).sum(),
-        migrated_tenant_count: traces
+        migrated_tenant_count: timeline
             .iter_seconds(&(returned_at..served_at))
-            .map(|second| second.migrated_tenant_count)
+            .map(|second| second.migration.migrated_tenant_count)
             .sum(),
-        slowest_shard: traces.find_slowest_shard(&(returned_at..ended_at), is_affected),
-        slowest_shard_while_down: traces.find_slowest_shard(&(failed_at..returned_at), is_affected),
-        queries: traces.summarize_queries(&(failed_at..ended_at)),
-        writes: traces.summarize_writes(&(failed_at..ended_at)),
+        slowest_shard: timeline.find_slowest_shard(&(returned_at..ended_at)),
+        slowest_shard_while_down: timeline.find_slowest_shard(&(failed_at..returned_at)),
+        queries: timeline.summarize_queries(&(failed_at..ended_at)),
+        writes: timeline.summarize_writes(&(failed_at..ended_at)),
+        backfill_rows_per_s: timeline
+            .compute_backfill_rate(&(ended_at - observation_time / 2..ended_at)),
     }
 }

@@ -2,17 +2,15 @@
 
 use std::time::Duration;
 
-use raftvec_harness::{
-    LatencySummary, MigrationProgress, Verdict, check_query_failures, check_query_latency,
-    check_writes,
-};
+use raftvec_harness::{LatencySummary, MigrationProgress, Verdict};
 use serde::Serialize;
 
 use super::Scale;
 use super::outage_figures::{OutageFigures, summarize_outages};
-use super::trace::Stage;
-use super::trace_set::{ShardLatency, TraceSet};
+use super::timeline::{Timeline, WindowFigures};
+use super::trace::Trace;
 use super::usage::Usage;
+use super::verdict::{check_outage, check_steady_window};
 
 #[derive(Serialize)]
 pub struct ScaleReport<'a> {
@@ -23,7 +21,7 @@ pub struct ScaleReport<'a> {
     time_to_serve_s: Option<f64>,
     rows_per_s: f64,
     options: &'a Scale,
-    check: Verdict,
+    check: &'a Verdict,
     migration: MigrationProgress,
     idle: &'a Option<Usage>,
     stages: Vec<StageFigures<'a>>,
@@ -32,112 +30,80 @@ pub struct ScaleReport<'a> {
 }
 
 impl<'a> ScaleReport<'a> {
-    pub fn new(traces: &'a TraceSet) -> Self {
-        let (first, outages) = (traces.get_first(), summarize_outages(traces));
-        let mut report = Self {
+    pub fn new(trace: &'a Trace) -> Self {
+        let (options, timeline) = (&trace.options.deployment, &trace.timeline);
+        let outages = summarize_outages(timeline, options.get_phase_duration());
+        let (mut failed_conditions, mut stages) =
+            (trace.check.list_failed_conditions(), Vec::new());
+        let is_correct = failed_conditions.is_empty();
+        for (index, stage) in trace.stages.iter().enumerate() {
+            let conditions = check_stage(trace, index, &outages);
+            stages.push(StageFigures {
+                query_rate: stage.query_rate,
+                valid: is_correct && conditions.is_empty(),
+                figures: timeline.summarize_window(&stage.window),
+                usage: &stage.usage,
+            });
+            failed_conditions.extend(conditions);
+        }
+        let mut migration = MigrationProgress::default();
+        (timeline.seconds.values()).for_each(|second| migration += second.migration);
+        Self {
             scenario: "scale",
-            valid: false,
-            failed_conditions: Vec::new(),
+            valid: failed_conditions.is_empty(),
+            failed_conditions,
             time_to_serve_s: outages
                 .iter()
                 .filter_map(|outage| outage.time_to_serve_s)
                 .reduce(f64::max),
-            rows_per_s: first.options.rows as f64 / first.load_duration.as_secs_f64(),
-            options: &first.options,
-            check: first.check.clone(),
-            migration: first.migration,
-            idle: &first.idle,
-            stages: first
-                .stages
-                .iter()
-                .map(|stage| StageFigures::new(traces, stage))
-                .collect(),
+            rows_per_s: options.rows as f64 / trace.load_duration.as_secs_f64(),
+            options: &trace.options,
+            check: &trace.check,
+            migration,
+            idle: &trace.idle,
+            stages,
             outages,
-            timeline: build_timeline(traces),
-        };
-        for trace in &traces.list_traces()[1..] {
-            report.check.merge(&trace.check);
-            report.migration.backfilled_row_count += trace.migration.backfilled_row_count;
-            report.migration.migrated_tenant_count += trace.migration.migrated_tenant_count;
+            timeline: list_samples(timeline),
         }
-        report.failed_conditions = report.list_failed_conditions();
-        report.valid = report.failed_conditions.is_empty();
-        report
-    }
-
-    /// Query rates after the first may overload the cluster.
-    fn list_failed_conditions(&self) -> Vec<String> {
-        let end_s = self
-            .stages
-            .get(1)
-            .map_or(f64::MAX, |stage| stage.started_at_s);
-        let outages = self.outages.iter();
-        let outages = Vec::from_iter(outages.filter(|outage| outage.failed_at_s < end_s));
-        let mut conditions = self.check.list_failed_conditions();
-        for outage in outages.iter().filter(|outage| outage.has_kept_majorities) {
-            let shards = [&outage.slowest_shard_while_down, &outage.slowest_shard];
-            conditions.extend(check_period(
-                outage.failed_at_s,
-                &shards,
-                &outage.queries,
-                &outage.writes,
-            ));
-        }
-        if let Some(stage) = self.stages.first().filter(|_| outages.is_empty()) {
-            let shards = [&stage.slowest_shard];
-            conditions.extend(check_period(
-                stage.started_at_s,
-                &shards,
-                &stage.queries,
-                &stage.writes,
-            ));
-        }
-        conditions
     }
 }
 
-/// Describes each condition that does not hold in the outage or stage that began at `time_s`.
-fn check_period(
-    time_s: f64,
-    slowest_shards: &[&Option<ShardLatency>],
-    queries: &LatencySummary,
-    writes: &LatencySummary,
-) -> Vec<String> {
-    let name = &format!("the period from {time_s:.0} s");
-    let latencies = slowest_shards.iter().copied().flatten().map(|shard| {
-        let name = format!("shard {} in {name}", shard.shard_index);
-        check_query_latency(&name, &shard.queries)
-    });
-    let failures = [
-        check_query_failures(name, queries),
-        check_writes(name, writes),
-    ];
-    latencies.chain(failures).flatten().collect()
+/// Checks a stage until its first outage, and each outage that begins before the next stage.
+fn check_stage(trace: &Trace, stage_index: usize, outages: &[OutageFigures]) -> Vec<String> {
+    let (timeline, mut window) = (&trace.timeline, trace.stages[stage_index].window.clone());
+    let get_start_s = |index: usize| {
+        let stage = trace.stages.get(index);
+        stage.map_or(f64::MAX, |stage| timeline.get_offset_s(stage.window.start))
+    };
+    for event in &timeline.returns {
+        if event.served_at > window.start {
+            window.end = window.end.min(event.failed_at).max(window.start);
+        }
+    }
+    let backfill_rate = trace.options.deployment.get_backfill_rate();
+    let mut conditions = check_steady_window(&timeline.summarize_window(&window), backfill_rate);
+    // The last poll before a failure may precede the first stage.
+    let start_s = if stage_index == 0 {
+        f64::MIN
+    } else {
+        get_start_s(stage_index)
+    };
+    for outage in outages {
+        if (start_s..get_start_s(stage_index + 1)).contains(&outage.failed_at_s) {
+            conditions.extend(check_outage(outage, backfill_rate));
+        }
+    }
+    conditions
 }
 
 #[derive(Serialize)]
 struct StageFigures<'a> {
     query_rate: u32,
-    started_at_s: f64,
-    queries: LatencySummary,
-    writes: LatencySummary,
-    slowest_shard: Option<ShardLatency>,
+    /// In the stage and its outages.
+    valid: bool,
+    #[serde(flatten)]
+    figures: WindowFigures,
     usage: &'a Option<Usage>,
-}
-
-impl<'a> StageFigures<'a> {
-    fn new(traces: &TraceSet, stage: &'a Stage) -> Self {
-        // The last second may also have requests of the next stage.
-        let window = stage.window.start..Duration::from_secs(stage.window.end.as_secs());
-        Self {
-            query_rate: stage.query_rate,
-            started_at_s: traces.get_offset_s(window.start),
-            queries: traces.summarize_queries(&window),
-            writes: traces.summarize_writes(&window),
-            slowest_shard: traces.find_slowest_shard(&window, |_| true),
-            usage: &stage.usage,
-        }
-    }
 }
 
 /// One second of the run.
@@ -149,19 +115,56 @@ pub struct TimelineSample {
     transferred_bytes: u64,
 }
 
-fn build_timeline(traces: &TraceSet) -> Vec<TimelineSample> {
-    let samples = traces
-        .get_first()
-        .seconds
-        .iter()
-        .map(|(&unix_time_s, second)| {
-            let time = Duration::from_secs(unix_time_s);
-            TimelineSample {
-                time_s: traces.get_offset_s(time),
-                unix_time_s,
-                queries: traces.summarize_queries(&(time..time + Duration::from_secs(1))),
-                transferred_bytes: second.transferred_bytes,
-            }
-        });
+fn list_samples(timeline: &Timeline) -> Vec<TimelineSample> {
+    let samples = timeline.seconds.iter().map(|(&unix_time_s, second)| {
+        let time = Duration::from_secs(unix_time_s);
+        TimelineSample {
+            time_s: timeline.get_offset_s(time),
+            unix_time_s,
+            queries: timeline.summarize_queries(&(time..time + Duration::from_secs(1))),
+            transferred_bytes: second.transferred_bytes,
+        }
+    });
     samples.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+    use raftvec_harness::Recall;
+
+    use super::*;
+    use crate::scale::trace::{Stage, TRACE_VERSION};
+    use crate::scale::verdict::tests::{add_query, build_valid_timeline};
+
+    #[test]
+    fn failure_at_a_later_rate_invalidates_that_rate_and_the_run() {
+        let command = Scale::augment_args(Command::new("scale"));
+        let matches = command.get_matches_from(["scale", "--backfill-rate=100"]);
+        let stages = [0, 10].map(|start_s| Stage {
+            query_rate: 1_010,
+            window: Duration::from_secs(start_s)..Duration::from_secs(start_s + 10),
+            usage: None,
+        });
+        let recall = Recall {
+            mean: 1.0,
+            query_count: 1,
+        };
+        let mut trace = Trace {
+            version: TRACE_VERSION,
+            options: Scale::from_arg_matches(&matches).unwrap(),
+            load_duration: Duration::from_secs(1),
+            check: Verdict {
+                recall: [("small_tenants".to_owned(), recall)].into(),
+                ..Verdict::default()
+            },
+            idle: None,
+            stages: stages.into(),
+            timeline: build_valid_timeline(),
+        };
+        assert!(ScaleReport::new(&trace).valid);
+        add_query(&mut trace.timeline, 15, 10_000, Some("refused"));
+        let report = ScaleReport::new(&trace);
+        assert!(report.stages[0].valid && !report.stages[1].valid && !report.valid);
+    }
 }
