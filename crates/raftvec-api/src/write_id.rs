@@ -31,6 +31,11 @@ impl WriteId {
         self.unscoped_client_ids.first().unwrap_or(&self.client_id)
     }
 
+    /// Iterates over the ids that a shard looks up as they are, and that an API key must scope.
+    pub fn iter_scoped_ids_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        (self.alternate_client_id.iter_mut()).chain([&mut self.client_id])
+    }
+
     /// Lists the client ids whose records may hold an attempt of this write for `tenant`, from
     /// cluster version 3. The first one records a new write. The last one is `client_id` itself,
     /// under which earlier cluster versions recorded it.

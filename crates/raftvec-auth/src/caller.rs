@@ -125,7 +125,9 @@ impl Caller {
             if write_id.unscoped_client_ids.is_empty() {
                 write_id.unscoped_client_ids = vec![write_id.client_id.clone()];
             }
-            write_id.client_id = scope_to_tenant(&write_id.client_id, tenant);
+            for client_id in write_id.iter_scoped_ids_mut() {
+                *client_id = scope_to_tenant(client_id, tenant);
+            }
         }
         Ok(())
     }

@@ -30,7 +30,8 @@ impl KeyedRequest {
         };
         if other_header_tenant != header_tenant {
             let other_id = self.compute_client_id(other_header_tenant);
-            write_id.unscoped_client_ids = vec![write_id.client_id.clone(), other_id];
+            write_id.unscoped_client_ids = vec![write_id.client_id.clone(), other_id.clone()];
+            write_id.alternate_client_id = Some(other_id);
         }
         write_id
     }

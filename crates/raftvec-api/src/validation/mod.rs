@@ -266,7 +266,8 @@ impl WriteId {
             unscoped_ids.len(),
             0..=2,
         )?;
-        for client_id in unscoped_ids.iter().chain([&self.client_id]) {
+        let scoped_ids = self.alternate_client_id.iter().chain([&self.client_id]);
+        for client_id in unscoped_ids.iter().chain(scoped_ids) {
             if client_id.len() != CLIENT_ID_BYTES {
                 return Err(Error::invalid_argument(format!(
                     "client_id has {} bytes; expected {CLIENT_ID_BYTES}",

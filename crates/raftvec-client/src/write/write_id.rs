@@ -74,9 +74,10 @@ impl Drop for OutstandingWrite<'_> {
 pub fn scope_to_layout(write_id: &WriteId, layout_version: u64) -> WriteId {
     let mut scoped_id = write_id.clone();
     if layout_version != 0 {
-        for client_id in
-            (scoped_id.unscoped_client_ids.iter_mut()).chain([&mut scoped_id.client_id])
-        {
+        let client_ids = (scoped_id.unscoped_client_ids.iter_mut())
+            .chain(&mut scoped_id.alternate_client_id)
+            .chain([&mut scoped_id.client_id]);
+        for client_id in client_ids {
             let hash = xxh3_128_with_seed(client_id, layout_version);
             *client_id = Bytes::copy_from_slice(&hash.to_le_bytes());
         }

@@ -183,7 +183,11 @@ impl State {
     /// Like [`WriteId::list_record_ids`], at the cluster version that the log has reached.
     fn list_record_ids(&self, write_id: &WriteId, tenant: &str) -> Vec<Bytes> {
         if self.view.format_version >= raftvec_api::CLUSTER_VERSION_3 {
-            write_id.list_record_ids(tenant)
+            let mut record_ids = write_id.list_record_ids(tenant);
+            if self.view.format_version >= raftvec_api::CLUSTER_VERSION_4 {
+                record_ids.extend(write_id.alternate_client_id.clone());
+            }
+            record_ids
         } else {
             vec![write_id.client_id.clone()]
         }

@@ -204,3 +204,21 @@ fn record_of_cluster_version_2_holds_at_version_3() {
     upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
     assert_eq!(replica.count_items(None), Ok(0));
 }
+
+#[test]
+fn record_of_cluster_version_2_is_found_by_the_alternate_id_from_version_4() {
+    for (format_version, expected_count) in [(3, 1), (4, 0)] {
+        let mut replica = Replica::new(&["a"]);
+        replica.format_version = 2;
+        let first_id = create_id(1, 1, 1, 0);
+        upsert_one(&mut replica, first_id.clone()).unwrap();
+        replica.format_version = format_version;
+        replica.try_write_with_id(delete_ids([1]), None).unwrap();
+        let retry_id = create_id(2, 1, 0, 0).map(|id| WriteId {
+            alternate_client_id: first_id.map(|id| id.client_id),
+            ..id
+        });
+        upsert_one(&mut replica, retry_id).unwrap();
+        assert_eq!(replica.count_items(None), Ok(expected_count));
+    }
+}

@@ -51,7 +51,7 @@ async fn backups_of_released_versions_restore_whole() -> Result<()> {
         let cluster = LocalCluster::start(ClusterOptions::new(BINARY, 1)).await?;
         run_directory_command(BINARY.as_ref(), &cluster, &["restore"], backup.path()).await?;
         if expected.cluster_version >= CLUSTER_VERSION_2 {
-            version_2::send_keyed_write(&cluster).await?;
+            version_2::retry_keyed_write(&cluster).await?;
             version_2::check_unnamed_alias(&cluster).await?;
         }
         Contents::read(&cluster).await?.assert_same_data(&expected);

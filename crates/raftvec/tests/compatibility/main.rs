@@ -86,7 +86,7 @@ async fn check_archive(path: &Path) -> Result<()> {
     // Its item was deleted later, and would reappear if the deduplication table were lost.
     send_identified_write(&session).await?;
     if has_version_2 {
-        version_2::send_keyed_write(&cluster).await?;
+        version_2::retry_keyed_write(&cluster).await?;
         version_2::check_unnamed_alias(&cluster).await?;
         version_2::wait_until_purged(&cluster).await?;
         assert!(!version_2::contains_purged_tenant(

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use raftvec_api::generation_change::Kind;
 use raftvec_api::*;
 use raftvec_harness::{LocalCluster, wait_until};
+use reqwest::header::HeaderMap;
 use serde_json::json;
 
 use crate::contents::query_ids;
@@ -40,7 +41,7 @@ pub async fn load_moved_tenants(cluster: &LocalCluster) -> Result<()> {
         session.with_tenant(tenant).upsert(items).await?;
     }
     // The move carries the record of this write, without which a retry revives the item.
-    send_keyed_write(cluster).await?;
+    send_keyed_write(cluster, HeaderMap::new()).await?;
     let moved = session.with_tenant(MOVED_TENANT);
     ensure!(moved.delete(vec![1000.into()]).await?.affected_count == 1);
     for tenant in [MOVED_TENANT, SPLIT_TENANT] {
@@ -82,8 +83,16 @@ pub async fn move_tenant(
     wait_until_purged(cluster).await
 }
 
+/// Retries the archived keyed write with the tenant header, which it lacked, and without it.
+pub async fn retry_keyed_write(cluster: &LocalCluster) -> Result<()> {
+    let mut headers = HeaderMap::new();
+    headers.insert("x-raftvec-tenant", MOVED_TENANT.parse()?);
+    send_keyed_write(cluster, headers).await?;
+    send_keyed_write(cluster, HeaderMap::new()).await
+}
+
 /// The write id covers the bytes of the path and the body, so they must not change.
-pub async fn send_keyed_write(cluster: &LocalCluster) -> Result<()> {
+async fn send_keyed_write(cluster: &LocalCluster, headers: HeaderMap) -> Result<()> {
     let address = cluster.nodes[0].http_address;
     reqwest::Client::builder()
         .no_proxy()
@@ -93,6 +102,7 @@ pub async fn send_keyed_write(cluster: &LocalCluster) -> Result<()> {
         ))
         .header("content-type", "application/json")
         .header("idempotency-key", "archived-key")
+        .headers(headers)
         .body(r#"{"shard_key":"moved","points":[{"id":1000,"vector":{"v1":[1,2,3,4,5,6,7,8]}}]}"#)
         .send()
         .await?
