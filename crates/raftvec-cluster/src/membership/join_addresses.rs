@@ -31,7 +31,10 @@ impl NodeContext {
     pub fn get_join_address_warning(&self) -> Option<String> {
         let state = self.get_state().ok()?;
         let has_peer = || {
-            state.nodes.len() > 1 || !self.contacts.list_senders(ContactKind::Waiting).is_empty()
+            // A node probes its own address before it joins.
+            let waiting_addresses = self.contacts.list_senders(ContactKind::Waiting);
+            let is_peer = |address: &String| *address != self.config.peer_address;
+            state.nodes.len() > 1 || waiting_addresses.iter().any(is_peer)
         };
         (self.lacks_join_address() && has_peer()).then(|| {
             format!(

@@ -165,6 +165,7 @@ pub fn list_grpc_requests() -> Vec<GrpcRequest> {
     for (name, repair) in repairs {
         let snapshot = ShardSnapshot {
             repair: Some(repair),
+            max_item_version: 1,
             ..ShardSnapshot::default()
         };
         add_request(
