@@ -13,21 +13,23 @@ use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use raftvec_api::{
-    Describe, Error, GenerationStatus, Item, ItemId, Projection, Scroll, UpsertMode,
+    CLUSTER_VERSION_4, Describe, GenerationStatus, Item, ItemId, Projection, Scroll, UpsertMode,
 };
 use raftvec_client::{Client, Session};
 
 use crate::batch::{WriteMode, write_rows};
 use crate::export::read_tenant_pages;
-use crate::item_selection::{ItemSelection, remove_record};
+use crate::item_selection::ItemSelection;
 use crate::output_file::OutputFile;
-use crate::row::{Position, Row, format_row};
+use crate::row::{Position, Row, format_marked_row};
 use crate::row_checker::RowChecker;
 use crate::{CONCURRENT_READ_COUNT, REQUEST_TIMEOUT};
 
 /// This many items fit in one response, even if each has the largest size.
 const LOOKUP_ITEM_COUNT: usize = 32;
 const PAGE_ITEM_COUNT: u32 = 2_048;
+/// Tools such as jq keep integers below this exact.
+const MARKER_ID_LIMIT: u64 = 1 << 53;
 
 /// What [`restore_items`] compares and changes.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,7 +50,7 @@ pub struct ItemRestoreOptions {
     #[arg(long, value_name = "FILE")]
     pub list: Option<PathBuf>,
     /// Consider only the ids in this JSON Lines file. A line with a "version" selects its item while
-    /// the item has that version, and a line without one while the item is deleted
+    /// the item has that version, and one with a "marker" until its id is written or deleted again
     #[arg(long, value_name = "FILE")]
     pub only: Option<PathBuf>,
 }
@@ -64,8 +66,8 @@ pub struct ItemRestoreReport {
     pub changed_count: u64,
     /// Differing items that `only` excluded. The other counts omit them.
     pub excluded_count: u64,
-    /// Listed items that an earlier run with `only` had inserted, or was about to, and that are
-    /// absent. They are skipped, and the other counts omit them.
+    /// Listed items that are absent, but were written or deleted after the list was made. They are
+    /// skipped, and `deleted_count` includes them.
     pub deleted_again_count: u64,
     /// Deleted items that were inserted.
     pub undeleted_count: u64,
@@ -102,20 +104,17 @@ pub async fn restore_items(
     progress.set_length(item_count);
     let generations = target.describe(Describe::default()).await?.generations;
     let source_generations = source.describe(Describe::default()).await?.generations;
-    let topology = client.get_topology().await?;
-    let collection_uuid = (topology.collections.iter())
-        .find(|known| (known.spec.as_ref()).is_some_and(|spec| spec.name == collection))
-        .map(|known| known.uuid.clone())
-        .ok_or_else(|| Error::collection_not_found(collection))?;
+    let can_mark = client.refresh_topology().await?.get_cluster_version() >= CLUSTER_VERSION_4;
+    let selection = options.only.as_deref().map(|path| {
+        ItemSelection::read(path, &tenant, options.undelete)
+            .with_context(|| format!("--only {path:?}"))
+    });
     let restore = ItemRestore {
         source,
         generation_names: map_generation_names(&source_generations, &generations),
         target,
-        selection: options
-            .only
-            .as_deref()
-            .map(|path| ItemSelection::read(path, &collection_uuid, &tenant))
-            .transpose()?,
+        selection: selection.transpose()?,
+        new_marker_id: can_mark.then(|| rand::random_range(1..MARKER_ID_LIMIT)),
         tenant,
         options,
         progress,
@@ -127,7 +126,6 @@ pub async fn restore_items(
         .transpose()?;
     let report = restore.compare_items(list, false).await;
     let report = report.context("nothing was changed")?;
-    options.list.as_deref().map(remove_record).transpose()?;
     if !options.undelete && !options.overwrite {
         return Ok(report);
     }
@@ -158,6 +156,8 @@ struct ItemRestore<'a> {
     /// The result of [`map_generation_names`].
     generation_names: HashMap<String, String>,
     selection: Option<ItemSelection>,
+    /// The marker of the deleted items in `options.list`.
+    new_marker_id: Option<u64>,
     options: &'a ItemRestoreOptions,
     progress: &'a ProgressBar,
 }
@@ -182,18 +182,10 @@ impl ItemRestore<'_> {
         let mut pages = pin!(read_tenant_pages(self.source.clone(), scroll));
         while let Some(items) = pages.try_next().await? {
             self.progress.inc(items.len() as u64);
-            let ids = Vec::from_iter(items.iter().map(|item| item.id.clone()));
             let mut rows = self.select_differences(items, &mut report).await?;
             if let Some(list) = &mut list {
-                for row in &rows {
-                    let item = Item {
-                        vectors: Vec::new(),
-                        ..row.item.clone()
-                    };
-                    list.writer.write_all(&format_row(&self.tenant, &item)?)?;
-                }
+                self.list_rows(&rows, list).await?;
             }
-            let is_deleted = |row: &Row| row.item.version == 0;
             rows.retain(|row| {
                 if is_deleted(row) {
                     self.options.undelete
@@ -205,18 +197,57 @@ impl ItemRestore<'_> {
                 checker.check_items(&self.tenant, &rows).await?;
                 continue;
             }
-            if let Some(selection) = self.selection.as_ref().filter(|_| self.options.undelete) {
-                selection.record_undeletions(ids)?;
-            }
             // The modes keep a concurrent insertion, edit or deletion.
             let (deleted, changed) = rows.into_iter().partition(is_deleted);
-            report.undeleted_count += self.store_rows(deleted, UpsertMode::InsertOnly).await?;
+            self.undelete_rows(deleted, &mut report).await?;
             report.overwritten_count += self
                 .store_rows(changed, UpsertMode::UpdateAtVersion)
                 .await?;
         }
         list.map(OutputFile::finish).transpose()?;
         Ok(report)
+    }
+
+    /// Marks the ids of the deleted items among `rows`, and appends all of `rows` to `list`.
+    async fn list_rows(&self, rows: &[Row], list: &mut OutputFile) -> Result<()> {
+        let mut marked_rows = Vec::new();
+        for row in rows {
+            let marker_id = self.new_marker_id.filter(|_| is_deleted(row));
+            let item = Item {
+                vectors: Vec::new(),
+                ..row.item.clone()
+            };
+            let line = format_marked_row(&self.tenant, &item, marker_id.unwrap_or(0))?;
+            list.writer.write_all(&line)?;
+            marked_rows.extend(marker_id.map(|version| Row {
+                item: Item {
+                    id: item.id,
+                    version,
+                    ..Item::default()
+                },
+                tenant: self.tenant.clone(),
+                ..*row
+            }));
+        }
+        self.store_rows(marked_rows, UpsertMode::MarkAbsent).await?;
+        Ok(())
+    }
+
+    async fn undelete_rows(
+        &self,
+        mut rows: Vec<Row>,
+        report: &mut ItemRestoreReport,
+    ) -> Result<()> {
+        let Some(marker_id) = self.selection.as_ref().and_then(|known| known.marker_id) else {
+            report.undeleted_count += self.store_rows(rows, UpsertMode::InsertOnly).await?;
+            return Ok(());
+        };
+        rows.iter_mut().for_each(|row| row.item.version = marker_id);
+        let row_count = rows.len() as u64;
+        let stored_count = self.store_rows(rows, UpsertMode::InsertMarked).await?;
+        report.undeleted_count += stored_count;
+        report.deleted_again_count += row_count - stored_count;
+        Ok(())
     }
 
     /// Returns the selected `items` that differ, each with its version in the target or 0.
@@ -243,14 +274,13 @@ impl ItemRestore<'_> {
                 report.equal_count += 1;
             } else if selection.is_some_and(|selection| !selection.contains_item(&item)) {
                 report.excluded_count += 1;
-            } else if selection.is_some_and(|selection| selection.is_deleted_again(&item)) {
-                report.deleted_again_count += 1;
             } else {
                 report.deleted_count += u64::from(live_item.is_none());
                 report.changed_count += u64::from(live_item.is_some());
                 rows.push(Row {
                     position: Position::default(),
                     tenant: self.tenant.clone(),
+                    marker_id: 0,
                     item,
                 });
             }
@@ -273,6 +303,10 @@ impl ItemRestore<'_> {
             .try_fold(0, async |total, (_, stored_count)| Ok(total + stored_count))
             .await
     }
+}
+
+fn is_deleted(row: &Row) -> bool {
+    row.item.version == 0
 }
 
 /// A vector that was backfilled since the backup is no difference.

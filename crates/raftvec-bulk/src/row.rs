@@ -21,6 +21,8 @@ pub(crate) struct Row {
     /// Empty if the row names none.
     pub tenant: String,
     pub item: Item,
+    /// Set on the line of a deleted item in a list of `restore-items`, and otherwise 0.
+    pub marker_id: u64,
 }
 
 /// Identifies a row in error messages.
@@ -48,6 +50,7 @@ struct JsonRow<'a> {
     #[serde(alias = "shard_key")]
     tenant: Option<JsonId>,
     version: Option<u64>,
+    marker: Option<u64>,
     vector: Option<JsonVectors<Vec<Vector>>>,
     #[serde(borrow)]
     payload: Option<&'a RawValue>,
@@ -79,6 +82,7 @@ impl Row {
                 Some(JsonId(item_id::Kind::Text(text))) => text,
                 None => String::new(),
             },
+            marker_id: row.marker.unwrap_or_default(),
             item: Item {
                 id: Some(match row.id.0 {
                     item_id::Kind::Number(number) => ItemId::from(number),
@@ -132,6 +136,11 @@ fn get_excerpt(text: &str, offset: usize) -> &str {
 
 /// Returns `item` as one line of JSON, without the parts that are empty or 0.
 pub(crate) fn format_row(tenant: &str, item: &Item) -> Result<Vec<u8>> {
+    format_marked_row(tenant, item, 0)
+}
+
+/// Like [`format_row`], with [`Row::marker_id`].
+pub(crate) fn format_marked_row(tenant: &str, item: &Item, marker_id: u64) -> Result<Vec<u8>> {
     let mut serializer = serde_json::Serializer::new(Vec::new());
     let mut object = serializer.serialize_map(None)?;
     object.serialize_entry("id", &JsonId::from_message(item.id.clone())?)?;
@@ -140,6 +149,9 @@ pub(crate) fn format_row(tenant: &str, item: &Item) -> Result<Vec<u8>> {
     }
     if item.version != 0 {
         object.serialize_entry("version", &item.version)?;
+    }
+    if marker_id != 0 {
+        object.serialize_entry("marker", &marker_id)?;
     }
     if !item.vectors.is_empty() {
         object.serialize_entry("vector", &JsonVectors(&item.vectors[..]))?;

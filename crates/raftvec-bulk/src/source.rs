@@ -108,6 +108,7 @@ impl Source {
                 format!("--first-id {first_id} leaves no id for array row {row_index}")
             })?;
             Ok(Row {
+                marker_id: 0,
                 position: Position::default(),
                 tenant: String::new(),
                 item: Item {

@@ -14,7 +14,7 @@ use raftvec_resources::Deadline;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardConfig;
-use crate::apply::EarlierViews;
+use crate::apply::{AbsenceMarkers, EarlierViews};
 use crate::filter::{ItemFilter, PayloadIndexes};
 use crate::generation::{Generation, GenerationMetadata};
 use crate::item::ItemTable;
@@ -47,6 +47,7 @@ pub(crate) struct View {
     pub tenants: TenantTable,
     pub earlier_views: EarlierViews,
     pub purge: PurgeState,
+    pub absence_markers: AbsenceMarkers,
     /// Whether a request for an unknown or deleted tenant is refused.
     pub has_explicit_tenants: bool,
     pub placements: Placements,
@@ -67,6 +68,7 @@ impl View {
             tenants: TenantTable::default(),
             earlier_views: EarlierViews::new(),
             purge: PurgeState::default(),
+            absence_markers: AbsenceMarkers::new(),
             has_explicit_tenants: false,
             placements: Placements::new(),
         };

@@ -101,7 +101,7 @@ pub async fn run_item_restore(command: ItemRestoreCommand) -> Result<()> {
     }
     if report.deleted_again_count > 0 {
         eprintln!(
-            "warning: skipped {} listed items that were deleted again, or whose insertion was interrupted; make a new --list to review them",
+            "warning: skipped {} listed items that were written or deleted again after the list was made; make a new --list to review them",
             report.deleted_again_count
         );
     }

@@ -2,7 +2,7 @@
 
 use raftvec_api::{CLUSTER_VERSION_3, Error, Filter, Item, ItemId, Result, Vector, WritePlan};
 
-use super::{PreparedVectors, State};
+use super::{AbsenceMarker, PreparedVectors, State};
 use crate::id_map::IdMap;
 use crate::index_appends::IndexAppends;
 use crate::index_removal::{IndexRemoval, IndexRemovals};
@@ -23,6 +23,9 @@ impl State {
     ) -> Result<u64> {
         let mut writer = ItemWriter {
             tenant: self.view.get_tenant(tenant_name).into_owned(),
+            absence_markers: (self.view.absence_markers.get(tenant_name).cloned())
+                .unwrap_or_default(),
+            has_unmarked_id: false,
             new_version: self.view.get_item_version(tenant_name),
             view: &mut self.view,
             id_map: &mut self.id_map,
@@ -31,6 +34,9 @@ impl State {
             prepared_vectors: &mut self.prepared_vectors,
         };
         let affected_count = operation(&mut writer)?;
+        if writer.has_unmarked_id {
+            (writer.view.absence_markers).insert(tenant_name.into(), writer.absence_markers);
+        }
         if affected_count > 0 {
             writer.view.tenants.insert(tenant_name, writer.tenant);
         }
@@ -42,6 +48,9 @@ impl State {
 pub(super) struct ItemWriter<'a> {
     /// A copy of the tenant's record, which is stored when the operation ends.
     pub tenant: Tenant,
+    /// A copy of the tenant's markers, which is stored if `has_unmarked_id`.
+    pub absence_markers: Vec<AbsenceMarker>,
+    pub has_unmarked_id: bool,
     new_version: u64,
     pub view: &'a mut View,
     pub id_map: &'a mut IdMap,
@@ -74,6 +83,9 @@ impl ItemWriter<'_> {
 
     pub fn delete_ids(&mut self, ids: &[ItemId]) -> Result<usize> {
         let locations = self.find_items(ids)?;
+        for id in ids {
+            self.unmark_id(Id::from_message(Some(id))?);
+        }
         Ok(self.delete_items(&locations))
     }
 
@@ -158,6 +170,7 @@ impl ItemWriter<'_> {
 
     /// Appends an item without vectors, and deletes the one that had its id.
     pub fn replace_item(&mut self, id: Id<'_>, version: u64, payload: &[u8]) -> Location {
+        self.unmark_id(id);
         let key = Key {
             tenant_id: self.tenant.id,
             id,

@@ -1,6 +1,7 @@
 //! Applies log entries. Every operation finishes its checks before its first change, so a refused
 //! write changes nothing.
 
+mod absence_markers;
 mod bulk_deletes;
 mod bulk_writes;
 mod decoding;
@@ -23,12 +24,13 @@ use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     ApplyError, CLUSTER_VERSION_2, DeleteTenant, Error, ErrorCode, Result, ShardCommandResult,
-    WriteId, WritePlan, WriteRequest, WriteResponse, move_step, require_field, shard_command,
-    shard_command_result,
+    UpsertMode, WriteId, WritePlan, WriteRequest, WriteResponse, move_step, require_field,
+    shard_command, shard_command_result,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_resharding::Access;
 
+pub(crate) use self::absence_markers::{AbsenceMarker, AbsenceMarkers};
 pub(crate) use self::bulk_writes::{
     Action as BulkWriteAction, BulkWrite, EarlierViews, STEP_DELETED_COUNT, list_bulk_writes,
 };
@@ -201,6 +203,9 @@ impl State {
         let operation = require_field("operation", request.operation.as_ref())?;
         let scope = Scope::from_write(operation);
         let result = self.apply_operation(request, plan, operation, scope);
+        if result.is_ok() && matches!(operation, Operation::DeleteTenant(_)) {
+            (self.view.absence_markers).remove(get_tenant(&request.target));
+        }
         result.map_err(|error| self.view.add_dependencies(error, &request.target, scope))
     }
 
@@ -253,7 +258,15 @@ impl State {
                 self.write_items(tenant, |writer| writer.backfill_vectors(&backfill.vectors))?
             }
             Operation::ConditionalUpsert(upsert) => {
-                self.write_items(tenant, |writer| writer.upsert_conditionally(upsert, plan))?
+                let target = require_field("target", request.target.as_ref())?;
+                match upsert.mode() {
+                    UpsertMode::MarkAbsent => self.mark_absent_ids(target, &upsert.items)?,
+                    UpsertMode::InsertMarked => self.write_items(tenant, |writer| {
+                        writer.insert_marked_items(target, &upsert.items)
+                    })?,
+                    _ => self
+                        .write_items(tenant, |writer| writer.upsert_conditionally(upsert, plan))?,
+                }
             }
             Operation::UpdateVectors(update) => self.write_items(tenant, |writer| {
                 writer.check_existence(&operation.list_required_ids())?;

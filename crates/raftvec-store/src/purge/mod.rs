@@ -77,11 +77,12 @@ impl View {
             .then_some(Kind::AdvancePurgeAtTimeS(time_s))
     }
 
-    /// Returns the command that starts the interval until the next sweep, if rows need one.
+    /// Returns the command that starts the interval until the next sweep, if rows or markers need one.
     pub fn plan_purge_schedule(&self, time_s: u64) -> Option<Kind> {
         (self.purge.deletion_time_s.is_none()
-            && self.count_deletions() != self.purge.started_deletion_count)
-            .then_some(Kind::SchedulePurgeAtTimeS(time_s))
+            && (self.count_deletions() != self.purge.started_deletion_count
+                || self.do_markers_need_purge(time_s)))
+        .then_some(Kind::SchedulePurgeAtTimeS(time_s))
     }
 
     /// Starts a sweep unless one is in progress, and rewrites about one segment.
@@ -95,6 +96,7 @@ impl View {
                 cursor: Some(Cursor::default()),
                 ..self.purge
             };
+            self.expire_absence_markers(time_s);
         }
         let mut budget_bytes = self.config.segment_bytes / 2;
         while let Some(cursor) = self.purge.cursor {

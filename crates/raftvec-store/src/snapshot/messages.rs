@@ -82,8 +82,8 @@ pub(super) struct PurgeCursor {
     pub row_number: u64,
 }
 
-/// A state file. `tenants`, `clients` and `placements` hold the changes since the previous file, or
-/// every record if there is none. The other fields hold their whole values.
+/// A state file. `tenants`, `clients` and the other lists by tenant hold the changes since the
+/// previous file, or every record if there is none. The other fields hold their whole values.
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct State {
     /// The shard's cluster version.
@@ -112,6 +112,8 @@ pub(super) struct State {
     pub clients: Vec<Client>,
     #[prost(message, repeated, tag = "12")]
     pub placements: Vec<Placement>,
+    #[prost(message, repeated, tag = "20")]
+    pub absence_markers: Vec<TenantMarkers>,
     #[prost(uint32, tag = "13")]
     pub last_tenant_id: u32,
     #[prost(uint64, tag = "14")]
@@ -300,6 +302,29 @@ pub(super) struct Placement {
     /// Unset if the record no longer exists.
     #[prost(message, optional, tag = "2")]
     pub record: Option<StoredPlacement>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct TenantMarkers {
+    #[prost(string, tag = "1")]
+    pub tenant: String,
+    /// Empty if the tenant no longer has any.
+    #[prost(message, repeated, tag = "2")]
+    pub markers: Vec<AbsenceMarker>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct AbsenceMarker {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(uint64, tag = "2")]
+    pub layout_version: u64,
+    #[prost(uint64, tag = "3")]
+    pub layout_epoch: u64,
+    #[prost(uint64, optional, tag = "4")]
+    pub first_purge_time_s: Option<u64>,
+    #[prost(fixed64, repeated, tag = "5")]
+    pub id_hashes: Vec<u64>,
 }
 
 impl From<raftvec_snapshot::FileRef> for File {

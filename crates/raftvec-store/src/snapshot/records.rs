@@ -1,7 +1,7 @@
 //! Converts the records of tenants and clients to and from their messages. `None` is a removed record.
 
 use super::messages::{self, BulkAction};
-use crate::apply::{BulkWrite, BulkWriteAction};
+use crate::apply::{AbsenceMarker, BulkWrite, BulkWriteAction};
 use crate::deduplication::{ClientId, ClientRecord};
 use crate::rows::ParseResult;
 use crate::tenant::{Coverage, Declaration, Tenant, TenantExtension};
@@ -119,4 +119,24 @@ pub(super) fn decode_client(client: messages::Client) -> Option<ClientRecord> {
         results,
         tenant_hash: 0,
     })
+}
+
+pub(super) fn encode_marker(marker: &AbsenceMarker) -> messages::AbsenceMarker {
+    messages::AbsenceMarker {
+        id: marker.id,
+        layout_version: marker.layout_version,
+        layout_epoch: marker.layout_epoch,
+        first_purge_time_s: marker.first_purge_time_s,
+        id_hashes: marker.id_hashes.iter().copied().collect(),
+    }
+}
+
+pub(super) fn decode_marker(marker: messages::AbsenceMarker) -> AbsenceMarker {
+    AbsenceMarker {
+        id: marker.id,
+        layout_version: marker.layout_version,
+        layout_epoch: marker.layout_epoch,
+        first_purge_time_s: marker.first_purge_time_s,
+        id_hashes: marker.id_hashes.into_iter().collect(),
+    }
 }

@@ -126,6 +126,7 @@ impl SnapshotLoader<'_> {
             indexed_keys: stored.indexed_keys.clone(),
             payload_indexes: Arc::default(),
             purge: Default::default(),
+            absence_markers: stored.absence_markers.clone(),
             earlier_views: list_bulk_writes(&tenants),
             tenants,
             has_explicit_tenants: stored.has_explicit_tenants,

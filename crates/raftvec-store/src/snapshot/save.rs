@@ -64,6 +64,8 @@ impl CapturedSnapshot {
     /// Makes this the first snapshot of the shard `config`.
     pub(crate) fn assign_config(mut self, config: crate::ShardConfig) -> Self {
         self.view.config = Arc::new(config);
+        // The source may have had later writes to the marked ids.
+        self.view.absence_markers.clear();
         self.saved_state = Arc::default();
         self
     }
@@ -226,6 +228,7 @@ impl SnapshotWriter<'_> {
             dropped_generations: view.dropped_generations,
             indexed_keys: view.indexed_keys,
             clients,
+            absence_markers: view.absence_markers,
             format_version: view.format_version,
             last_override: view.last_override,
             has_explicit_tenants: view.has_explicit_tenants,

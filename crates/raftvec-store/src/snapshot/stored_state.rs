@@ -7,8 +7,11 @@ use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 
 use super::messages::{self, SegmentRows};
-use super::records::{decode_client, decode_tenant, encode_client, encode_tenant};
+use super::records::{
+    decode_client, decode_marker, decode_tenant, encode_client, encode_marker, encode_tenant,
+};
 use super::stored_rows::{RowFiles, StoredRows, StoredTable};
+use crate::apply::AbsenceMarkers;
 use crate::deduplication::ClientRecords;
 use crate::generation::GenerationMetadata;
 use crate::overrides::OverrideRecord;
@@ -31,6 +34,7 @@ pub(super) struct StoredState {
     pub indexed_keys: IndexedKeys,
     pub tenants: TenantTable,
     pub clients: ClientRecords,
+    pub absence_markers: AbsenceMarkers,
     pub placements: Placements,
     pub has_explicit_tenants: bool,
     pub last_override: OverrideRecord,
@@ -80,6 +84,14 @@ impl StoredState {
                     record: placement.map(|placement| (**placement).clone().into()),
                 }
             }),
+            absence_markers: list_changes(
+                &previous.absence_markers,
+                &self.absence_markers,
+                |name, markers| messages::TenantMarkers {
+                    tenant: name.to_string(),
+                    markers: markers.into_iter().flatten().map(encode_marker).collect(),
+                },
+            ),
             last_tenant_id: self.tenants.last_id,
             expired_client_index: self.clients.expired_index,
             has_explicit_tenants: self.has_explicit_tenants,
@@ -113,6 +125,11 @@ impl StoredState {
             let record = decode_tenant(tenant)?.map(Arc::new);
             apply_change(&mut self.tenants.records, name, record);
         }
+        for change in delta.absence_markers {
+            let markers = Vec::from_iter(change.markers.into_iter().map(decode_marker));
+            let markers = (!markers.is_empty()).then_some(markers);
+            apply_change(&mut self.absence_markers, change.tenant.into(), markers);
+        }
         for client in delta.clients {
             let id = client.get_id();
             apply_change(&mut self.clients.clients, id, decode_client(client));
@@ -136,6 +153,7 @@ impl StoredState {
                 records: self.tenants.records,
                 last_id: delta.last_tenant_id,
             },
+            absence_markers: self.absence_markers,
             clients: ClientRecords {
                 clients: self.clients.clients,
                 expired_index: delta.expired_client_index,

@@ -1,5 +1,6 @@
 //! Tests of the shard state machine through its public interface.
 
+mod absence_markers;
 mod adoption;
 mod bulk_writes;
 mod compaction;

@@ -3,6 +3,7 @@
 use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
 use raftvec_resharding::{Action, Coordinator};
 
+use crate::absence_markers::{assert_invalid_marker, write_marked};
 use crate::support::*;
 
 struct Collection {
@@ -397,4 +398,20 @@ fn earlier_shard_without_a_record_purges_the_writes_that_it_refused() {
             .get_purge_target_index()
             > 1
     );
+}
+
+#[test]
+fn absence_marker_is_invalid_after_a_move_and_a_move_back() {
+    let mut collection = Collection::new();
+    write_marked(
+        &mut collection.shards[0],
+        UpsertMode::MarkAbsent,
+        7,
+        900..901,
+    )
+    .unwrap();
+    for shard_index in [1, 0] {
+        collection.move_tenant(shard_index).unwrap();
+        assert_invalid_marker(collection.select_moved_tenant(shard_index as usize), 7);
+    }
 }

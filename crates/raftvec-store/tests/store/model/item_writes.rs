@@ -65,6 +65,9 @@ impl ModelTenant {
                 UpsertMode::UpdateAtVersion => {
                     matches.contains(id) && self.items[id].version == item.version
                 }
+                UpsertMode::MarkAbsent | UpsertMode::InsertMarked => {
+                    unreachable!("not in the workload")
+                }
             }
         });
         selected.cloned().collect()

@@ -63,9 +63,11 @@ async fn restore_of_one_tenant_changes_only_what_its_options_select() -> Result<
     // The operator keeps the lines of ids 1, 3 and 4, and id 4 is edited during the review.
     let text = fs::read_to_string(&list_path)?;
     let lines = Vec::from_iter(text.lines());
+    let (start, end) = lines[0].split_once(r#","marker":"#).unwrap();
+    assert_eq!(start, r#"{"id":1,"tenant":"acme""#);
     assert_eq!(
-        lines[0],
-        r#"{"id":1,"tenant":"acme","payload":{"number":1}}"#
+        end.trim_start_matches(char::is_numeric),
+        r#","payload":{"number":1}}"#
     );
     fs::write(&list_path, [lines[0], lines[2], lines[3]].join("\r\n"))?;
     edit_item(&tenant, 4, r#"{"edit":2}"#).await?;
@@ -247,41 +249,89 @@ async fn repeated_undelete_skips_an_item_that_was_deleted_again() -> Result<()> 
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn undelete_record_covers_only_complete_lines_of_its_collection_and_tenant() -> Result<()> {
+/// Starts a node at which the ids 0 to 5 of `acme` are deleted and listed. Returns the command that
+/// undeletes them.
+async fn start_with_list() -> Result<(Fixture, Session, String)> {
     let fixture = Fixture::start(1).await?;
-    let session = fixture.open_session("passages")?;
-    for tenant in ["acme", "globex"] {
-        session
-            .with_tenant(tenant)
-            .upsert(create_items(0..2))
-            .await?;
-    }
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    tenant.upsert(create_items(0..20)).await?;
     fixture.run_command("backup passages").await?;
     fixture.run_command("restore --collection before").await?;
-    fixture.run_command("restore --collection staging").await?;
+    tenant.delete((0..6).map(Into::into).collect()).await?;
+    let command = "restore-items passages --from before --tenant acme";
     let list_path = fixture.directory.path().join("list.jsonl");
-    fs::write(&list_path, "{\"id\": 0}\n{\"id\": 1}\n")?;
-    let delete_and_restore = async |collection: &str, tenant: &str| -> Result<u64> {
-        let session = fixture.open_session(collection)?.with_tenant(tenant);
-        session.delete(vec![0.into(), 1.into()]).await?;
-        let command = format!(
-            "restore-items {collection} --from before --tenant {tenant} --undelete --only {}",
-            list_path.display()
-        );
-        fixture.run_client_command(&command).await?;
-        Ok(session.with_linearizable_reads().count(None).await?)
-    };
-    assert_eq!(delete_and_restore("staging", "acme").await?, 2);
-    assert_eq!(delete_and_restore("passages", "acme").await?, 2);
-    assert_eq!(delete_and_restore("passages", "globex").await?, 2);
+    let list = list_path.display();
+    fixture
+        .run_client_command(&format!("{command} --list {list}"))
+        .await?;
+    let undelete = format!("{command} --undelete --only {list}");
+    Ok((fixture, tenant.with_linearizable_reads(), undelete))
+}
 
-    let record_path = list_path.with_added_extension("undeleted");
-    let record = fs::read(&record_path)?;
-    fs::write(&record_path, &record[..record.len() - 3])?;
-    assert_eq!(delete_and_restore("passages", "globex").await?, 2);
-    for tenant in ["acme", "globex"] {
-        assert_eq!(delete_and_restore("passages", tenant).await?, 0);
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn undelete_skips_the_items_that_are_deleted_after_the_list_is_made() -> Result<()> {
+    let (fixture, tenant, _) = start_with_list().await?;
+    tenant.upsert(create_items(0..2)).await?;
+    // Item 2 is absent already, and item 19 is not listed.
+    tenant.delete(vec![0.into(), 2.into(), 19.into()]).await?;
+    tenant
+        .delete_by_filter(raftvec_api::Filter::match_any("number", [1_i64]))
+        .await?;
+    let writer = tenant.clone();
+    let concurrent_writes = async move {
+        writer.upsert(create_items(3..4)).await.unwrap();
+        writer.delete(vec![3.into()]).await.unwrap();
+    };
+    let client = fixture.connect_intercepted(connector::Interception {
+        before_write: Some(concurrent_writes.boxed().shared()),
+        ..Default::default()
+    })?;
+    let options = raftvec_bulk::ItemRestoreOptions {
+        from: "before".into(),
+        tenant: Some("acme".into()),
+        undelete: true,
+        overwrite: false,
+        list: None,
+        only: Some(fixture.directory.path().join("list.jsonl")),
+    };
+    let progress = indicatif::ProgressBar::hidden();
+    let report = raftvec_bulk::restore_items(&client, "passages", &options, &progress).await?;
+    let is_deleted = read_payloads(&tenant)
+        .await?
+        .map(|payload| payload.is_empty());
+    assert_eq!(is_deleted, [true, true, true, true, false, false]);
+    assert_eq!((report.deleted_again_count, report.undeleted_count), (4, 2));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undelete_refuses_a_list_whose_marker_is_missing_or_invalid() -> Result<()> {
+    let (fixture, tenant, undelete) = start_with_list().await?;
+    let assert_refused = async |command: &str, expected_text: &str| {
+        let error = fixture.run_client_command(command).await.unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{error}");
+    };
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection staging").await?;
+    assert_refused(
+        &undelete.replace("items passages", "items staging"),
+        "is unknown",
+    )
+    .await;
+    tenant.delete_tenant().await?;
+    assert_refused(&undelete, "is unknown").await;
+
+    let ids_path = fixture.directory.path().join("ids.jsonl");
+    fs::write(&ids_path, "{\"id\": 0}\n{\"id\": 1}\n")?;
+    let with_ids = undelete.replace("list.jsonl", "ids.jsonl");
+    assert_refused(&with_ids, "line 1: field marker is missing").await;
+    assert_eq!(tenant.count(None).await?, 0);
+
+    let list_path = fixture.directory.path().join("list.jsonl");
+    fs::remove_file(&list_path)?;
+    let list = with_ids.replace("--undelete", &format!("--list {}", list_path.display()));
+    fixture.run_client_command(&list).await?;
+    fixture.run_client_command(&undelete).await?;
+    assert_eq!(tenant.count(None).await?, 2);
     Ok(())
 }
