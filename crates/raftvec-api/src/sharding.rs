@@ -68,6 +68,16 @@ impl IdHashes {
     }
 }
 
+impl crate::ExportedRows {
+    /// Iterates over the keys of a listing, in ascending order.
+    pub fn iter_row_keys(&self) -> impl Iterator<Item = u64> {
+        self.row_key_differences.iter().scan(0, |key, difference| {
+            *key += difference;
+            Some(*key)
+        })
+    }
+}
+
 impl Target {
     /// Returns the version of the layout with which the request was routed.
     pub fn get_layout_version(&self) -> u64 {

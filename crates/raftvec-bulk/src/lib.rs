@@ -12,6 +12,7 @@ mod json_lines;
 mod line_decoder;
 mod npy;
 mod output_file;
+mod partition_export;
 mod row;
 mod row_checker;
 mod source;
@@ -21,6 +22,7 @@ use std::time::Duration;
 pub use export::{ExportOptions, export_rows};
 pub use import::{ImportOptions, ImportReport, import_rows};
 pub use item_restore::{ItemRestoreOptions, ItemRestoreReport, restore_items};
+pub use partition_export::{Partition, export_partitions};
 
 /// Lets a request outlast a failover, a restart or a long link backlog.
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);

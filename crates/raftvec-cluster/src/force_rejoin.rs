@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftvec_api::{
-    CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, ForceRejoinRequest, ForceRejoinResponse,
-    NodeStatus, Result,
+    CLUSTER_VERSION_4, Error, ForceRejoinRequest, ForceRejoinResponse, NodeStatus, Result,
 };
 use raftvec_replication::{AddressResolver, GroupId, NodeId, OverridePlacement};
 
-use crate::catalog::{CATALOG_GROUP_ID, CatalogState, CollectionRecord, Group};
+use crate::catalog::{CatalogState, CollectionRecord, Group};
 use crate::member::Member;
 use crate::protocol::{PEER_TIMEOUT, Request};
 use crate::retry::retry_until;
@@ -50,18 +49,14 @@ impl<S: ShardMachine> ClusterNode<S> {
             state: state.clone(),
         };
         // Every possible catalog leader gets the newest copy before any replica stops waiting.
-        // Releases before 0.3.0 reject this request.
         let prepare_node = |&node_id| context.call_node::<()>(node_id, &preparation, PEER_TIMEOUT);
         let results = join_all(node_ids.iter().map(prepare_node)).await;
         for (&node_id, result) in node_ids.iter().zip(results) {
-            // As the catalog leader, an older release would not skip the lost versions.
             if let Err(error) = result
                 && request.collection.is_empty()
             {
                 return Err(Error::failed_precondition(format!(
-                    "node {:?} did not accept the override of the catalog, which needs release \
-                     0.3.0 on every running node with a catalog replica; upgrade it if it is \
-                     older, and repeat the command ({})",
+                    "node {:?} did not accept the override of the catalog; repeat the command ({})",
                     context.get_node_name(node_id),
                     error.message
                 )));
@@ -105,11 +100,9 @@ fn select_groups<'a>(
     Ok(vec![(shard_index, group)])
 }
 
-/// Returns whether an override of `collection` can lose a move that only cluster version 3 recovers.
-/// A release before 0.3.0 would meanwhile serve the tenant's old rows, and acknowledge writes that the
-/// recovery deletes.
-fn defers_recovery(state: &CatalogState, collection: &CollectionRecord) -> bool {
-    state.extension.cluster_version == CLUSTER_VERSION_2 && collection.shards.len() > 1
+/// Returns whether a node of release 0.3.0 could merge the lost moves of `collection`, which can lose rows.
+fn may_merge_moves(state: &CatalogState, collection: &CollectionRecord) -> bool {
+    state.extension.cluster_version < CLUSTER_VERSION_4 && collection.shards.len() > 1
 }
 
 fn check_node_versions(
@@ -118,11 +111,11 @@ fn check_node_versions(
     nodes: &[NodeStatus],
 ) -> Result<()> {
     let name = &request.collection;
-    if name.is_empty() || !defers_recovery(state, state.find_collection(name)?) {
+    if name.is_empty() || !may_merge_moves(state, state.find_collection(name)?) {
         return Ok(());
     }
     let old_nodes = (nodes.iter())
-        .filter(|status| status.reachable && status.max_cluster_version < CLUSTER_VERSION_3);
+        .filter(|status| status.reachable && status.max_cluster_version < CLUSTER_VERSION_4);
     let old_names = Vec::from_iter(
         old_nodes
             .flat_map(|status| &status.node)
@@ -132,7 +125,7 @@ fn check_node_versions(
         return Ok(());
     }
     Err(Error::failed_precondition(format!(
-        "the override of collection {name:?} needs release 0.3.0 on every running node; upgrade \
+        "the override of collection {name:?} needs release 0.4.0 on every running node; upgrade \
          or stop nodes {old_names:?}, and repeat the command"
     )))
 }
@@ -186,23 +179,20 @@ impl<S: ShardMachine> Member<S> {
 
     /// Returns how many of the groups' local replicas were waiting.
     ///
-    /// Fails for the catalog if `sender_version` is below 3. Such a sender skips the lost versions in
-    /// `state`, which is unsafe to install without a quorum, and an older leader would not skip them.
-    /// Nor has it called [`check_node_versions`].
+    /// Fails if a sender of release 0.3.0 has skipped [`check_node_versions`].
     pub fn force_rejoin(
         &self,
         group_ids: &[GroupId],
         state: &CatalogState,
         sender_version: u32,
     ) -> Result<u32> {
-        let mut deferred_groups = (state.list_active_collections())
-            .filter(|collection| defers_recovery(state, collection))
+        let mut merged_groups = (state.list_active_collections())
+            .filter(|collection| may_merge_moves(state, collection))
             .flat_map(|collection| &collection.shards);
-        if sender_version < CLUSTER_VERSION_3
-            && (group_ids.contains(&CATALOG_GROUP_ID)
-                || deferred_groups.any(|group| group_ids.contains(&group.id)))
+        if sender_version < CLUSTER_VERSION_4
+            && merged_groups.any(|group| group_ids.contains(&group.id))
         {
-            let message = "refused an override from a release before 0.3.0; \
+            let message = "refused an override from release 0.3.0; \
                            upgrade the running nodes and repeat the command";
             tracing::warn!(sender_version, "{message}");
             return Err(Error::failed_precondition(message));

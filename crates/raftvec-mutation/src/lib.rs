@@ -64,6 +64,10 @@ pub enum Mutation {
     SkipFinalCopy,
     /// A shard accepts a step of an attempt that it has ended.
     AcceptDelayedMoveStep,
+    /// The comparison after `force-rejoin` assumes that an overridden shard has all its rows.
+    TrustOverriddenShard,
+    /// A shard applies a quarantine step although another command has fenced the tenant since.
+    IgnoreFenceId,
 }
 
 static PROCESS_MUTATION_NAME: LazyLock<Option<String>> =

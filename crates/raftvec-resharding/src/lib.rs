@@ -5,14 +5,11 @@
 //! docs/resharding.md.
 
 mod coordinator;
-mod lost_declaration;
 mod placement;
 mod planner;
-mod recovery;
+mod quarantine;
 
 pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext, StoredPlacement};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
-pub use recovery::{
-    RowSource, TenantRecovery, list_lost_declarations, list_outdated_tenants, plan_recoveries,
-};
+pub use quarantine::{CopyPart, TenantCopy, TenantShards, group_by_tenant};

@@ -7,6 +7,7 @@
 //! - The home shard switches or cancels first, and never does both for one attempt.
 //! - A shard that has ended an attempt refuses its delayed steps, and those of earlier attempts.
 
+mod quarantine_step;
 mod recovery_step;
 mod stored;
 
@@ -35,7 +36,7 @@ enum Phase {
     Staged,
     Frozen,
     Switched,
-    /// After `force-rejoin`, the shard exchanges rows with others before it switches.
+    /// After `force-rejoin`, release 0.3.0 has begun to merge rows on the shard.
     Recovering,
 }
 

@@ -23,7 +23,9 @@ pub use ingress::credentials::{
 };
 pub use node::run_node;
 pub use proxy::{ProxyConfig, run_proxy};
+pub use raftvec_resharding::TenantCopy;
 use raftvec_resources::get_core_count;
+pub use resharding::{Quarantine, QuarantinedTenant};
 
 type ClusterNode = raftvec_cluster::ClusterNode<shard_machine::ShardMachine>;
 type ShardReplica = raftvec_cluster::ShardReplica<shard_machine::ShardMachine>;

@@ -19,7 +19,6 @@ use crate::memory::announced_growth::AnnouncedGrowth;
 use crate::memory::edit_pressure::apply_entries;
 use crate::metrics::latency_counts::LatencyCounts;
 use crate::read::read_usage::{ReadUsage, Usage};
-use crate::resharding::OutdatedTenants;
 use crate::write::command_scope::get_command_scope;
 use crate::write::deleted_writes::decode_write_id_change;
 use crate::write::link_throttle::LinkThrottle;
@@ -38,7 +37,6 @@ pub struct ShardMachine {
     pub announced_growth: AnnouncedGrowth,
     pub restore_reservation: RestoreReservation,
     pub write_pause: WritePause,
-    pub outdated_tenants: parking_lot::Mutex<Option<OutdatedTenants>>,
     pub tenant_locks: TenantLocks,
     pub link_throttle: LinkThrottle,
     pub read_usage: ReadUsage,
@@ -60,7 +58,6 @@ impl ShardMachine {
             announced_growth: AnnouncedGrowth::default(),
             restore_reservation: RestoreReservation::default(),
             write_pause: WritePause::default(),
-            outdated_tenants: Default::default(),
             tenant_locks: TenantLocks::default(),
             link_throttle: LinkThrottle::default(),
             read_usage: ReadUsage::default(),
@@ -226,6 +223,7 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
             measured_recall: statistics.measured_recall,
             purge_target_index: self.shard.get_purge_target_index(),
             tenant_moves: self.shard.list_recent_moves(),
+            quarantined_tenants: self.shard.list_quarantined_tenants(),
             read_latency_counts: self.read_latency.to_map(),
             write_latency_counts: self.write_latency.to_map(),
             ..ReplicaStatus::default()

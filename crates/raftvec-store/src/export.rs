@@ -19,27 +19,27 @@ impl View {
         export: &RowExport,
         deadline: &Deadline,
     ) -> Result<ExportedRows> {
-        let tenant_id = self.get_tenant(tenant_name).id;
+        let staging_name = get_staging_name(tenant_name);
+        let name = if export.is_staged {
+            &staging_name
+        } else {
+            tenant_name
+        };
+        let tenant_id = self.get_tenant(name).id;
         let mut rows = ExportedRows {
             tenant_id,
             ..ExportedRows::default()
         };
-        let staging_name = get_staging_name(tenant_name);
-        let mut names = vec![tenant_name];
-        if (self.placements.get(tenant_name)).is_some_and(|known| known.is_recovering()) {
-            names.push(&staging_name);
-        }
         if export.row_keys.is_empty() {
             let mut previous_key = 0;
-            let mut keys = Vec::from_iter(names.iter().flat_map(|name| self.list_row_keys(name)));
+            let mut keys = self.list_row_keys(name);
             keys.sort_unstable();
             rows.row_key_differences = keys
                 .into_iter()
                 .map(|key| key - std::mem::replace(&mut previous_key, key))
                 .collect();
         } else {
-            let tenant_ids = Vec::from_iter(names.iter().map(|name| self.get_tenant(name).id));
-            rows.items = self.fetch_rows(&tenant_ids, &export.row_keys, deadline)?;
+            rows.items = self.fetch_rows(tenant_id, &export.row_keys, deadline)?;
         }
         Ok(rows)
     }
@@ -62,12 +62,7 @@ impl View {
 
     /// A row that has gained a vector is returned with it. Its next listing has another key, so it
     /// is copied again.
-    fn fetch_rows(
-        &self,
-        tenant_ids: &[u32],
-        keys: &[u64],
-        deadline: &Deadline,
-    ) -> Result<Vec<Item>> {
+    fn fetch_rows(&self, tenant_id: u32, keys: &[u64], deadline: &Deadline) -> Result<Vec<Item>> {
         let dimensions = self
             .generations
             .iter()
@@ -77,9 +72,7 @@ impl View {
         let locations: Vec<Option<Location>> = keys
             .iter()
             .map(|key| self.items.find_live_row(key >> GENERATION_BIT_COUNT))
-            .map(|item| {
-                item.filter(|&item| tenant_ids.contains(&self.items.get_record(item).tenant_id))
-            })
+            .map(|item| item.filter(|&item| self.items.get_record(item).tenant_id == tenant_id))
             .take_while(|item| {
                 let has_room = byte_count < RESPONSE_BYTES;
                 byte_count +=

@@ -22,6 +22,7 @@ mod overrides;
 mod placement;
 mod prefetch;
 mod purge;
+mod quarantine;
 mod read;
 mod rows;
 mod shard;

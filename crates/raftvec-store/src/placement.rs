@@ -119,6 +119,7 @@ impl View {
         if scope.covers_all_tenants(&target.tenant) {
             return self.check_broadcast(target, access);
         }
+        self.check_fence(&target.tenant)?;
         self.check_layout_epoch(target)?;
         let routed_version = target.get_layout_version();
         let verdict = match self.placements.get(target.tenant.as_str()) {
@@ -209,8 +210,13 @@ impl View {
     fn check_broadcast(&self, target: &Target, access: Access) -> Result<()> {
         let follows_dependencies =
             (target.route.as_ref()).is_some_and(|route| route.follows_dependencies);
+        // A quarantine can last, so only a running comparison delays the request.
+        let mut fences = self.quarantines.fences.iter();
+        if let Some((name, _)) = fences.find(|(_, fence)| fence.reason.is_empty()) {
+            return self.check_fence(name);
+        }
         for (name, placement) in &self.placements {
-            if placement.blocks_all_tenants(access) {
+            if placement.blocks_all_tenants(access) && !self.is_fenced(name) {
                 return Err(Error::unavailable(format!(
                     "tenant {name:?} is switching shards"
                 )));

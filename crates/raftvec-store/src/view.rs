@@ -51,6 +51,7 @@ pub(crate) struct View {
     /// Whether a request for an unknown or deleted tenant is refused.
     pub has_explicit_tenants: bool,
     pub placements: Placements,
+    pub quarantines: Arc<raftvec_api::ShardQuarantines>,
 }
 
 impl View {
@@ -71,6 +72,7 @@ impl View {
             absence_markers: AbsenceMarkers::new(),
             has_explicit_tenants: false,
             placements: Placements::new(),
+            quarantines: Arc::default(),
         };
         if (config.spec.generations.iter()).any(GenerationSpec::has_storage_options) {
             // The catalog accepts them only at that version, and a snapshot must store them.

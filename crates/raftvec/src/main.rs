@@ -18,6 +18,7 @@ mod memory_holder;
 mod option_sources;
 mod output;
 mod proxy;
+mod quarantine;
 mod resharding;
 mod serve;
 mod status_report;
@@ -46,6 +47,9 @@ enum Command {
     /// Inspect or change the shards of a collection's tenants
     #[command(subcommand)]
     Reshard(resharding::ReshardCommand),
+    /// Export or keep the copies of tenants whose shards disagree after `cluster force-rejoin`
+    #[command(subcommand)]
+    Quarantine(quarantine::QuarantineCommand),
     /// Store the rows of a JSON Lines or .npy file in a collection
     Import(bulk::ImportCommand),
     /// Write the items of a collection to a JSON Lines or .npy file
@@ -84,6 +88,7 @@ async fn run_command() -> anyhow::Result<()> {
         Command::Cluster(command) => cluster::run_cluster_command(command).await,
         Command::Generation(command) => generation::run_generation_command(command).await,
         Command::Reshard(command) => resharding::run_reshard_command(command).await,
+        Command::Quarantine(command) => quarantine::run_quarantine_command(command).await,
         Command::Import(command) => bulk::run_import(command).await,
         Command::Export(command) => bulk::run_export(command).await,
         Command::Backup(command) => backup::run_backup(command).await,

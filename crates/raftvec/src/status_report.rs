@@ -57,6 +57,7 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         (status.nodes.iter().flat_map(|node| &node.warnings))
             .map(|warning| format!("WARNING: {warning}")),
     );
+    sections.extend(crate::quarantine::format_quarantined_tenants(status));
     sections.extend(format_outages(&status.outages));
     sections.join("\n\n")
 }

@@ -103,7 +103,7 @@ impl ReadRequest {
             Operation::Count(count) => check_filter(count.filter.as_ref()),
             Operation::Describe(_) => Ok(()),
             Operation::ExportRows(export) => export.validate(&self.target),
-            Operation::ListPlacements(_) => resharding::check_shard_target(&self.target),
+            Operation::ListPlacements(query) => query.validate(&self.target),
         }
     }
 }

@@ -11,7 +11,11 @@ use crate::{
 impl Operation {
     /// Refuses the operation if a node of `cluster_version` could not apply it.
     pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
-        check_min_cluster_version(cluster_version)
+        check_min_cluster_version(cluster_version)?;
+        match self {
+            Self::MoveStep(step) => step.check_cluster_version(cluster_version),
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether a shard only checks the operation.
@@ -25,14 +29,8 @@ impl Operation {
 
     /// Returns whether the operation is part of the recovery after `force-rejoin`.
     pub fn is_recovery_step(&self) -> bool {
-        let Self::MoveStep(step) = self else {
-            return false;
-        };
-        match &step.kind {
-            Some(move_step::Kind::Recover(_) | move_step::Kind::RaiseLayoutEpoch(_)) => true,
-            Some(move_step::Kind::Import(import)) => import.is_recovery,
-            _ => false,
-        }
+        use move_step::Kind::{Quarantine, RaiseLayoutEpoch};
+        matches!(self, Self::MoveStep(step) if matches!(step.kind, Some(Quarantine(_) | RaiseLayoutEpoch(_))))
     }
 
     /// Returns whether the operation applies to all tenants if it names none.
@@ -108,7 +106,37 @@ impl MoveTenant {
     }
 }
 
+fn create_merge_refusal() -> crate::Error {
+    crate::Error::failed_precondition(
+        "the recovery of release 0.3.0 after force-rejoin can lose rows; upgrade all nodes to 0.4.0",
+    )
+}
+
+impl crate::PlacementQuery {
+    pub(super) fn validate(&self, target: &Option<Target>) -> Result<()> {
+        if self.max_cluster_version < crate::CLUSTER_VERSION_4 {
+            return Err(create_merge_refusal());
+        }
+        check_shard_target(target)
+    }
+}
+
 impl MoveStep {
+    fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
+        match &self.kind {
+            Some(move_step::Kind::Quarantine(_)) => crate::check_cluster_version(
+                "a quarantine",
+                crate::CLUSTER_VERSION_4,
+                cluster_version,
+            ),
+            Some(move_step::Kind::Recover(_)) => Err(create_merge_refusal()),
+            Some(move_step::Kind::Import(import)) if import.is_recovery => {
+                Err(create_merge_refusal())
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn validate(&self, target: &Target) -> Result<()> {
         require_field("target.route", target.route.as_ref())?;
         match require_field("move step", self.kind.as_ref())? {
@@ -116,7 +144,9 @@ impl MoveStep {
                 check_batch("deleted_ids", &import.deleted_ids, ItemId::validate)?;
                 check_batch("items", &import.items, Item::validate)
             }
-            move_step::Kind::RaiseLayoutEpoch(_) => check_shard_target(&Some(target.clone())),
+            move_step::Kind::RaiseLayoutEpoch(_) | move_step::Kind::Quarantine(_) => {
+                check_shard_target(&Some(target.clone()))
+            }
             _ => Ok(()),
         }
     }
@@ -137,7 +167,7 @@ impl RowExport {
 }
 
 /// Requires a routed request without a tenant, which only a key for all tenants may send.
-pub(super) fn check_shard_target(target: &Option<Target>) -> Result<()> {
+fn check_shard_target(target: &Option<Target>) -> Result<()> {
     let target = require_field("target", target.as_ref())?;
     require_field("target.route", target.route.as_ref())?;
     check_range("length of target.tenant", target.tenant.len(), 0..=0)

@@ -1,19 +1,10 @@
-//! Applies the steps that [`crate::TenantRecovery`] plans.
+//! Replays the log entries with which release 0.3.0 merged lost moves. No node proposes them now.
 
-use raftvec_api::{
-    Error, MoveRecovery, RecoveryPreparation, Result, TenantLayout, TenantMove, TenantMoveState,
-    require_field,
-};
+use raftvec_api::{Error, MoveRecovery, RecoveryPreparation, Result, TenantLayout, require_field};
 
 use super::{Effect, Phase, Placement, StepContext};
 
 impl Placement {
-    /// Returns the version of the latest attempt that this shard has begun or taken part in.
-    pub fn get_attempt_version(&self) -> u64 {
-        let begun_versions = self.tenant_move.iter().map(|known| known.layout_version);
-        begun_versions.fold(self.attempt_version, u64::max)
-    }
-
     /// Returns whether a recovery has prepared the shard, and has yet to switch it.
     pub fn is_recovering(&self) -> bool {
         self.phase == Phase::Recovering
@@ -119,7 +110,7 @@ impl Placement {
     fn adopt_layout(
         &mut self,
         tenant: &str,
-        mut layout: TenantLayout,
+        layout: TenantLayout,
         context: &StepContext<'_>,
     ) -> Effect {
         let effect = match (self.attempt_version == layout.version).then_some(self.phase) {
@@ -127,35 +118,8 @@ impl Placement {
             Some(Phase::Frozen) => Effect::Promote,
             _ => Effect::RetainRows,
         };
-        if let Some(retired) = context.home_layout {
-            for previous in &mut layout.previous {
-                previous.retired_index = context.log_index;
-            }
-            self.tenant_move = Some(TenantMove {
-                tenant: tenant.to_owned(),
-                source_shard_indexes: retired.shard_indexes.clone(),
-                target_shard_indexes: layout.shard_indexes.clone(),
-                reason: "recovered after force-rejoin".to_owned(),
-                state: TenantMoveState::Finished.into(),
-                layout_version: layout.version,
-                log_index: context.log_index,
-                ..TenantMove::default()
-            });
-        }
-        (self.layout, self.phase) = (Some(layout), Phase::Switched);
+        self.record_layout(tenant, layout, context);
+        self.phase = Phase::Switched;
         effect
-    }
-
-    fn end_running_move(&mut self, context: &StepContext<'_>) {
-        let Some(running) = self.tenant_move.as_mut().filter(|known| known.is_running()) else {
-            return;
-        };
-        running.log_index = context.log_index;
-        if running.cutover.take().is_some() {
-            running.set_state(TenantMoveState::Finished);
-        } else {
-            running.set_state(TenantMoveState::Failed);
-            "force-rejoin interrupted the move".clone_into(&mut running.error);
-        }
     }
 }

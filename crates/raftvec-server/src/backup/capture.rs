@@ -78,7 +78,7 @@ impl BackupCapture {
         let replica = &self.shard.replica;
         let catch_up = replica.wait_for_read(ReadConsistency::Linearizable, CATCH_UP_TIMEOUT);
         let _permit = catch_up.await.map_err(create_unavailable_error)?;
-        crate::resharding::wait_for_override_recovery(&self.shard, "").await?;
+        crate::resharding::wait_for_override_recovery(&self.shard).await?;
         let log_index = self.reservation.capture_state().await;
         log_index.map_err(create_unavailable_error)
     }

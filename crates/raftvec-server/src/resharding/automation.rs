@@ -49,7 +49,8 @@ pub async fn run_automation(cluster: ClusterNode, router: Client) {
         }
         for shard in list_led_shards(&cluster)
             .into_iter()
-            .filter(|shard| shard.shard_index == 0)
+            // The item counts and layouts of quarantined tenants would mislead the planner.
+            .filter(|shard| shard.shard_index == 0 && !shard.machine.shard.has_fences())
         {
             let mut collections = topology.collections.iter();
             let Some(collection) = collections.find(|known| known.uuid == shard.collection.uuid)

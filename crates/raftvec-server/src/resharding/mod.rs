@@ -2,9 +2,9 @@
 
 mod automation;
 mod override_recovery;
+mod quarantine;
 mod row_copier;
 mod shards;
-mod tenant_recovery;
 #[cfg(test)]
 mod tests;
 
@@ -23,10 +23,9 @@ use raftvec_client::Client;
 use raftvec_resharding::{Action, Coordinator};
 use raftvec_resources::get_memory_budget;
 
-pub use self::override_recovery::{
-    OutdatedTenants, find_pending_override, wait_for_override_recovery,
-};
-use self::override_recovery::{awaits_override_recovery, run_override_recovery};
+use self::override_recovery::run_override_recovery;
+pub use self::override_recovery::{find_pending_override, wait_for_override_recovery};
+pub use self::quarantine::{Quarantine, QuarantinedTenant};
 use self::row_copier::RowCopier;
 use self::shards::{MoveShards, RoutedShards};
 use crate::tasks::leader_tasks::list_led_shards;
@@ -69,13 +68,10 @@ pub fn admit_move_request(
 ) -> Result<()> {
     match operation {
         Operation::MoveTenant(request) => check_move_targets(cluster, shard, request),
-        // A recovery cannot abort, and its shard serves no client that needs the reserve.
         Operation::MoveStep(MoveStep {
             kind: Some(move_step::Kind::Import(import)),
             ..
-        }) if !import.is_final && !import.is_recovery && !import.items.is_empty() => {
-            check_import_memory(shard)
-        }
+        }) if !import.is_final && !import.items.is_empty() => check_import_memory(shard),
         _ => Ok(()),
     }
 }
@@ -119,13 +115,17 @@ pub async fn run_resharding(cluster: ClusterNode, router: Client) {
     );
 }
 
+fn may_move(home: &ShardReplica, tenant: &str) -> bool {
+    find_pending_override(home).is_none() && !home.machine.shard.is_fenced(tenant)
+}
+
 async fn run_moves(cluster: ClusterNode, router: Client) {
     let mut running_keys = HashSet::new();
     let mut runs = FuturesUnordered::new();
     loop {
         for home in list_led_shards(&cluster) {
             let mut moves = home.machine.shard.list_running_moves();
-            moves.retain(|known| !awaits_override_recovery(&home, &known.tenant));
+            moves.retain(|known| may_move(&home, &known.tenant));
             for tenant_move in moves {
                 let key = (home.replica.get_group_id(), tenant_move.tenant.clone());
                 let may_start = running_keys.len() < MAX_RUNNING_MOVE_COUNT
@@ -161,7 +161,7 @@ async fn run_move(cluster: ClusterNode, router: Client, home: Arc<ShardReplica>,
             .any(|shard| Arc::ptr_eq(shard, &home))
     };
     while is_leader()
-        && !awaits_override_recovery(&home, &tenant)
+        && may_move(&home, &tenant)
         && let Some(tenant_move) = home
             .machine
             .shard

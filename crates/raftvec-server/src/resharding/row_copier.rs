@@ -16,7 +16,7 @@ use super::STEP_TIMEOUT;
 use super::shards::MoveShards;
 
 /// Rows in one request, unless their size ends it earlier.
-pub const BATCH_ROW_COUNT: usize = 2_048;
+const BATCH_ROW_COUNT: usize = 2_048;
 /// Batches of one source that are being read or written at a time.
 const CONCURRENT_BATCH_COUNT: usize = 2;
 const CONCURRENT_SOURCE_COUNT: usize = 2;
@@ -24,7 +24,7 @@ const CONCURRENT_SOURCE_COUNT: usize = 2;
 const MAX_FINAL_ROW_COUNT: usize = 1_000;
 const MAX_ROUND_COUNT: usize = 16;
 /// Applies while the tenant is not frozen. It covers an election, and a target's link backlog.
-pub const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 
 type States = Vec<(u32, PartitionState)>;
@@ -112,8 +112,7 @@ impl Round<'_> {
             ));
         }
         copied.tenant_id = listing.tenant_id;
-        let (deleted_ids, new_keys) =
-            remove_absent_rows(&mut copied.rows, &listing.row_key_differences);
+        let (deleted_ids, new_keys) = remove_absent_rows(&mut copied.rows, listing.iter_row_keys());
         // A replaced item is in both lists, so the deletions come first.
         for ids in deleted_ids.chunks(BATCH_ROW_COUNT) {
             self.import_rows(ids.to_vec(), Vec::new()).await?;
@@ -204,7 +203,7 @@ impl Round<'_> {
 }
 
 /// A refusal had no effect, so the call can be repeated as a new one.
-pub async fn retry_overload<T, F: Future<Output = Result<T>>>(
+async fn retry_overload<T, F: Future<Output = Result<T>>>(
     timeout: Duration,
     call: impl Fn(Duration) -> F,
 ) -> Result<T> {
@@ -219,20 +218,12 @@ pub async fn retry_overload<T, F: Future<Output = Result<T>>>(
     }
 }
 
-/// Returns the keys that a listing has as `key_differences`.
-pub fn decode_row_keys(key_differences: &[u64]) -> impl Iterator<Item = u64> {
-    key_differences.iter().scan(0, |key, difference| {
-        *key += difference;
-        Some(*key)
-    })
-}
-
 /// Removes the `rows` whose keys a listing lacks. Returns their ids, and the keys that `rows` lacks.
 fn remove_absent_rows(
     rows: &mut Vec<(u64, ItemId)>,
-    key_differences: &[u64],
+    keys: impl Iterator<Item = u64>,
 ) -> (Vec<ItemId>, Vec<u64>) {
-    let (mut keys, mut new_keys) = (decode_row_keys(key_differences).peekable(), Vec::new());
+    let (mut keys, mut new_keys) = (keys.peekable(), Vec::new());
     let absent_rows = rows.extract_if(.., |(row_key, _)| {
         new_keys.extend(std::iter::from_fn(|| keys.next_if(|key| key < row_key)));
         keys.next_if_eq(row_key).is_none()
@@ -249,7 +240,7 @@ mod tests {
     #[test]
     fn difference_has_the_absent_ids_and_the_new_keys() {
         let mut rows = Vec::from_iter([2, 5, 7, 9].map(|key| (key, ItemId::from(key * 10))));
-        let difference = remove_absent_rows(&mut rows, &[1, 4, 1, 3, 3]);
+        let difference = remove_absent_rows(&mut rows, [1, 5, 6, 9, 12].into_iter());
         assert_eq!(difference, (vec![20.into(), 70.into()], vec![1, 6, 12]));
         assert_eq!(rows, [(5, 50.into()), (9, 90.into())]);
     }

@@ -72,6 +72,7 @@ impl MoveShards for RoutedShards {
     ) -> Result<ExportedRows> {
         let operation = read_request::Operation::ExportRows(RowExport {
             row_keys: row_keys.to_vec(),
+            is_staged: false,
         });
         let response = self.tenant.read(shard_index, &operation, timeout);
         match response.await?.result {

@@ -37,6 +37,8 @@ struct TestCollection {
     shards: Vec<Shard>,
     entries: Mutex<Vec<LogEntry>>,
     layout_version: u64,
+    /// Those that have yet to recover from an override.
+    overridden_shards: std::collections::BTreeSet<u32>,
     call_count: usize,
     scheduled_writes: Vec<ScheduledWrite>,
 }
@@ -133,6 +135,7 @@ impl TestShards {
             shards: (0..SHARD_COUNT).map(create_shard).collect(),
             entries: Mutex::default(),
             layout_version: 0,
+            overridden_shards: Default::default(),
             call_count: 0,
             scheduled_writes: Vec::new(),
         }))
@@ -185,7 +188,10 @@ impl MoveShards for TestShards {
         _: Duration,
     ) -> Result<ExportedRows> {
         let row_keys = row_keys.to_vec();
-        let operation = read_request::Operation::ExportRows(RowExport { row_keys });
+        let operation = read_request::Operation::ExportRows(RowExport {
+            row_keys,
+            is_staged: false,
+        });
         match self.begin_call().read(shard_index, TENANT, operation)? {
             read_response::Result::Rows(rows) => Ok(rows),
             other => panic!("unexpected result {other:?}"),

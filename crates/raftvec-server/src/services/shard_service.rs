@@ -101,7 +101,7 @@ impl ShardService {
         request: WriteRequest,
     ) -> Result<WriteResponse> {
         if !(request.operation.as_ref()).is_some_and(write_request::Operation::is_recovery_step) {
-            wait_for_override_recovery(&shard, get_tenant(&request.target)).await?;
+            wait_for_override_recovery(&shard).await?;
         }
         if let Some(operation) = &request.operation {
             operation.check_cluster_version(get_format_version(&shard))?;
@@ -152,7 +152,7 @@ impl ShardService {
                 read_request::Operation::ListPlacements(_) | read_request::Operation::ExportRows(_)
             )
         ) {
-            wait_for_override_recovery(&shard, get_tenant(&request.target)).await?;
+            wait_for_override_recovery(&shard).await?;
         }
         wait_for_move(|| machine.shard.is_read_delayed(&request)).await;
         let read_token = (permit.read_index > 0).then(|| {

@@ -67,6 +67,7 @@ pub fn adopt_snapshot(
         adopt_results(&mut state.deduplication, &config.collection_uuid, adoption);
     } else {
         state.deduplication.expire_clients(adoption.log_index);
+        state.view.expire_keyed_write_refusals(adoption.log_index);
     }
     let previous_version = state.view.format_version;
     state.view.format_version = previous_version.max(adoption.cluster_version);

@@ -11,6 +11,7 @@ mod items;
 mod move_recovery;
 mod moves;
 mod payload_indexes;
+mod quarantine;
 mod schema;
 mod tenants;
 mod vectors;
@@ -115,6 +116,7 @@ impl State {
                 self.deduplication
                     .expire_clients(log_index.min(*through_index));
                 self.view.expire_layouts(*through_index);
+                self.view.expire_keyed_write_refusals(*through_index);
                 Ok(encode_result(Ok(self.create_response())))
             }
             &shard_command::Kind::SchedulePurgeAtTimeS(time_s) => {
@@ -137,6 +139,7 @@ impl State {
         self.view.check_no_bulk_write(get_tenant(&request.target))?;
         let write_id = request.write_id.as_ref();
         let Some(write_id) = write_id.filter(|_| !is_enabled(Mutation::SkipDeduplication)) else {
+            self.view.check_quarantine(request)?;
             return Ok(encode_result(self.apply_write(request, plan)));
         };
         let log_index = self.view.applied_index;
@@ -149,6 +152,7 @@ impl State {
         {
             Admission::Duplicate(result) => Ok(result),
             Admission::New(client_id) => {
+                self.view.check_quarantine(request)?;
                 let result = match self.apply_write(request, plan) {
                     // A bulk write or a move delays the write, whose retry must be evaluated again.
                     Err(error) if error.is_deferred || error.code() == ErrorCode::Unavailable => {
@@ -217,9 +221,15 @@ impl State {
         scope: Scope,
     ) -> Result<WriteResponse> {
         if let Operation::MoveStep(step) = operation
-            && let Some(move_step::Kind::RaiseLayoutEpoch(epoch)) = step.kind
+            && operation.is_recovery_step()
         {
-            self.view.raise_layout_epoch(epoch);
+            match &step.kind {
+                &Some(move_step::Kind::RaiseLayoutEpoch(epoch)) => {
+                    self.view.raise_layout_epoch(epoch)
+                }
+                Some(move_step::Kind::Quarantine(step)) => self.apply_quarantine_step(step)?,
+                _ => {}
+            }
             return Ok(self.create_response());
         }
         if !self.view.placements.is_empty() {

@@ -1,11 +1,8 @@
-//! Gives a shard the rows of a layout whose move `force-rejoin` has interrupted or rolled back.
-
-use std::collections::HashSet;
+//! Replays the log entries with which release 0.3.0 merged lost moves. No node proposes them now.
 
 use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
-    Cutover, IdHashes, Item, ItemId, MoveRecovery, PartitionState, PlacementQuery, PlacementState,
-    RecoveryPreparation, Result, RowImport, ShardPlacements, TenantRecord, require_field,
+    Cutover, Item, ItemId, MoveRecovery, RecoveryPreparation, Result, RowImport, require_field,
 };
 use raftvec_resharding::Effect;
 
@@ -137,54 +134,6 @@ impl State {
 }
 
 impl View {
-    pub(crate) fn describe_placements(&self, query: &PlacementQuery) -> ShardPlacements {
-        let tenants = self
-            .placements
-            .iter()
-            .map(|(name, placement)| PlacementState {
-                tenant: name.to_string(),
-                layout: placement.layout.clone(),
-                attempt_version: placement.get_attempt_version(),
-                is_frozen: placement.is_frozen(),
-                partition: Some(self.describe_partition_without_schema(name)),
-                deletion_layout_version: placement.deletion_layout_version,
-            });
-        ShardPlacements {
-            tenants: tenants.collect(),
-            schema: self.has_schema().then(|| self.get_schema()),
-            records: self.list_tenant_records(query),
-            // Only the replica knows its term.
-            is_overridden: false,
-        }
-    }
-
-    fn describe_partition_without_schema(&self, name: &str) -> PartitionState {
-        PartitionState {
-            schema: None,
-            ..self.describe_partition(name)
-        }
-    }
-
-    fn list_tenant_records(&self, query: &PlacementQuery) -> Vec<TenantRecord> {
-        let hashed_names: HashSet<_> = query.hashed_tenants.iter().map(String::as_str).collect();
-        let tenants = self.tenants.iter().filter(|&(name, tenant)| {
-            !name.is_empty()
-                && (self.placements.get(name)).is_none_or(|known| known.layout.is_none())
-                && (tenant.declaration.is_some()
-                    || !self.is_home_shard(name)
-                    || hashed_names.contains(name))
-        });
-        let hash_ids = |tenant_id| {
-            let items = self.items.scan_tenant(tenant_id);
-            IdHashes::from_ids(items.map(|item| self.items.get_key(item).id.to_message()))
-        };
-        Vec::from_iter(tenants.map(|(name, tenant)| TenantRecord {
-            tenant: name.to_owned(),
-            partition: Some(self.describe_partition_without_schema(name)),
-            id_hashes: (hashed_names.contains(name).then_some(tenant.id)).and_then(hash_ids),
-        }))
-    }
-
     /// A source loses its activations when it switches, so a plan that is repeated then lacks them.
     fn store_activations(&mut self, name: &str, cutover: &Cutover) {
         let names = self.select_activations(name, cutover);
@@ -193,21 +142,5 @@ impl View {
             coverage.is_active = names.contains(&generation.metadata.spec.name);
         }
         self.tenants.insert(name, tenant);
-    }
-
-    /// Returns the activations of `cutover`, or else the shard's own, or else any generation. An
-    /// active generation must have a vector for each row, which old rows may lack.
-    fn select_activations(&self, name: &str, cutover: &Cutover) -> Vec<String> {
-        let own = self.get_tenant(name);
-        let rows = self.tenants.get(&get_staging_name(name)).unwrap_or(&own);
-        let complete_names = (self.generations.iter().enumerate())
-            .filter(|&(index, _)| rows.get_missing_count(index) == 0)
-            .map(|(_, generation)| generation.get_name().to_owned());
-        let own_names = self.describe_partition(name).active_generations;
-        [&cutover.active_generations, &own_names]
-            .into_iter()
-            .map(|names| Vec::from_iter(complete_names.clone().filter(|name| names.contains(name))))
-            .find(|names| !names.is_empty())
-            .unwrap_or_else(|| complete_names.collect())
     }
 }

@@ -150,7 +150,7 @@ impl View {
         }
     }
 
-    /// Keeps a recovery after `force-rejoin` from copying the rows of the tenant's earlier layouts.
+    /// A node of release 0.3.0 reads this from a snapshot, for its recovery after `force-rejoin`.
     pub(super) fn record_tenant_deletion(&mut self, name: &str) {
         let mut placement = self.copy_placement(name);
         if self.format_version >= CLUSTER_VERSION_3
@@ -161,12 +161,12 @@ impl View {
         }
     }
 
-    fn copy_placement(&self, name: &str) -> Placement {
+    pub(crate) fn copy_placement(&self, name: &str) -> Placement {
         let placement = self.placements.get(name).cloned();
         placement.map(Arc::unwrap_or_clone).unwrap_or_default()
     }
 
-    pub(super) fn describe_partition(&self, name: &str) -> PartitionState {
+    pub(crate) fn describe_partition(&self, name: &str) -> PartitionState {
         let tenant = self.get_tenant(name);
         let generations = self.generations.iter().zip(&tenant.coverages);
         let active_generations = generations.filter(|(_, coverage)| coverage.is_active);

@@ -8,7 +8,7 @@ use crate::generation::check_generation_spec;
 use crate::view::View;
 
 impl View {
-    pub(super) fn get_schema(&self) -> ShardSchema {
+    pub(crate) fn get_schema(&self) -> ShardSchema {
         let mut generations = Vec::from_iter(self.generations.iter().map(|known| &known.metadata));
         generations.sort_by_key(|metadata| &metadata.spec.name);
         let active_generations = generations

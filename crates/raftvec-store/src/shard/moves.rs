@@ -44,6 +44,33 @@ impl Shard {
         self.published_view.load().last_override.epoch
     }
 
+    /// Returns whether the tenant is being compared or is quarantined after `force-rejoin`.
+    pub fn is_fenced(&self, tenant_name: &str) -> bool {
+        self.published_view.load().is_fenced(tenant_name)
+    }
+
+    /// Returns whether [`Self::is_fenced`] holds for any tenant.
+    pub fn has_fences(&self) -> bool {
+        !self.published_view.load().quarantines.fences.is_empty()
+    }
+
+    /// Lists the ids of the fences whose comparisons have no result yet.
+    pub fn list_running_fence_ids(&self) -> Vec<u64> {
+        let view = self.published_view.load();
+        let fences = view.quarantines.fences.values();
+        let running = fences.filter(|fence| fence.reason.is_empty());
+        running.map(|fence| fence.fence_id).collect()
+    }
+
+    /// Returns the reason for each quarantined tenant whose home is this shard.
+    pub fn list_quarantined_tenants(&self) -> BTreeMap<String, String> {
+        let view = self.published_view.load();
+        (view.quarantines.fences.iter())
+            .filter(|(name, fence)| !fence.reason.is_empty() && view.is_home_shard(name))
+            .map(|(name, fence)| (name.clone(), fence.reason.clone()))
+            .collect()
+    }
+
     /// Lists the running moves of the tenants whose home is this shard.
     pub fn list_running_moves(&self) -> Vec<TenantMove> {
         let view = self.published_view.load();

@@ -122,6 +122,8 @@ pub(super) struct State {
     pub has_explicit_tenants: bool,
     #[prost(message, optional, tag = "16")]
     pub last_override: Option<Override>,
+    #[prost(message, optional, tag = "17")]
+    pub quarantines: Option<raftvec_api::ShardQuarantines>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -130,6 +130,7 @@ impl SnapshotLoader<'_> {
             earlier_views: list_bulk_writes(&tenants),
             tenants,
             has_explicit_tenants: stored.has_explicit_tenants,
+            quarantines: stored.quarantines.clone(),
             placements: stored.placements.clone(),
         };
         self.convert_result(check_tenants(&view))?;

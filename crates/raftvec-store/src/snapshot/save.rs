@@ -232,6 +232,7 @@ impl SnapshotWriter<'_> {
             format_version: view.format_version,
             last_override: view.last_override,
             has_explicit_tenants: view.has_explicit_tenants,
+            quarantines: view.quarantines.clone(),
             placements: view.placements,
             tenants: view.tenants,
         })

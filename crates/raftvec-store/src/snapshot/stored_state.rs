@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
+use raftvec_api::ShardQuarantines;
 
 use super::messages::{self, SegmentRows};
 use super::records::{
@@ -38,6 +39,7 @@ pub(super) struct StoredState {
     pub placements: Placements,
     pub has_explicit_tenants: bool,
     pub last_override: OverrideRecord,
+    pub quarantines: Arc<ShardQuarantines>,
 }
 
 impl StoredState {
@@ -95,6 +97,8 @@ impl StoredState {
             last_tenant_id: self.tenants.last_id,
             expired_client_index: self.clients.expired_index,
             has_explicit_tenants: self.has_explicit_tenants,
+            quarantines: Some((*self.quarantines).clone())
+                .filter(|known| *known != ShardQuarantines::default()),
             last_override: Some(messages::Override {
                 epoch: self.last_override.epoch,
                 version_offset: self.last_override.version_offset,
@@ -160,6 +164,7 @@ impl StoredState {
             },
             placements: self.placements,
             has_explicit_tenants: delta.has_explicit_tenants,
+            quarantines: Arc::new(delta.quarantines.unwrap_or_default()),
             last_override: OverrideRecord {
                 epoch: last_override.epoch,
                 version_offset: last_override.version_offset,

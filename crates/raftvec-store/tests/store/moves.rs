@@ -44,7 +44,10 @@ impl Collection {
     fn export_items(&mut self, shard_index: u32) -> Vec<Item> {
         let shard = self.shards[shard_index as usize].select_tenant(TENANT);
         let export_rows = |row_keys| match shard
-            .read(Read::ExportRows(RowExport { row_keys }))
+            .read(Read::ExportRows(RowExport {
+                row_keys,
+                is_staged: false,
+            }))
             .unwrap()
             .result
         {

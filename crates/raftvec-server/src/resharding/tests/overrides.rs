@@ -1,17 +1,20 @@
-//! Stops a series of moves at each entry, rolls back logs as `force-rejoin` can, and recovers.
+//! Rolls back the logs of real shards as `force-rejoin` can, and runs the quarantine on them.
 
+mod interruptions;
 mod sequences;
 mod tenant_state;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use raftvec_resharding::{TenantRecovery, list_lost_declarations, plan_recoveries};
+use raftvec_resharding::TenantCopy;
 
 use super::*;
-use crate::resharding::override_recovery::call_shards;
-use crate::resharding::row_copier::decode_row_keys;
-use crate::resharding::tenant_recovery::recover_tenant;
+use crate::resharding::quarantine::{CollectionShards, Quarantine, call_shards};
+
+const ITEM_COUNT: u64 = 24;
+
+type Items = BTreeMap<ItemId, Item>;
 
 fn create_upsert(id: u64) -> Operation {
     let items = vec![Item {
@@ -22,199 +25,287 @@ fn create_upsert(id: u64) -> Operation {
     Operation::Upsert(Upsert { items })
 }
 
+#[async_trait]
+impl CollectionShards for &TestShards {
+    async fn read_placements(
+        &self,
+        shard_index: u32,
+        query: PlacementQuery,
+    ) -> Result<ShardPlacements> {
+        let collection = self.0.lock();
+        match collection.read(
+            shard_index,
+            "",
+            read_request::Operation::ListPlacements(query),
+        )? {
+            read_response::Result::Placements(placements) => Ok(ShardPlacements {
+                is_overridden: collection.overridden_shards.contains(&shard_index),
+                applied_index: collection.shards[shard_index as usize].get_applied_index(),
+                ..placements
+            }),
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+
+    async fn apply_step(&self, shard_index: u32, step: move_step::Kind) -> Result<u64> {
+        let operation = Operation::MoveStep(MoveStep {
+            layout_version: 0,
+            kind: Some(step),
+        });
+        let response = self.0.lock().write(shard_index, "", operation)?;
+        Ok(response.token.unwrap().positions[&shard_index])
+    }
+}
+
+fn open_quarantine<'a>(shards: impl CollectionShards + 'a) -> Quarantine<'a> {
+    Quarantine {
+        shards: Box::new(shards),
+        spec: create_collection_spec(),
+        shard_count: SHARD_COUNT,
+    }
+}
+
 impl TestShards {
-    /// Applies `entries`, except those of `overridden_shards` after the first `kept_count`.
-    fn from_entries(entries: &[LogEntry], overridden_shards: &[u32], kept_count: usize) -> Self {
+    fn from_entries<'a>(entries: impl IntoIterator<Item = &'a LogEntry>) -> Self {
         let shards = Self::new();
-        for (entry_index, (shard_index, command)) in entries.iter().enumerate() {
-            if entry_index < kept_count || !overridden_shards.contains(shard_index) {
-                shards
-                    .0
-                    .lock()
-                    .apply_command(*shard_index, command)
-                    .unwrap();
-            }
+        for (shard_index, command) in entries {
+            _ = shards.0.lock().apply_command(*shard_index, command);
         }
         shards
     }
 
-    fn list_placements(&self) -> Vec<ShardPlacements> {
-        self.list_hashed_placements(Vec::new())
+    fn list_entries(&self) -> Vec<LogEntry> {
+        self.0.lock().entries.lock().clone()
     }
 
-    fn list_hashed_placements(&self, hashed_tenants: Vec<String>) -> Vec<ShardPlacements> {
-        let operation = read_request::Operation::ListPlacements(PlacementQuery { hashed_tenants });
-        let read_shard = |index| match self.0.lock().read(index, "", operation.clone()) {
+    fn count_entries(&self) -> usize {
+        self.0.lock().entries.lock().len()
+    }
+
+    /// Takes shard indexes, and the number of entries of all shards after which their logs end.
+    fn roll_back_shards(&self, kept_counts: &[(u32, usize)]) -> Self {
+        let entries = self.list_entries();
+        let kept_entries = entries.iter().enumerate().filter(|(count, entry)| {
+            (kept_counts.iter()).all(|(index, kept_count)| *index != entry.0 || count < kept_count)
+        });
+        let shards = Self::from_entries(kept_entries.map(|(_, entry)| entry));
+        shards.0.lock().overridden_shards = kept_counts.iter().map(|pair| pair.0).collect();
+        shards
+    }
+
+    /// Recovers the overridden shards in turn, as if each had another leader.
+    async fn recover_shards(&self) {
+        let quarantine = open_quarantine(self);
+        let overridden_shards = self.0.lock().overridden_shards.clone();
+        for index in overridden_shards {
+            let names = quarantine.list_suspect_tenants(&[index].into()).await;
+            quarantine.compare_tenants(&names.unwrap()).await.unwrap();
+            self.0.lock().overridden_shards.remove(&index);
+        }
+    }
+
+    async fn override_shards(&self, kept_counts: &[(u32, usize)]) -> Self {
+        let shards = self.roll_back_shards(kept_counts);
+        shards.recover_shards().await;
+        shards
+    }
+
+    /// Returns no copy unless the tenant is fenced.
+    async fn list_copies(&self) -> Vec<TenantCopy> {
+        let mut tenants = open_quarantine(self)
+            .list_tenants(Some(TENANT))
+            .await
+            .unwrap();
+        tenants.pop().map_or_else(Vec::new, |tenant| tenant.copies)
+    }
+
+    async fn keep_copy(&self, copy: &TenantCopy) {
+        let choices = [(TENANT.to_owned(), copy.clone())];
+        open_quarantine(self).keep_copies(&choices).await.unwrap();
+    }
+
+    fn describe_placements(&self, shard_index: u32) -> ShardPlacements {
+        let operation = read_request::Operation::ListPlacements(PlacementQuery::default());
+        match self.0.lock().read(shard_index, "", operation) {
             Ok(read_response::Result::Placements(placements)) => placements,
             other => panic!("unexpected result {other:?}"),
-        };
-        let shard_count = self.0.lock().shards.len() as u32;
-        (0..shard_count).map(read_shard).collect()
+        }
     }
 
     /// Routes later requests with the home shard's layout, and returns it.
     fn refresh_layout(&self) -> TenantLayout {
         let [home, ..] = list_shard_indexes();
-        let state = self.list_placements().remove(home as usize).tenants.pop();
-        let layout = state
-            .and_then(|state| state.layout)
-            .unwrap_or(TenantLayout {
-                shard_indexes: vec![home],
-                ..TenantLayout::default()
-            });
+        let mut placements = self.describe_placements(home);
+        let moved = placements.tenants.pop().and_then(|state| state.layout);
+        let declared = placements
+            .records
+            .pop()
+            .and_then(|record| record.declared_layout);
+        let layout = moved.or(declared).unwrap_or(TenantLayout {
+            shard_indexes: vec![home],
+            ..TenantLayout::default()
+        });
         self.0.lock().layout_version = layout.version;
         layout
     }
 
-    fn upsert_items(&self, ids: Range<u64>) {
+    fn write_items(&self, ids: Range<u64>, create_operation: impl Fn(u64) -> Operation) {
         let layout = self.refresh_layout();
         for id in ids {
             let index = sharding::get_item_shard(&id.into(), &layout.shard_indexes);
-            self.0
-                .lock()
-                .write(index, TENANT, create_upsert(id))
-                .unwrap();
+            (self.0.lock().write(index, TENANT, create_operation(id))).unwrap();
         }
     }
 
-    async fn list_shard_items(&self, shard_index: u32) -> Vec<Item> {
-        let rows = self.export_rows(shard_index, &[], Duration::ZERO).await;
-        let keys = Vec::from_iter(decode_row_keys(&rows.unwrap().row_key_differences));
-        let rows = self.export_rows(shard_index, &keys, Duration::ZERO).await;
-        rows.unwrap().items
+    fn upsert_items(&self, ids: Range<u64>) {
+        self.write_items(ids, create_upsert);
     }
 
-    async fn list_shard_ids(&self, shard_index: u32) -> BTreeSet<ItemId> {
-        let items = self.list_shard_items(shard_index).await;
-        items.into_iter().filter_map(|item| item.id).collect()
+    fn delete_items(&self, ids: Range<u64>) {
+        self.write_items(ids, |id| {
+            Operation::Delete(IdList {
+                ids: vec![id.into()],
+            })
+        });
     }
 
-    /// Returns all ids, each of which must be only on the shard that the layout assigns to it.
-    async fn list_routed_ids(&self) -> BTreeSet<ItemId> {
-        let (layout, mut ids) = (self.refresh_layout(), BTreeSet::new());
-        for index in 0..SHARD_COUNT {
-            for id in self.list_shard_ids(index).await {
-                assert_eq!(sharding::get_item_shard(&id, &layout.shard_indexes), index);
-                ids.insert(id);
+    fn export_partition(&self, shard_index: u32, is_staged: bool) -> Items {
+        let export_rows = |row_keys| {
+            let operation = read_request::Operation::ExportRows(RowExport {
+                row_keys,
+                is_staged,
+            });
+            match self.0.lock().read(shard_index, TENANT, operation) {
+                Ok(read_response::Result::Rows(rows)) => rows,
+                other => panic!("unexpected result {other:?}"),
             }
-        }
-        ids
-    }
-
-    fn plan_recoveries(&self, shard_index: u32) -> Vec<TenantRecovery> {
-        let shard_indexes = [shard_index].into();
-        let tenants = list_lost_declarations(&self.list_placements(), SHARD_COUNT, &shard_indexes);
-        plan_recoveries(
-            &self.list_hashed_placements(tenants),
-            SHARD_COUNT,
-            &shard_indexes,
+        };
+        let items = export_rows(export_rows(Vec::new()).iter_row_keys().collect()).items;
+        Items::from_iter(
+            items
+                .into_iter()
+                .map(|item| (item.id.clone().unwrap(), item)),
         )
     }
 
-    async fn recover_shard(&self, shard_index: u32) {
-        for plan in self.plan_recoveries(shard_index) {
-            recover_tenant(self, &plan).await.unwrap();
-        }
+    /// Returns the visible and the hidden partition of each shard.
+    fn export_partitions(&self) -> Vec<Items> {
+        let export_shard =
+            |index| [false, true].map(|is_staged| self.export_partition(index, is_staged));
+        (0..SHARD_COUNT).flat_map(export_shard).collect()
     }
 
-    /// Checks that no token names a lost position, and that the tenant takes writes and moves.
-    async fn check_tenant_serves(&self) {
-        for state in self
-            .list_placements()
-            .into_iter()
-            .flat_map(|shard| shard.tenants)
-        {
-            assert!(!state.is_frozen);
-            for (index, position) in state.partition.unwrap().positions {
-                assert!(position <= self.0.lock().shards[index as usize].get_applied_index());
+    fn export_copy(&self, copy: &TenantCopy) -> Items {
+        let parts = copy.parts.iter();
+        Items::from_iter(parts.flat_map(|part| {
+            self.export_partition(part.shard_index, part.kind == PartitionKind::Staged)
+        }))
+    }
+
+    /// Returns all items, each of which must be only on the shard that the layout assigns to it.
+    fn list_routed_items(&self) -> Items {
+        let (layout, mut items) = (self.refresh_layout(), Items::new());
+        for index in 0..SHARD_COUNT {
+            assert_eq!(self.export_partition(index, true), Items::new());
+            for (id, item) in self.export_partition(index, false) {
+                assert_eq!(sharding::get_item_shard(&id, &layout.shard_indexes), index);
+                items.insert(id, item);
             }
         }
-        self.upsert_items(100..106);
-        let expected_ids = self.list_routed_ids().await;
+        items
+    }
+
+    /// Checks that every shard refuses the tenant's reads, writes and moves.
+    fn check_tenant_is_refused(&self) {
+        let collection = self.0.lock();
+        for index in 0..SHARD_COUNT {
+            let count = read_request::Operation::Count(Count::default());
+            let writes = [
+                create_upsert(0),
+                Operation::DeleteTenant(DeleteTenant::default()),
+                Operation::MoveTenant(MoveTenant::from_operator(vec![index])),
+                Operation::MoveStep(MoveStep {
+                    layout_version: u64::MAX,
+                    kind: Some(move_step::Kind::Cancel(String::new())),
+                }),
+            ];
+            let errors = writes.map(|write| collection.write(index, TENANT, write).unwrap_err());
+            let read_error = collection.read(index, TENANT, count).unwrap_err();
+            for error in errors.into_iter().chain([read_error]) {
+                assert_eq!(error.code(), ErrorCode::FailedPrecondition);
+                assert!(error.message.contains("is quarantined"), "{error}");
+            }
+        }
+    }
+
+    /// Checks that no shard has a fence or a lost position, that each shard of an earlier layout
+    /// corrects a router, and that the tenant takes writes and moves.
+    async fn check_tenant_serves(&self) {
+        for placements in (0..SHARD_COUNT).map(|index| self.describe_placements(index)) {
+            assert!(placements.quarantines.unwrap().fences.is_empty());
+            for state in placements.tenants {
+                assert!(!state.is_frozen);
+                let mut collection = self.0.lock();
+                for (index, position) in state.partition.unwrap().positions {
+                    assert!(position <= collection.shards[index as usize].get_applied_index());
+                }
+                for layout in state.layout.iter().flat_map(|layout| &layout.previous) {
+                    collection.layout_version = layout.version;
+                    for &index in &layout.shard_indexes {
+                        let error = collection
+                            .write(index, TENANT, create_upsert(0))
+                            .unwrap_err();
+                        assert_eq!(error.code(), ErrorCode::StaleLayout);
+                    }
+                }
+            }
+        }
+        let earlier_items = self.list_routed_items();
+        self.upsert_items(6..12);
+        let expected_items = self.list_routed_items();
+        for id in (6..12).map(ItemId::from) {
+            let earlier_version = earlier_items.get(&id).map(|item| item.version);
+            assert!(Some(expected_items[&id].version) > earlier_version);
+        }
         self.move_tenant(&list_shard_indexes()).await;
-        assert_eq!(self.list_routed_ids().await, expected_ids);
+        assert_eq!(self.list_routed_items(), expected_items);
     }
-}
 
-/// Upserts four items before each move and after the last, and returns the entries of all shards.
-async fn record_moves(layouts: &[&[u32]]) -> Vec<LogEntry> {
-    let shards = TestShards::new();
-    shards.upsert_items(0..4);
-    for (move_count, layout) in (1..).zip(layouts) {
-        shards.move_tenant(layout).await;
-        shards.upsert_items(4 * move_count..4 * move_count + 4);
-    }
-    shards.0.into_inner().entries.into_inner()
-}
-
-async fn check_override(entries: &[LogEntry], overridden_shard: u32, kept_count: usize) {
-    let [home, ..] = list_shard_indexes();
-    let shards = TestShards::from_entries(entries, &[overridden_shard], kept_count);
-    shards.recover_shard(overridden_shard).await;
-
-    let intact = TestShards::from_entries(entries, &[], 0);
-    let latest_move = intact.0.lock().shards[home as usize].find_move(TENANT);
-    let version = shards.refresh_layout().version;
-    if let Some(committed) =
-        latest_move.filter(|known| version > 0 && known.layout_version == version)
-    {
-        let mut coordinator = Coordinator::new(home, committed, "");
-        run_actions(&intact, &mut coordinator).await.unwrap();
-    }
-    for index in (0..SHARD_COUNT).filter(|&index| index != overridden_shard) {
-        assert_eq!(
-            shards.list_shard_ids(index).await,
-            intact.list_shard_ids(index).await
-        );
-    }
-    shards.check_tenant_serves().await;
-}
-
-#[tokio::test]
-async fn override_at_any_step_leaves_one_copy_and_keeps_the_intact_shards_rows() {
-    let [home, first, second] = list_shard_indexes();
-    let entries = record_moves(&[&[home, first], &[second], &[home]]).await;
-    for entry_count in 1..=entries.len() {
-        for (kept_count, &(shard_index, _)) in entries[..entry_count].iter().enumerate() {
-            println!("shard {shard_index} loses its entries in {kept_count}..{entry_count}");
-            check_override(&entries[..entry_count], shard_index, kept_count).await;
+    /// Recovers the overridden shards. Returns the items if the tenant serves. Otherwise it checks
+    /// that no row has changed, that each is in a copy, and that any copy can be kept.
+    async fn recover_and_check_copies(&self) -> Option<Items> {
+        let partitions = self.export_partitions();
+        self.recover_shards().await;
+        let copies = self.list_copies().await;
+        if copies.is_empty() {
+            return Some(self.list_routed_items());
         }
-    }
-}
-
-#[tokio::test]
-async fn override_of_source_and_target_keeps_the_rows_on_the_source() {
-    let [_, source, target] = list_shard_indexes();
-    let kept_count = record_moves(&[&[source]]).await.len();
-    let entries = record_moves(&[&[source], &[target]]).await;
-    for overridden_shards in [[source, target], [target, source]] {
-        let shards = TestShards::from_entries(&entries, &overridden_shards, kept_count);
-        for index in overridden_shards {
-            shards.recover_shard(index).await;
+        let entries = self.list_entries();
+        self.check_tenant_is_refused();
+        assert_eq!(self.export_partitions(), partitions);
+        let exports = Vec::from_iter(copies.iter().map(|copy| self.export_copy(copy)));
+        for (id, item) in partitions.iter().flatten() {
+            assert!(exports.iter().any(|items| items.get(id) == Some(item)));
         }
-        assert_eq!(
-            shards.list_routed_ids().await,
-            (0..8).map(ItemId::from).collect()
-        );
-        shards.check_tenant_serves().await;
+        for (copy, expected_items) in std::iter::zip(copies, exports) {
+            let shards = Self::from_entries(&entries);
+            shards.keep_copy(&copy).await;
+            assert_eq!(shards.list_routed_items(), expected_items);
+            shards.check_tenant_serves().await;
+        }
+        None
     }
 }
 
 /// Declares the tenant on `layout`, and upserts the ids below `item_count`.
 fn declare_tenant(layout: &[u32], item_count: u64) -> TestShards {
     let ([home, ..], shards) = (list_shard_indexes(), TestShards::new());
-    let mut collection = shards.0.lock();
     let declaration = Operation::DeclareTenant(DeclareTenant {
         shard_indexes: layout.to_vec(),
         ..DeclareTenant::default()
     });
-    let response = collection.write(home, TENANT, declaration).unwrap();
-    collection.layout_version = response.layout.unwrap().version;
-    for id in 0..item_count {
-        let index = sharding::get_item_shard(&id.into(), layout);
-        collection.write(index, TENANT, create_upsert(id)).unwrap();
-    }
-    drop(collection);
+    shards.0.lock().write(home, TENANT, declaration).unwrap();
+    shards.upsert_items(0..item_count);
     shards
 }
 
@@ -229,59 +320,78 @@ async fn override_that_loses_a_declaration_keeps_the_rows_of_the_other_shards() 
         &[second, first, home],
     ];
     for layout in layouts {
-        for (item_count, is_interrupted) in
-            (1..40).flat_map(|count| [(count, false), (count, true)])
-        {
-            let entries = declare_tenant(layout, item_count).0.into_inner().entries;
-            let shards = TestShards::from_entries(&entries.into_inner(), &[home], 0);
-            for plan in shards
-                .plan_recoveries(home)
-                .iter()
-                .filter(|_| is_interrupted)
-            {
-                let step = plan.create_step(home, &Default::default());
-                shards.send_step(home, step, Duration::ZERO).await.unwrap();
-            }
-            shards.recover_shard(home).await;
+        for item_count in 1..40 {
+            let shards = declare_tenant(layout, item_count).roll_back_shards(&[(home, 0)]);
             let ids = (0..item_count).map(ItemId::from);
-            let expected_ids = ids.filter(|id| sharding::get_item_shard(id, layout) != home);
-            assert_eq!(shards.list_routed_ids().await, expected_ids.collect());
-            if item_count > 30 {
-                assert_eq!(shards.refresh_layout().shard_indexes, layout);
+            let expected_ids =
+                BTreeSet::from_iter(ids.filter(|id| sharding::get_item_shard(id, layout) != home));
+            let is_served = shards.recover_and_check_copies().await.is_some();
+            assert_eq!(is_served, expected_ids.is_empty());
+            if !is_served {
+                let [copy] = &shards.list_copies().await[..] else {
+                    panic!("expected one copy of {layout:?} with {item_count} items");
+                };
+                assert_eq!(
+                    BTreeSet::from_iter(shards.export_copy(copy).into_keys()),
+                    expected_ids
+                );
+                assert!(item_count <= 30 || copy.layout.shard_indexes == layout);
             }
-            shards.check_tenant_serves().await;
         }
     }
 }
 
-#[test]
-fn override_leaves_a_tenant_that_its_home_shard_knows() {
+#[tokio::test]
+async fn keyed_writes_are_refused_until_the_results_under_a_lost_declaration_expire() {
     let [home, first, _] = list_shard_indexes();
-    let intact = declare_tenant(&[home, first], 20);
-    assert!(intact.plan_recoveries(home).is_empty());
-
-    // The home shard has served the tenant since an override of an earlier release.
-    let entries = intact.0.into_inner().entries.into_inner();
-    let shards = TestShards::from_entries(&entries, &[home], 0);
-    shards.upsert_items(0..20);
-    assert!(shards.plan_recoveries(home).is_empty());
+    let shards = declare_tenant(&[first], ITEM_COUNT)
+        .override_shards(&[(home, 0)])
+        .await;
+    let fenced_index = shards.0.lock().shards[first as usize].get_applied_index();
+    shards.keep_copy(&shards.list_copies().await[0]).await;
+    shards.upsert_items(0..1);
+    let collection = shards.0.lock();
+    let apply_command = |kind| {
+        let command = ShardCommand {
+            format_version: MAX_CLUSTER_VERSION,
+            kind: Some(kind),
+        };
+        collection.apply_command(first, &command)
+    };
+    let write = shard_command::Kind::Write(WriteRequest {
+        target: collection.create_target(TENANT),
+        operation: Some(create_upsert(0)),
+        write_id: Some(WriteId {
+            client_id: vec![7; limits::CLIENT_ID_BYTES].into(),
+            sequence: 1,
+            observed_index: fenced_index,
+            ..WriteId::default()
+        }),
+        ..WriteRequest::default()
+    });
+    apply_command(shard_command::Kind::ExpireClientsThroughIndex(ITEM_COUNT)).unwrap();
+    let error = apply_command(write.clone()).unwrap_err();
+    assert!(error.message.contains("could apply twice"), "{error}");
+    apply_command(shard_command::Kind::ExpireClientsThroughIndex(fenced_index)).unwrap();
+    apply_command(write).unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn overridden_shards_share_one_plan_for_a_tenant() {
-    let [home, target, ..] = list_shard_indexes();
-    let entries = record_moves(&[&[target]]).await;
-    let shards = TestShards::from_entries(&entries, &[], 0);
-    let expected_ids = shards.list_routed_ids().await;
-    let plans = plan_recoveries(
-        &shards.list_placements(),
-        SHARD_COUNT,
-        &[home, target].into(),
-    );
-    assert_eq!(plans.len(), 1);
-    recover_tenant(&shards, &plans[0]).await.unwrap();
-    assert_eq!(shards.list_routed_ids().await, expected_ids);
-    shards.check_tenant_serves().await;
+#[tokio::test]
+async fn override_that_loses_only_writes_fences_no_tenant() {
+    let [home, first, second] = list_shard_indexes();
+    for is_moved in [false, true] {
+        let shards = declare_tenant(&[home, first], ITEM_COUNT);
+        if is_moved {
+            shards.move_tenant(&[second, first]).await;
+        }
+        let count = shards.count_entries();
+        shards.upsert_items(0..ITEM_COUNT);
+        let shards = shards.roll_back_shards(&[(home, count), (first, count)]);
+        let expected_count = shards.count_entries();
+        shards.recover_shards().await;
+        assert_eq!(shards.count_entries(), expected_count);
+        shards.check_tenant_serves().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

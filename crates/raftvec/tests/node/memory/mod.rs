@@ -2,7 +2,6 @@
 
 mod backup_streams;
 mod connections;
-mod recovery_imports;
 mod requests;
 mod small_tenants;
 mod stored_data;

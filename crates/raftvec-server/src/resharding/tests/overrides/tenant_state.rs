@@ -1,17 +1,17 @@
-//! Checks that a recovery keeps the deletions, activations and generations that some shard has.
+//! Checks the quarantine of tenants whose deletions, activations or generations differ.
 
 use super::*;
 
-const ITEM_COUNT: u64 = 24;
-
 impl TestShards {
-    fn count_entries(&self) -> usize {
-        self.0.lock().entries.lock().len()
-    }
-
     fn write_to_all_shards(&self, operation: Operation) {
         for index in 0..SHARD_COUNT {
             self.0.lock().write(index, "", operation.clone()).unwrap();
+        }
+    }
+
+    fn change_all_tenants(&self, changes: impl IntoIterator<Item = Change>) {
+        for change in changes {
+            self.write_to_all_shards(change_generation(change));
         }
     }
 
@@ -21,52 +21,59 @@ impl TestShards {
         }
     }
 
+    fn upsert_vectors(&self, vectors: &[Vector]) {
+        self.write_items(0..ITEM_COUNT, |id| {
+            let items = vec![Item {
+                id: Some(id.into()),
+                vectors: vectors.to_vec(),
+                ..Item::default()
+            }];
+            Operation::Upsert(Upsert { items })
+        });
+    }
+
     /// Adds `v2` next to `v1`, and upserts items with both vectors.
     fn upsert_with_two_generations(&self) {
-        self.write_to_all_shards(change_generation(Change::Rename("v1".into())));
-        self.write_to_all_shards(change_generation(Change::Add(create_spec("v2"))));
-        let items = Vec::from_iter((0..ITEM_COUNT).map(|id| Item {
-            id: Some(id.into()),
-            vectors: vec![Vector::new("v1", &[1.0]), Vector::new("v2", &[2.0])],
-            ..Item::default()
-        }));
-        self.write_to_members(Operation::Upsert(Upsert { items }));
+        self.change_all_tenants([Change::Rename("v1".into()), Change::Add(create_spec("v2"))]);
+        self.upsert_vectors(&[Vector::new("v1", &[1.0]), Vector::new("v2", &[2.0])]);
     }
 
-    /// Takes shard indexes, and the number of entries of all shards after which their logs end.
-    fn roll_back_shards(&self, kept_counts: &[(u32, usize)]) -> Self {
-        let entries = self.0.lock().entries.lock().clone();
-        let kept_entries = entries.into_iter().enumerate().filter(|(count, entry)| {
-            (kept_counts.iter()).all(|(index, kept_count)| *index != entry.0 || count < kept_count)
-        });
-        let entries = Vec::from_iter(kept_entries.map(|(_, entry)| entry));
-        Self::from_entries(&entries, &[], 0)
+    fn describe_tenant(&self, shard_index: u32) -> Result<Description> {
+        self.refresh_layout();
+        let operation = read_request::Operation::Describe(Describe::default());
+        match self.0.lock().read(shard_index, TENANT, operation)? {
+            read_response::Result::Description(description) => Ok(description),
+            other => panic!("unexpected result {other:?}"),
+        }
     }
 
-    fn plan_recovery(&self, overridden_shards: &[u32]) -> TenantRecovery {
-        let indexes = BTreeSet::from_iter(overridden_shards.iter().copied());
-        let tenants = list_lost_declarations(&self.list_placements(), SHARD_COUNT, &indexes);
-        plan_recoveries(&self.list_hashed_placements(tenants), SHARD_COUNT, &indexes).remove(0)
+    fn list_activations(&self, shard_index: u32) -> Vec<String> {
+        let generations = self
+            .describe_tenant(shard_index)
+            .unwrap()
+            .generations
+            .into_iter();
+        Vec::from_iter(generations.filter_map(|status| status.active.then_some(status.spec?.name)))
     }
 
-    async fn override_shards(&self, kept_counts: &[(u32, usize)]) -> Self {
-        let shards = self.roll_back_shards(kept_counts);
-        let plan = shards.plan_recovery(&Vec::from_iter(kept_counts.iter().map(|pair| pair.0)));
-        recover_tenant(&shards, &plan).await.unwrap();
-        shards
+    #[track_caller]
+    fn check_reason(&self, expected_text: &str) {
+        let [home, ..] = list_shard_indexes();
+        let reasons = self.0.lock().shards[home as usize].list_quarantined_tenants();
+        assert!(reasons[TENANT].contains(expected_text), "{reasons:?}");
     }
 
-    fn get_partition(&self, shard_index: u32) -> PartitionState {
-        let mut placements = self.list_placements().remove(shard_index as usize);
-        placements.tenants.remove(0).partition.unwrap()
+    /// Keeps the copy with the most items.
+    async fn keep_largest_copy(&self) {
+        let copies = self.list_copies().await;
+        self.keep_copy(
+            copies
+                .iter()
+                .max_by_key(|copy| copy.get_item_count())
+                .unwrap(),
+        )
+        .await;
     }
-}
-
-fn find_tenant_name(home_shard: u32) -> String {
-    (0..)
-        .map(|number| format!("tenant{number}"))
-        .find(|name| sharding::get_home_shard(name, SHARD_COUNT) == home_shard)
-        .unwrap()
 }
 
 fn create_deletion() -> Operation {
@@ -78,181 +85,163 @@ fn create_policy(is_explicit: bool) -> Operation {
 }
 
 #[tokio::test]
-async fn recovery_revives_no_item_of_a_deleted_tenant() {
-    let [home, source, target] = list_shard_indexes();
+async fn newest_copy_of_a_deleted_tenant_revives_no_item() {
+    let [home, source, _] = list_shard_indexes();
     for is_explicit in [true, false] {
-        for deleted_layout in [&[home][..], &[home, target]] {
-            for is_created_again in [true, false] {
-                let shards = TestShards::new();
-                shards.upsert_items(0..ITEM_COUNT);
-                shards.move_tenant(&[source]).await;
-                shards.write_to_all_shards(create_policy(is_explicit));
-                let count = shards.count_entries();
-                shards.move_tenant(deleted_layout).await;
-                shards.write_to_members(create_deletion());
-                if deleted_layout.len() == 1 {
-                    shards.move_tenant(&[home, target]).await;
-                }
-                if is_created_again {
-                    shards.write_to_members(Operation::CreateTenant(CreateTenant::default()));
-                }
-                let kept_counts = [(source, count), (target, count)];
-                let shards = shards.override_shards(&kept_counts).await;
-                assert_eq!(
-                    list_shard_indexes().map(|index| shards.get_partition(index).item_count),
-                    [0; 3],
-                    "{is_explicit}, {deleted_layout:?}, {is_created_again}"
-                );
-            }
-        }
-    }
-}
-
-#[tokio::test]
-async fn recovery_keeps_the_items_that_follow_a_deletion_of_the_tenant() {
-    let [home, source, target] = list_shard_indexes();
-    let shards = TestShards::new();
-    shards.upsert_items(0..ITEM_COUNT);
-    shards.move_tenant(&[source]).await;
-    shards.write_to_members(create_deletion());
-    shards.upsert_items(50..60);
-    let count = shards.count_entries();
-    shards.move_tenant(&[home, target]).await;
-    let kept_counts = [(source, count), (target, count)];
-    let shards = shards.override_shards(&kept_counts).await;
-    let expected_ids = (50..60).map(ItemId::from).collect();
-    assert_eq!(shards.list_routed_ids().await, expected_ids);
-}
-
-#[tokio::test]
-async fn recovery_keeps_the_deletion_mark_of_a_source() {
-    let [_, source, target] = list_shard_indexes();
-    let shards = TestShards::new();
-    shards.upsert_items(0..ITEM_COUNT);
-    shards.move_tenant(&[source]).await;
-    shards.write_to_all_shards(create_policy(true));
-    shards.write_to_members(create_deletion());
-    let count = shards.count_entries();
-    shards.move_tenant(&[target]).await;
-    let kept_counts = [(source, count), (target, count)];
-    let shards = shards.override_shards(&kept_counts).await;
-    assert!(shards.get_partition(target).is_deleted);
-}
-
-#[tokio::test]
-async fn recovery_keeps_the_activations_of_a_source() {
-    let [home, first, target] = list_shard_indexes();
-    // The home shard has no placement before the first move.
-    for (source, next_shard) in [(first, target), (home, first)] {
-        for is_interrupted in [false, true] {
-            let shards = TestShards::new();
-            shards.upsert_with_two_generations();
-            if source != home {
-                shards.move_tenant(&[source]).await;
-            }
-            shards.write_to_members(change_generation(Change::Activate("v2".into())));
-            shards.write_to_members(change_generation(Change::Deactivate("v1".into())));
-            let count = shards.count_entries();
-            shards.move_tenant(&[next_shard]).await;
-            shards.move_tenant(&[target]).await;
-            let shards = shards.roll_back_shards(&[(source, count), (target, count)]);
-            let plan = shards.plan_recovery(&[source, target]);
-            recover_tenant(&shards, &plan).await.unwrap();
-            let shards = match is_interrupted {
-                // The last two entries of each shard are its switch and its release.
-                true => {
-                    let end = shards.count_entries() - 2 * SHARD_COUNT as usize + 1;
-                    (shards.override_shards(&[(home, end), (first, end), (target, end)])).await
-                }
-                false => shards,
-            };
-            assert_eq!(
-                shards.get_partition(target).active_generations,
-                ["v2"],
-                "{source}, {is_interrupted}"
-            );
-        }
-    }
-}
-
-#[tokio::test]
-async fn recovery_keeps_the_vectors_of_a_generation_that_the_target_has_lost() {
-    let [_, source, target] = list_shard_indexes();
-    let other_tenant = find_tenant_name(target);
-    for is_first_dropped in [true, false] {
         let shards = TestShards::new();
-        (shards
-            .0
-            .lock()
-            .write(target, &other_tenant, create_upsert(1)))
-        .unwrap();
-        let target_count = shards.count_entries();
-        (shards
-            .0
-            .lock()
-            .write(target, &other_tenant, create_deletion()))
-        .unwrap();
-        shards.upsert_with_two_generations();
-        if is_first_dropped {
-            for change in [
-                Change::Activate("v2".into()),
-                Change::Deactivate("v1".into()),
-                Change::Drop("v1".into()),
-            ] {
-                shards.write_to_all_shards(change_generation(change));
-            }
-        }
+        shards.upsert_items(0..ITEM_COUNT);
         shards.move_tenant(&[source]).await;
-        let expected_items = shards.list_shard_items(source).await;
-        let expected_names = shards.get_partition(source).active_generations;
+        shards.write_to_all_shards(create_policy(is_explicit));
         let count = shards.count_entries();
-        shards.move_tenant(&[target]).await;
-        let kept_counts = [(source, count), (target, target_count)];
-        let shards = shards.override_shards(&kept_counts).await;
-        assert_eq!(shards.list_shard_items(target).await, expected_items);
-        let active_names = shards.get_partition(target).active_generations;
-        assert_eq!(active_names, expected_names);
+        shards.move_tenant(&[home]).await;
+        shards.write_to_members(create_deletion());
+        let shards = shards.override_shards(&[(source, count)]).await;
+        shards.check_tenant_is_refused();
+        let copies = shards.list_copies().await;
+        assert_eq!(
+            Vec::from_iter(copies.iter().map(TenantCopy::get_item_count)),
+            [0, ITEM_COUNT]
+        );
+        shards.keep_copy(&copies[0]).await;
+        assert_eq!(shards.list_routed_items(), Items::new());
+        assert_eq!(shards.describe_tenant(home).is_err(), is_explicit);
+    }
+}
 
-        // The target has the other tenant's only vector, in a generation that the source may have dropped.
-        let get = read_request::Operation::Get(Get {
-            ids: vec![1.into()],
-            projection: Some(Projection::new(true, true)),
-        });
-        shards.0.lock().layout_version = 0;
-        match shards.0.lock().read(target, &other_tenant, get) {
-            Ok(read_response::Result::Page(page)) => {
-                assert_eq!(page.items[0].vectors, [Vector::new("v1", &[1.0])]);
+#[tokio::test]
+async fn tenant_whose_shards_disagree_about_its_deletion_is_quarantined() {
+    let [home, first, second] = list_shard_indexes();
+    for layout in [[home, first], [first, second]] {
+        for (overridden_shard, is_created_again) in layout
+            .into_iter()
+            .flat_map(|index| [(index, false), (index, true)])
+        {
+            let shards = declare_tenant(&layout, ITEM_COUNT);
+            shards.write_to_all_shards(create_policy(true));
+            let mut count = shards.count_entries();
+            shards.write_to_members(create_deletion());
+            if is_created_again {
+                count = shards.count_entries();
+                shards.write_to_members(Operation::CreateTenant(CreateTenant::default()));
+                shards.upsert_items(0..ITEM_COUNT);
             }
-            other => panic!("unexpected result {other:?}"),
+            let shards = shards.roll_back_shards(&[(overridden_shard, count)]);
+            assert_eq!(shards.recover_and_check_copies().await, None);
+            shards.check_reason("whether it is deleted");
+            shards.keep_largest_copy().await;
+            let item_counts = layout.map(|index| shards.describe_tenant(index).unwrap().item_count);
+            assert!(item_counts.iter().sum::<u64>() > 0);
         }
     }
 }
 
 #[tokio::test]
-async fn recovery_at_the_generation_limit_drops_no_generation() {
+async fn tenant_whose_shards_disagree_about_generations_is_quarantined() {
+    let [home, first, _] = list_shard_indexes();
+    let shards = declare_tenant(&[home, first], 0);
+    let mut losses = vec![(shards.count_entries(), "its generations")];
+    shards.upsert_with_two_generations();
+    losses.push((shards.count_entries(), "its active generations"));
+    shards.write_to_members(change_generation(Change::Activate("v2".into())));
+    for (count, reason) in losses {
+        let shards = shards.override_shards(&[(first, count)]).await;
+        shards.check_reason(reason);
+        let expected_partitions = shards.export_partitions();
+        shards.keep_largest_copy().await;
+        shards.change_all_tenants([Change::Rename("v1".into()), Change::Add(create_spec("v2"))]);
+        assert_eq!(shards.export_partitions(), expected_partitions);
+        shards.write_to_members(change_generation(Change::Activate("v2".into())));
+        assert_eq!(
+            shards.list_activations(home),
+            shards.list_activations(first)
+        );
+    }
+}
+
+#[tokio::test]
+async fn kept_copy_has_the_activations_of_its_shards() {
     let [_, source, target] = list_shard_indexes();
     let shards = TestShards::new();
-    let change_all = |change| shards.write_to_all_shards(change_generation(change));
     shards.upsert_with_two_generations();
     shards.move_tenant(&[source]).await;
-    for number in 3..=limits::MAX_GENERATION_COUNT {
-        change_all(Change::Add(create_spec(&format!("v{number}"))));
-    }
-    let get_target_schema =
-        |shards: &TestShards| shards.list_placements().remove(target as usize).schema;
-    let expected_schema = get_target_schema(&shards);
-    let target_count = shards.count_entries();
-
-    change_all(Change::Activate("v2".into()));
-    change_all(Change::Deactivate("v1".into()));
-    change_all(Change::Drop("v1".into()));
-    change_all(Change::Add(create_spec("new")));
-    let expected_items = shards.list_shard_items(source).await;
+    shards.write_to_members(change_generation(Change::Activate("v2".into())));
+    shards.write_to_members(change_generation(Change::Deactivate("v1".into())));
     let count = shards.count_entries();
     shards.move_tenant(&[target]).await;
-    let kept_counts = [(source, count), (target, target_count)];
-    let shards = shards.override_shards(&kept_counts).await;
-    assert_eq!(shards.list_shard_items(target).await, expected_items);
-    // The target has no row with `v1`, but the next recovered tenant may have its only vectors in it.
-    assert_eq!(get_target_schema(&shards), expected_schema);
+    let shards = shards
+        .override_shards(&[(source, count), (target, count)])
+        .await;
+    shards.keep_largest_copy().await;
+    assert_eq!(shards.list_activations(source), ["v2"]);
+}
+
+#[tokio::test]
+async fn kept_copy_has_the_vectors_that_its_lost_target_could_not_store() {
+    let [_, source, target] = list_shard_indexes();
+    for is_redefined in [false, true] {
+        let shards = TestShards::new();
+        shards.upsert_with_two_generations();
+        shards.move_tenant(&[source]).await;
+        let target_count = shards.count_entries();
+        shards.change_all_tenants([Change::Add(create_spec("new"))]);
+        shards.upsert_vectors(&[Vector::new("v1", &[1.0]), Vector::new("new", &[3.0])]);
+        let expected_items = shards.list_routed_items();
+        let count = shards.count_entries();
+        shards.move_tenant(&[target]).await;
+        let shards = shards.roll_back_shards(&[(source, count), (target, target_count)]);
+        let specs = match is_redefined {
+            true => vec![GenerationSpec {
+                dimension: 2,
+                ..create_spec("new")
+            }],
+            false => Vec::from_iter(
+                (3..=limits::MAX_GENERATION_COUNT).map(|number| create_spec(&format!("v{number}"))),
+            ),
+        };
+        for spec in specs {
+            (shards
+                .0
+                .lock()
+                .write(target, "", change_generation(Change::Add(spec))))
+            .unwrap();
+        }
+        shards.recover_shards().await;
+        shards.check_reason("has lost its move");
+        shards.keep_largest_copy().await;
+        assert_eq!(shards.list_routed_items(), expected_items);
+    }
+}
+
+#[tokio::test]
+async fn quarantine_refuses_a_drop_and_no_other_tenant() {
+    let [_, source, target] = list_shard_indexes();
+    let shards = TestShards::new();
+    shards.upsert_with_two_generations();
+    shards.move_tenant(&[source]).await;
+    let count = shards.count_entries();
+    shards.move_tenant(&[target]).await;
+    // The source's log ends with its freeze, which would delay every change to all tenants.
+    let entries = shards.list_entries().into_iter().enumerate().skip(count);
+    let (freeze_index, _) = { entries }
+        .find(|(_, (index, _))| *index == source)
+        .unwrap();
+    let shards = shards
+        .override_shards(&[(source, freeze_index + 1), (target, count)])
+        .await;
+    let expected_partitions = shards.export_partitions();
+    shards.change_all_tenants([Change::Add(create_spec("v3"))]);
+    for index in 0..SHARD_COUNT {
+        for change in [Change::Drop("v2".into()), Change::ForceDrop("v2".into())] {
+            let error = (shards.0.lock().write(index, "", change_generation(change))).unwrap_err();
+            assert!(error.message.contains("is quarantined"), "{error}");
+        }
+        let mut names = (0..).map(|number| format!("tenant{number}"));
+        let name = names.find(|name| sharding::get_home_shard(name, SHARD_COUNT) == index);
+        (shards
+            .0
+            .lock()
+            .write(index, &name.unwrap(), create_upsert(1)))
+        .unwrap();
+    }
+    assert_eq!(shards.export_partitions(), expected_partitions);
 }
