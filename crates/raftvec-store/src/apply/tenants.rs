@@ -1,8 +1,9 @@
 //! Creates and declares tenants, and sets whether they must be created.
 
+use raftvec_api::sharding::get_initial_layout;
 use raftvec_api::{
-    CLUSTER_VERSION_3, DeclareTenant, Error, MergeDeletedTenant, MoveTenant, Result, TenantLayout,
-    TenantMove, TenantMoveState, TenantPolicy,
+    CLUSTER_VERSION_3, CLUSTER_VERSION_4, DeclareTenant, Error, MergeDeletedTenant, MoveTenant,
+    Result, TenantLayout, TenantMove, TenantMoveState, TenantPolicy,
 };
 
 use crate::tenant::{Declaration, Tenant};
@@ -110,6 +111,15 @@ impl View {
         };
         self.request_move(name, &resize)?;
         let mut tenant = self.get_tenant(name).into_owned();
+        // A later move replaces the record of this one, so only a declaration identifies a repetition.
+        if tenant.declaration.is_none() && self.format_version >= CLUSTER_VERSION_4 {
+            let layout = get_initial_layout(&self.config.spec, name);
+            tenant.declaration = Some(Declaration {
+                version: layout.version,
+                shard_indexes: layout.shard_indexes,
+                expected_item_count: 0,
+            });
+        }
         if let Some(declaration) = &mut tenant.declaration {
             declaration.expected_item_count = request.expected_item_count;
             self.tenants.insert(name, tenant);

@@ -284,6 +284,15 @@ async fn creation_during_a_resize_gets_its_own_size() {
 
 #[tokio::test]
 async fn declaration_of_a_deleted_tenant_replaces_its_size() {
+    check_declaration_of_deleted_tenant(true).await;
+}
+
+#[tokio::test]
+async fn first_declaration_of_a_deleted_tenant_can_be_repeated_after_a_move() {
+    check_declaration_of_deleted_tenant(false).await;
+}
+
+async fn check_declaration_of_deleted_tenant(is_declared: bool) {
     let api = start_with_tenants().await;
     api.call(&format!("PUT {R}/tenant-policy"), json!({"explicit": true}))
         .await;
@@ -291,7 +300,12 @@ async fn declaration_of_a_deleted_tenant_replaces_its_size() {
         let body = json!({"expected_item_count": item_count});
         api.call(&format!("PUT {R}/tenants/a"), body).await["shard_indexes"].clone()
     };
-    declare_tenant(5).await;
+    if is_declared {
+        declare_tenant(5).await;
+    } else {
+        api.call(&format!("PUT {C}/shards"), json!({"shard_key": "a"}))
+            .await;
+    }
     api.call(&format!("DELETE {R}/tenants/a"), "").await;
     let reported_shards = declare_tenant(2_000_000).await;
     assert_eq!(reported_shards, json!(wait_for_final_shards(&api).await));
