@@ -1,4 +1,4 @@
-# 1265: With the dot metric, queries of a dense subtopic miss older rows (open)
+# 1265: With the dot metric, queries of a dense subtopic miss older rows (fixed in journal 1400)
 
 **Found by** the independent test of the recall fixes. Eight dense subtopics of 1,100 items are upserted into 130,000, and the 150 best
 items of each are deleted. With the fix of journal 1260, one subtopic still had a recall of 0.77 at k = 10, and 0.90 with another seed.
@@ -22,5 +22,3 @@ measurement of a debug build on a loaded machine. The change was not merged.
 
 **Leads.** The remaining misses were not diagnosed. A query could scan instead of widening the second search, but that needs a stricter
 condition: ordinary clusters probably also have rows beyond 1.5 times the median.
-
-**Test.** `tests/known_issues/search/dot_subtopic_misses_old_rows.py` is the expected failure.

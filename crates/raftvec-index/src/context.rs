@@ -7,12 +7,15 @@ use parking_lot::Mutex;
 
 use crate::calibration::EARLY_START_AGES;
 use crate::config::{FileSizes, IndexConfig};
+use crate::metric::Metric;
 use crate::planner::CostModel;
 use crate::write_pacer::WritePacer;
 
 pub(crate) struct Context {
     pub config: IndexConfig,
     pub cost_model: CostModel,
+    /// Whether searches scan a table whose norms vary.
+    pub requires_equal_norms: bool,
     /// The bits of the f32 that multiplies the calibrated margins.
     pub effort_factor: AtomicU32,
     pub file_sizes: FileSizes,
@@ -44,6 +47,7 @@ impl Context {
         Self {
             config,
             cost_model: CostModel::new(config.dimension),
+            requires_equal_norms: config.metric == Metric::Dot,
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),

@@ -45,7 +45,7 @@ impl UncoveredRow {
 }
 
 /// Returns the squared norm of a slot's vector, minus that of the table's center.
-fn read_norm_key(source: &Slots, slot: u32) -> f32 {
+pub(crate) fn read_norm_key(source: &Slots, slot: u32) -> f32 {
     let record = source.get_record(slot);
     record.get_squared_norm() + 2.0 * record.get_center_product()
 }

@@ -357,7 +357,7 @@ impl GenerationIndex {
         self.tenants.load().values().any(|tenant| {
             let table = tenant.get_tables().current;
             let state = table.state.lock();
-            !state.unchecked.is_empty() && state.calibrations.allows_graph_search()
+            state.is_graph_unchecked() && state.calibrations.allows_graph_search()
         })
     }
 

@@ -19,6 +19,7 @@ mod file;
 mod filter;
 mod generation;
 mod graph;
+mod graph_limits;
 mod in_place;
 mod kernels;
 mod maintenance;

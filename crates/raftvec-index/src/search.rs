@@ -79,6 +79,9 @@ impl<R: RowSource> SearchRequest<'_, R> {
         // that is linked in between is found through at least one of them.
         let unlinked = (state.is_graph_usable && state.calibrations.allows_graph_search())
             .then(|| table.unlinked.list_slots());
+        // A row becomes isolated before it leaves `unlinked`, so these are read afterwards.
+        let unlinked =
+            unlinked.map(|slots| table.state.pin_search_state().isolated.merge_slots(slots));
         let query = &table.quantizer.encode_query(self.query);
         let has_sketches = query.get_min_precision() == Precision::Coarse
             && state

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::calibration::Calibrations;
 use crate::coverage::{UncheckedRows, UncoveredRows};
 use crate::graph::{EntryPoints, GraphState};
+use crate::graph_limits::{IsolatedRows, NormRange};
 use crate::in_place::InPlaceView;
 use crate::pin::Pin;
 use crate::slot_set::SlotSet;
@@ -50,6 +51,13 @@ pub(crate) struct TableState {
     pub linking_slots: Vec<u32>,
     pub uncovered: UncoveredRows,
     pub unchecked: UncheckedRows,
+    pub isolated: Arc<IsolatedRows>,
+    /// The norms of the linked rows. Empty unless the context has `requires_equal_norms`.
+    pub norms: NormRange,
+    /// Likewise for the rows that were linked since the last check of all rows started.
+    pub recent_norms: NormRange,
+    /// Set from the load of an earlier release's graph until `isolated` and `norms` are computed.
+    pub lacks_limits: bool,
     pub entry_points: Arc<EntryPoints>,
     /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
     pub change_count: u64,
@@ -107,8 +115,13 @@ impl TableState {
         self.has_graph && self.get_unlinked_count() < self.slot_count as usize / 2
     }
 
+    /// Returns whether the graph was loaded from an earlier release, and awaits a check.
+    pub fn is_graph_unchecked(&self) -> bool {
+        !self.unchecked.is_empty() || self.lacks_limits
+    }
+
     fn is_graph_searchable(&self) -> bool {
-        self.is_graph_usable() && self.unchecked.is_empty()
+        self.is_graph_usable() && !self.is_graph_unchecked() && self.norms.has_equal_norms()
     }
 }
 
@@ -118,6 +131,7 @@ pub(crate) struct SearchState {
     pin: Pin,
     pub in_place_view: Option<Arc<InPlaceView>>,
     pub calibrations: Arc<Calibrations>,
+    pub isolated: Arc<IsolatedRows>,
     pub is_graph_usable: bool,
 }
 
@@ -127,6 +141,7 @@ impl SearchState {
             pin: state.pin.clone(),
             in_place_view: state.in_place_view.clone(),
             calibrations: state.calibrations.clone(),
+            isolated: state.isolated.clone(),
             is_graph_usable: state.is_graph_searchable(),
         }
     }
@@ -136,6 +151,7 @@ impl SearchState {
         self.pin.is_same(&state.pin)
             && get_address(&self.in_place_view) == get_address(&state.in_place_view)
             && Arc::ptr_eq(&self.calibrations, &state.calibrations)
+            && Arc::ptr_eq(&self.isolated, &state.isolated)
             && self.is_graph_usable == state.is_graph_searchable()
     }
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::decode::BlockDecoder;
-use super::extension::{TableExtension, restore_extension};
+use super::extension::{SavedLimits, TableExtension, restore_extension, restore_limits};
 use super::layout::Layout;
 use super::read::read_blocks;
 use super::save::{Checkpoint, SaveHistory};
@@ -48,20 +48,19 @@ pub(crate) fn load_tenants(
 ) -> LoadResult<(Vec<(u32, Tenant)>, SaveHistory)> {
     let mut bytes = strip_signature(root)?;
     let root: Root = take_value(&mut bytes)?;
-    let extensions: Vec<Option<TableExtension>> = match bytes {
-        [] => root.tables.iter().map(|_| None).collect(),
-        _ => take_value(&mut bytes)?,
-    };
-    check_equal("extension count", extensions.len(), root.tables.len())?;
+    let extensions = take_extensions::<TableExtension>(&mut bytes, root.tables.len())?;
+    let limits = take_extensions::<SavedLimits>(&mut bytes, root.tables.len())?;
     check_equal("config", root.config, context.config)?;
     check_equal("position", root.position, position)?;
     let tables = LoadedTables::create(context, &root.tables)?;
     let lost_counts = tables.load_blocks(&root, store, rows)?;
     let states = tables.copy_states();
     let mut tenants = tables.create_tenants(&root.tables, rows)?;
-    for (header, extension) in root.tables.iter().zip(extensions) {
+    for ((header, extension), limits) in root.tables.iter().zip(extensions).zip(limits) {
         if header.has_graph {
-            restore_extension(&tables.0[&header.table_id].1, extension);
+            let table = &tables.0[&header.table_id].1;
+            restore_extension(table, extension);
+            restore_limits(table, limits);
         }
     }
     tenants.retain(|(_, tenant)| {
@@ -84,6 +83,19 @@ pub(crate) fn load_tenants(
             states,
         }),
     ))
+}
+
+/// Removes one value per table from `bytes`, which are empty if an earlier release saved the root.
+fn take_extensions<T: serde::de::DeserializeOwned>(
+    bytes: &mut &[u8],
+    table_count: usize,
+) -> LoadResult<Vec<Option<T>>> {
+    let extensions: Vec<Option<T>> = match bytes {
+        [] => (0..table_count).map(|_| None).collect(),
+        _ => take_value(bytes)?,
+    };
+    check_equal("extension count", extensions.len(), table_count)?;
+    Ok(extensions)
 }
 
 /// Returns whether a table that has lost `lost_count` slots is still usable.

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use super::encode::{TableEncoder, TakenChanges};
-use super::extension::TableExtension;
+use super::extension::{SavedLimits, TableExtension};
 use super::layout::{Layout, select_small_files};
 use super::section::{Section, SectionWriter, parse_sections};
 use super::{Content, FileId, FileStore, Root, SIGNATURE};
@@ -24,18 +24,23 @@ use crate::tenant::Tables;
 pub struct SavedIndex {
     /// The part of [`Self::encode_root`] that every release reads.
     pub root: Vec<u8>,
-    root_extension: Vec<u8>,
+    /// The part that release 0.3.0 added.
+    pub(crate) root_extension: Vec<u8>,
+    limits: Vec<u8>,
     /// The files whose content only linking can recompute.
     pub graph_files: Vec<FileId>,
     /// The files whose content a load can recompute from the rows.
     pub code_files: Vec<FileId>,
 }
 
+/// Each has one element per table.
+type RootExtensions = (Vec<Option<TableExtension>>, Vec<Option<SavedLimits>>);
+
 impl SavedIndex {
     /// Returns the argument for [`GenerationIndex::load`](crate::GenerationIndex::load), which the
     /// caller stores.
     pub fn encode_root(&self) -> Vec<u8> {
-        [&self.root[..], &self.root_extension].concat()
+        [&self.root[..], &self.root_extension, &self.limits].concat()
     }
 
     /// Lists all files that `root` refers to.
@@ -168,7 +173,7 @@ impl IndexCapture {
         let (states, changes): (_, Vec<_>) = std::iter::zip(&self.tables, encoders)
             .map(|(captured, encoder)| ((captured.table.id, encoder.states), encoder.changes))
             .unzip();
-        let (root, extensions) = match result {
+        let (root, (extensions, limits)) = match result {
             Ok(parts) => parts,
             Err(error) => {
                 changes.into_iter().for_each(TakenChanges::return_to_table);
@@ -178,11 +183,13 @@ impl IndexCapture {
         let mut saved = SavedIndex {
             root: SIGNATURE.to_vec(),
             root_extension: Vec::new(),
+            limits: Vec::new(),
             graph_files: root.graph.list_files().collect(),
             code_files: root.codes.list_files().collect(),
         };
         append_value(&mut saved.root, &root);
         append_value(&mut saved.root_extension, &extensions);
+        append_value(&mut saved.limits, &limits);
         let Root { graph, codes, .. } = root;
         history.unconfirmed = Some((
             Checkpoint {
@@ -203,7 +210,7 @@ impl IndexCapture {
         store: &S,
         previous: &Checkpoint,
         encoders: &mut [TableEncoder],
-    ) -> Result<(Root, Vec<Option<TableExtension>>), S::Error> {
+    ) -> Result<(Root, RootExtensions), S::Error> {
         let mut write_content = |content, layout: &Layout| {
             let writer = ContentWriter {
                 store,

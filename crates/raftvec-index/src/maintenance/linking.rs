@@ -61,6 +61,10 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
         if table.slots.is_linked(slot) {
             let row = UncoveredRow::new(&table.slots, slot, state.change_count);
             state.uncovered.unscreened.push_back(row);
+            if table.context.requires_equal_norms {
+                state.norms.add_slot(&table.slots, slot);
+                state.recent_norms.add_slot(&table.slots, slot);
+            }
         } else {
             table.unlinked.remove(slot);
         }

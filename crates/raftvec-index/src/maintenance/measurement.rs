@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use super::edge_check::EdgeCheck;
 use super::factor_series::FactorSeries;
+use super::limit_check::LimitCheck;
 use super::probe::{Probe, ProbeQuery, ProbeResult};
 use super::probe_batch::{ProbeBatch, ProbeTask};
 use super::probe_series::ProbeSeries;
@@ -64,6 +65,8 @@ enum Series {
 
 pub(super) struct Measurement {
     series: Series,
+    /// Precedes the series of a calibration or a screening.
+    limit_check: Option<LimitCheck>,
     version: GraphVersion,
     /// Whether the table was being bulk loaded at the start.
     is_loading: bool,
@@ -80,9 +83,9 @@ pub(super) struct Measurement {
 
 impl Measurement {
     pub fn start_if_due(table: &Table, is_loading: bool) -> Option<Self> {
-        let state = table.state.lock();
+        let mut state = table.state.lock();
         // The margins would be fitted to edges that are about to be repaired.
-        if !state.unchecked.is_empty() {
+        if state.is_graph_unchecked() {
             return None;
         }
         let follows_load = state.has_uncalibrated_load || state.calibrations.is_provisional();
@@ -100,6 +103,9 @@ impl Measurement {
             return None;
         }
         let mut job = Self::new(table, &state, source, is_loading)?;
+        if job.is_calibration() {
+            job.limit_check = Some(LimitCheck::from_all_rows(&mut state));
+        }
         let (slots, _pin) = (0..state.slot_count, state.pin.clone());
         drop(state);
         if job.is_calibration() {
@@ -133,6 +139,7 @@ impl Measurement {
             return None;
         }
         let mut job = Self::new(table, &state, QuerySource::UnusualRows, false)?;
+        job.limit_check = Some(LimitCheck::from_unscreened_rows(&state));
         if let Series::Factor(series) = &mut job.series {
             series.edge_check = Some(EdgeCheck::from_unscreened_rows(&state));
         }
@@ -166,6 +173,7 @@ impl Measurement {
         };
         Some(Self {
             series,
+            limit_check: None,
             version,
             is_loading,
             norm_limit: None,
@@ -174,6 +182,11 @@ impl Measurement {
             pacer: QueryPacer::default(),
             unpaced_append_count: state.append_count + version.node_count / NODES_PER_PACED_APPEND,
         })
+    }
+
+    /// Returns whether its result will replace the table's isolated rows.
+    pub fn is_checking_all_rows(&self) -> bool {
+        (self.limit_check.as_ref()).is_some_and(LimitCheck::covers_all_rows)
     }
 
     /// Returns whether it is a calibration during which a bulk load has started.
@@ -185,6 +198,10 @@ impl Measurement {
     /// after a restart cannot spare. It is therefore paced at first, unless queries are slow without it.
     /// A calibration that can wait also yields to linking, and stays paced while queries are late.
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
+        // Screenings wait for it, so it has no pauses.
+        if self.is_checking_all_rows() {
+            return self.take_next_step(table, rows);
+        }
         let mut state = table.state.lock();
         let is_urgent = state.is_calibration_urgent();
         let has_excess_deferred_rows = state
@@ -264,6 +281,12 @@ impl Measurement {
     }
 
     fn take_next_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
+        if let Some(check) = &mut self.limit_check {
+            if check.run_step(table) == Progress::Finished {
+                self.limit_check = None;
+            }
+            return Step::Done(Progress::Advanced);
+        }
         if let Some(task) = self.batch.take_task() {
             return Step::Task(task);
         }

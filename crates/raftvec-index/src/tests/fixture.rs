@@ -83,8 +83,12 @@ impl RowSource for CountingRows<'_> {
     }
 }
 
-/// Creates an index that plans as if its tenants were 32 times as large, and has small files.
 pub fn create_index(config: IndexConfig) -> GenerationIndex {
+    GenerationIndex::with_context(create_context(config))
+}
+
+/// Returns a context that plans as if its tenants were 32 times as large, and has small files.
+pub fn create_context(config: IndexConfig) -> Context {
     let default = CostModel::new(config.dimension);
     let cost_model = CostModel {
         expansion_cost: default.expansion_cost / 32,
@@ -96,14 +100,16 @@ pub fn create_index(config: IndexConfig) -> GenerationIndex {
         block_slot_count: 64,
         target_file_bytes: 32 << 10,
     };
-    GenerationIndex::with_context(Context {
+    Context {
         cost_model,
+        // Otherwise the tests of graphs with the dot metric would scan.
+        requires_equal_norms: false,
         file_sizes,
         bulk_idle_timeout: std::time::Duration::MAX,
         calibration_start_age: CALIBRATION_START_AGE.get(),
         are_queries_late: || ARE_QUERIES_LATE.get(),
         ..Context::new(config)
-    })
+    }
 }
 
 #[derive(Clone)]
@@ -165,7 +171,9 @@ impl Fixture {
     /// Like `reload_without_extension`, but searches use the graph and its calibration at once.
     pub fn reload_without_graph_check(&self) -> Self {
         let loaded = self.reload_without_extension();
-        loaded.get_current_table().state.lock().unchecked = Default::default();
+        let table = loaded.get_current_table();
+        let mut state = table.state.lock();
+        (state.unchecked, state.lacks_limits) = (Default::default(), false);
         loaded
     }
 

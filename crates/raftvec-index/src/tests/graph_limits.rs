@@ -1,0 +1,205 @@
+//! Recall on inputs for which the graph alone misses the promise.
+
+use std::sync::atomic::Ordering;
+
+use rand::prelude::*;
+
+use super::data::{Generator, map_components};
+use super::fixture::{Fixture, MIN_RECALL, POSITION, create_context};
+use crate::context::Context;
+use crate::{GenerationIndex, IndexConfig, Metric, Neighbor, normalize_vector};
+
+/// `RECALL_SEEDS=1,2,3` runs these tests with other inputs.
+fn list_seeds(default_seed: u64) -> Vec<u64> {
+    let parse_seeds = |text: String| text.split(',').map(|seed| seed.parse().unwrap()).collect();
+    std::env::var("RECALL_SEEDS").map_or(vec![default_seed], parse_seeds)
+}
+
+/// Returns an index with the tests' cost model, which prefers the graph, and the product's other settings.
+fn create_index(config: IndexConfig) -> GenerationIndex {
+    let requires_equal_norms = Context::new(config).requires_equal_norms;
+    GenerationIndex::with_context(Context {
+        requires_equal_norms,
+        ..create_context(config)
+    })
+}
+
+fn create_fixture(dimension: usize, metric: Metric) -> Fixture {
+    let mut fixture = Fixture::new(dimension, metric);
+    fixture.index = create_index(fixture.config).into();
+    fixture
+}
+
+fn load_root(fixture: &Fixture, root: &[u8]) -> Fixture {
+    let (store, rows) = (&*fixture.store, &fixture.rows);
+    let index = create_index(fixture.config).load_files(POSITION, root, store, rows);
+    Fixture {
+        index: index.unwrap().into(),
+        ..fixture.clone()
+    }
+}
+
+/// Asserts the recall of each of `query_sets` at k = 1 and 10: now, after a restart, and before and
+/// after the check of a root of release 0.3.0.
+fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]) {
+    let search_set = |set: &Vec<Vec<f32>>| {
+        Vec::from_iter(
+            set.iter()
+                .map(|query| fixture.search_exact(query, 10, None)),
+        )
+    };
+    let expected_sets = Vec::from_iter(query_sets.iter().map(search_set));
+    let assert_recall = |fixture: &Fixture, phase: &str| {
+        for ((set, expected), k) in query_sets
+            .iter()
+            .zip(&expected_sets)
+            .flat_map(|pair| [(pair, 1), (pair, 10)])
+        {
+            let count_found = |(query, expected): (&Vec<f32>, &Vec<Neighbor>)| {
+                let actual = fixture.search(query, k, None);
+                actual
+                    .iter()
+                    .filter(|row| expected[..k].contains(row))
+                    .count()
+            };
+            let found_count: usize = set.iter().zip(expected).map(count_found).sum();
+            let recall = found_count as f64 / (k * set.len()) as f64;
+            println!("phase={phase} k={k} recall={recall:.3}");
+            assert!(
+                recall >= MIN_RECALL,
+                "phase={phase}, k={k}: recall={recall}"
+            );
+        }
+    };
+    assert_recall(fixture, "built");
+    let saved = fixture.save();
+    let restarted = load_root(fixture, &saved.encode_root());
+    assert!(!restarted.index.has_unchecked_graph());
+    assert_recall(&restarted, "restarted");
+    let upgraded = load_root(fixture, &[&saved.root[..], &saved.root_extension].concat());
+    assert!(upgraded.index.has_unchecked_graph());
+    assert_recall(&upgraded, "unchecked");
+    assert_eq!(upgraded.index.get_statistics().graph_search_count, 0);
+    upgraded.finish_maintenance();
+    assert!(!upgraded.index.has_unchecked_graph());
+    assert_recall(&upgraded, "upgraded");
+}
+
+/// Rows whose content has 200 clusters, plus an offset for each topic.
+struct DistantTopics {
+    generator: Generator,
+    offsets: Vec<Vec<f32>>,
+}
+
+impl DistantTopics {
+    const SIZES: [usize; 8] = [15, 15, 15, 15, 50, 50, 50, 150];
+
+    fn new(seed: u64) -> Self {
+        let mut generator = Generator::with_cluster_count(128, seed, 200);
+        let mut offsets = generator.sample_gaussian(Self::SIZES.len() + 1);
+        offsets
+            .iter_mut()
+            .for_each(|offset| normalize_vector(offset));
+        Self { generator, offsets }
+    }
+
+    /// Topic 0 is the common one.
+    fn sample_topic(&mut self, topic: usize, count: usize) -> Vec<Vec<f32>> {
+        let mut vectors = self.generator.sample_clustered(count);
+        vectors
+            .iter_mut()
+            .for_each(|vector| normalize_vector(vector));
+        map_components(vectors, |axis, value| value + self.offsets[topic][axis])
+    }
+
+    fn sample_shuffled_import(&mut self, common_count: usize) -> Vec<Vec<f32>> {
+        let sizes = [common_count].into_iter().chain(Self::SIZES).enumerate();
+        let mut vectors =
+            Vec::from_iter(sizes.flat_map(|(topic, size)| self.sample_topic(topic, size)));
+        vectors.shuffle(&mut self.generator.rng);
+        vectors
+    }
+}
+
+fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize) {
+    let (mut topics, mut fixture) = (
+        DistantTopics::new(seed),
+        create_fixture(128, Metric::Cosine),
+    );
+    fixture.append_vectors(topics.sample_topic(0, first_count));
+    fixture.finish_maintenance();
+    fixture.append_vectors(topics.sample_shuffled_import(shuffled_count));
+    fixture.finish_maintenance();
+    let query_sets = (1..=DistantTopics::SIZES.len()).map(|topic| topics.sample_topic(topic, 30));
+    assert_recall_across_restarts(&fixture, &Vec::from_iter(query_sets));
+    assert!(fixture.index.get_statistics().graph_search_count > 100);
+}
+
+#[test]
+fn small_distant_topics_of_a_shuffled_import_are_found_also_after_a_restart_and_an_upgrade() {
+    for seed in list_seeds(11) {
+        check_distant_topics(seed, 0, 50_000);
+    }
+}
+
+#[test]
+fn small_distant_topics_of_an_import_between_two_calibrations_are_found() {
+    for seed in list_seeds(12) {
+        check_distant_topics(seed, 50_000, 15_000);
+    }
+}
+
+#[test]
+fn dot_queries_of_a_dense_subtopic_find_older_rows_also_after_a_restart_and_an_upgrade() {
+    const SUBTOPIC_SIZE: usize = 1100;
+    for seed in list_seeds(13) {
+        let (mut generator, mut fixture) =
+            (Generator::new(64, seed), create_fixture(64, Metric::Dot));
+        let topics = generator.sample_gaussian(40);
+        fixture.append_vectors(generator.sample_around(&topics, 50_000, 0.7));
+        fixture.finish_maintenance();
+        let shrunk_topics = map_components(topics, |_, value| 0.9 * value);
+        let mut query_sets = Vec::new();
+        for center in generator.sample_around(&shrunk_topics, 8, 0.7) {
+            let (first_row, centers) = (fixture.rows.0.len() as u64, [center]);
+            fixture.append_vectors(generator.sample_around(&centers, SUBTOPIC_SIZE, 0.3));
+            fixture.finish_maintenance();
+            let best_rows = fixture.search_exact(&centers[0], 150, Some(&|row| row >= first_row));
+            fixture.remove_rows(best_rows.iter().map(|neighbor| neighbor.row));
+            query_sets.push(generator.sample_around(&centers, 25, 0.3));
+        }
+        fixture.finish_maintenance();
+        assert_recall_across_restarts(&fixture, &query_sets);
+    }
+}
+
+#[test]
+fn dot_table_uses_its_graph_only_while_its_norms_are_equal() {
+    const ROW_COUNT: usize = 6000;
+    let mut generator = Generator::with_cluster_count(16, 1, 200);
+    let mut sample_rows = |count, norm| {
+        let mut vectors = generator.sample_clustered(count);
+        vectors
+            .iter_mut()
+            .for_each(|vector| normalize_vector(vector));
+        map_components(vectors, |_, value| norm * value)
+    };
+    let queries = sample_rows(20, 1.0);
+    let uses_graph = |fixture: &Fixture| {
+        let counter = &fixture.get_current_table().context.graph_search_count;
+        counter.store(0, Ordering::Relaxed);
+        fixture.finish_maintenance();
+        fixture.assert_recall(&queries, 10, None);
+        counter.load(Ordering::Relaxed) > 0
+    };
+    let mut fixture = create_fixture(16, Metric::Dot);
+    fixture.append_vectors(sample_rows(ROW_COUNT, 3.0));
+    assert!(uses_graph(&fixture));
+    fixture.append_vectors(sample_rows(1, 3.2));
+    assert!(!uses_graph(&fixture));
+    // The next calibration notices the removal.
+    fixture.remove_rows(ROW_COUNT as u64 - 500..=ROW_COUNT as u64);
+    fixture.finish_maintenance();
+    fixture.append_vectors(sample_rows(ROW_COUNT * 2 / 3, 3.0));
+    assert!(uses_graph(&fixture));
+}

@@ -1,0 +1,27 @@
+# 1400: Searches scan isolated rows, and dot tenants whose norms vary
+
+**Problem.** Two inputs broke the recall promise: small distant topics of a shuffled import (journal 1183), and dot queries beside
+a dense subtopic (1265). Cells will replace the graph for both (1402), so the fixes had only to be safe.
+
+**Distant topics.** Journal 1183 repaired the edges of the rows with the longest ones. Its calibration then measured the repaired graph
+and lowered the margins, which hurt other topics.
+
+| Option | Result |
+|---|---|
+| Repair after the probes, so that the margins stay | Not built. The next calibration would measure the repaired graph, and so only postpone that failure. |
+| Repair, and never lower a margin | Not built. Margins are functions of three signals, and one hard period would raise a table's cost forever. |
+| **Scan the same rows** | It changes no edge and no margin, so no query's recall can fall. |
+
+A calibration first reads the mean squared edge length of every row. Rows above 1.25 times the median are *isolated*, up to 1/32 of the
+rows and 4,096. I chose those constants by estimate and did not tune them. A screening adds its rows above the same length. That closes a second
+form of the bug, which the test found: an import between two calibrations had 0.82. A topic remains exposed if over 4,096 other rows have
+longer edges.
+
+**Dot.** A table scans while the squared norms of its linked rows differ by over 4% of the greatest squared distance from its center.
+One odd row suffices, because a variance would hide a small topic. Each calibration measures the range again.
+
+**Files.** Both results follow the root's extension, where 0.3.0 ignores them. After a load without them, searches scan and `/readyz` fails until
+one thread has read all edges. With 150,000 rows the node was ready 0.6 to 1.2 s after its start, instead of 0.4 s. Larger tables are unmeasured.
+
+**Verification.** On a node, both scripts had at least 0.999 with seeds 1, 21, 22 and 23. Seed 22 restarted from a snapshot, and seeds 21 and 23
+from one of release 0.3.0. The four tests in `tests/graph_limits.rs` fail with the two limits disabled.
