@@ -102,6 +102,28 @@ impl DemotionArbiter for NodeContext {
         self.call_leader(&state, request, PEER_TIMEOUT).await.ok()
     }
 
+    async fn record_incarnation(
+        &self,
+        group_id: GroupId,
+        node_id: NodeId,
+        incarnation: u64,
+    ) -> Option<(u64, u64)> {
+        let request = LeaderRequest::RecordIncarnation(IncarnationRecord {
+            group_id,
+            node_id,
+            incarnation,
+        });
+        let state = self.get_state().ok()?;
+        self.call_leader(&state, request, PEER_TIMEOUT).await.ok()
+    }
+
+    fn list_incarnations(&self, group_id: GroupId) -> Vec<(NodeId, u64)> {
+        let state = self.get_state().ok();
+        let incarnations =
+            state.and_then(|state| state.extension.incarnations.get(&group_id).cloned());
+        incarnations.into_iter().flatten().collect()
+    }
+
     async fn revoke_epoch(&self, group_id: GroupId, epoch: u64) {
         let Ok(state) = self.get_state() else {
             return;

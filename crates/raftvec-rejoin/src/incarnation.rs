@@ -2,13 +2,17 @@
 //!
 //! Each rejoin starts a new *incarnation* of the replica, with a greater number. The first polling
 //! round learns the greatest number that the peers know, and the second tells them the new one.
+//!
+//! A leader that the poll has skipped gets the number with the replica's acknowledgements, and a
+//! voter that joins later with the leader's entries. A demoted voter gets it from the catalog, with
+//! the revocation of its demotion.
 
 use std::collections::BTreeMap;
 
 use raftvec_mutation::{Mutation, is_enabled};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{Membership, NodeId};
 
 /// Bounds the step between two incarnations while the clock is behind the previous one.
 const MAX_INCARNATION_STEP: u64 = 1 << 20;
@@ -23,8 +27,8 @@ pub struct IncarnationHeader {
 /// What a header proves to its receiver.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct IncarnationCheck {
-    /// The receiver did not know the sender's incarnation.
-    pub is_sender_new: bool,
+    /// The receiver has learned of a peer's later incarnation.
+    pub has_new_peer: bool,
     /// The sender has a successor, so Raft must not get its request.
     pub is_sender_replaced: bool,
     /// The receiver had a successor, whose votes and acknowledgements it lacks.
@@ -45,6 +49,11 @@ impl Incarnations {
         self.own = clock_ns.max(self.own + 1 + clock_ns % MAX_INCARNATION_STEP);
     }
 
+    /// Returns this replica's incarnation.
+    pub fn get_own(&self) -> u64 {
+        self.own
+    }
+
     /// Returns the greatest known incarnation of `peer`, or 0.
     pub fn get_peer(&self, peer: NodeId) -> u64 {
         self.peers.get(&peer).copied().unwrap_or(0)
@@ -58,24 +67,69 @@ impl Incarnations {
         }
     }
 
+    /// Returns what a leader relays with its entries to `receiver`: the incarnations of the other
+    /// voters and learners of `membership`.
+    pub fn list_relayed<L>(
+        &self,
+        membership: &Membership<L>,
+        receiver: NodeId,
+    ) -> Vec<(NodeId, u64)> {
+        let is_relayed = |node_id| {
+            node_id != receiver
+                && (membership.has_voter(node_id) || membership.learners.contains(&node_id))
+        };
+        let peers = self
+            .peers
+            .iter()
+            .map(|(&node_id, &number)| (node_id, number));
+        peers.filter(|&(node_id, _)| is_relayed(node_id)).collect()
+    }
+
     /// Records the header of a message from `peer`. A replaced receiver gets a new incarnation, and
     /// must rejoin before it sends or answers another request of Raft.
     pub fn merge_header(&mut self, peer: NodeId, header: IncarnationHeader) -> IncarnationCheck {
         if is_enabled(Mutation::OmitIncarnationCheck) {
             return IncarnationCheck::default();
         }
-        let known_sender = self.get_peer(peer);
-        let check = IncarnationCheck {
-            is_sender_new: header.sender > known_sender,
-            is_sender_replaced: header.sender < known_sender,
-            is_receiver_replaced: header.receiver > self.own,
-        };
-        if check.is_sender_new {
-            self.peers.insert(peer, header.sender);
+        IncarnationCheck {
+            is_sender_replaced: header.sender < self.get_peer(peer),
+            has_new_peer: self.raise_peer(peer, header.sender),
+            is_receiver_replaced: self.exceed_successor(header.receiver),
         }
-        if check.is_receiver_replaced {
-            self.own = header.receiver + 1;
+    }
+
+    /// Like [`Self::merge_header`], for the incarnations that a leader or the catalog relays to the
+    /// replica on `own_id`.
+    pub fn merge_relayed(&mut self, own_id: NodeId, relayed: &[(NodeId, u64)]) -> IncarnationCheck {
+        let mut check = IncarnationCheck::default();
+        if is_enabled(Mutation::OmitIncarnationCheck) {
+            return check;
+        }
+        for &(node_id, number) in relayed {
+            if node_id == own_id {
+                check.is_receiver_replaced |= self.exceed_successor(number);
+            } else {
+                check.has_new_peer |= self.raise_peer(node_id, number);
+            }
         }
         check
+    }
+
+    /// Returns whether `number` is greater than the known incarnation of `peer`.
+    fn raise_peer(&mut self, peer: NodeId, number: u64) -> bool {
+        let is_new = number > self.get_peer(peer);
+        if is_new {
+            self.peers.insert(peer, number);
+        }
+        is_new
+    }
+
+    /// Returns whether `number` is that of a successor, after which this replica starts another.
+    fn exceed_successor(&mut self, number: u64) -> bool {
+        let is_replaced = number > self.own;
+        if is_replaced {
+            self.own = number.saturating_add(1);
+        }
+        is_replaced
     }
 }

@@ -204,6 +204,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
     pub fn needs_demotion_epoch(&self, known_epoch: u64) -> bool {
         self.iter_live_memberships()
             .filter_map(|membership| membership.demotion)
+            .filter(|demotion| demotion.node_id != self.config.node_id)
             .any(|demotion| !demotion.is_ending && demotion.epoch >= known_epoch)
     }
 

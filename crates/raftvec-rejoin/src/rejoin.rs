@@ -204,6 +204,8 @@ impl<L: Clone + Ord> Rejoin<L> {
     /// Records, for the current round only, a linearizable read that began in it. After an earlier
     /// read, a leader could commit an entry with the demoted voter and a forgotten acknowledgement,
     /// and lose its own unsynced copy before it is polled.
+    ///
+    /// The catalog must have recorded the replica's incarnation before that read.
     pub fn set_demotion_epoch(&mut self, epoch: u64) {
         self.demotion_epoch = Some(epoch);
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use openraft::async_runtime::WatchReceiver;
+use raftvec_api::CLUSTER_VERSION_4;
 use raftvec_mutation::Mutation;
 use raftvec_rejoin::Demotion;
 use tokio::time::{Instant, sleep, timeout};
@@ -37,6 +38,19 @@ pub trait DemotionArbiter: Send + Sync + 'static {
     /// Reads the epoch linearizably, or returns `None` if the catalog does not answer.
     async fn read_epoch(&self, group_id: GroupId) -> Option<u64>;
 
+    /// Commits `incarnation` for the replica on `node_id`, unless a greater one is recorded. Then
+    /// returns the epoch, read linearizably, and the recorded incarnation. Since cluster version 4.
+    async fn record_incarnation(
+        &self,
+        group_id: GroupId,
+        node_id: NodeId,
+        incarnation: u64,
+    ) -> Option<(u64, u64)>;
+
+    /// Lists the recorded incarnations in this node's copy, which is at least as new as the one of an
+    /// earlier [`Self::get_known_epoch`].
+    fn list_incarnations(&self, group_id: GroupId) -> Vec<(NodeId, u64)>;
+
     /// Tries to commit an epoch greater than `epoch`.
     async fn revoke_epoch(&self, group_id: GroupId, epoch: u64);
 
@@ -56,6 +70,28 @@ impl Group {
             Some(arbiter) => arbiter.read_epoch(self.group_id).await,
             None => Some(0),
         }
+    }
+
+    /// Reads the epoch for a poll that may skip the demoted voter. That voter does not learn this
+    /// replica's incarnation, so the catalog records it ahead of any revocation.
+    pub async fn record_incarnation_and_read_epoch(&self) -> Option<u64> {
+        let is_supported = self.host.cluster_version.get() >= CLUSTER_VERSION_4;
+        let Some(arbiter) = self.get_arbiter().filter(|_| is_supported) else {
+            return self.read_demotion_epoch().await;
+        };
+        let (node_id, record) = (self.host.node_id, self.get_rejoin_record());
+        let response = arbiter.record_incarnation(self.group_id, node_id, record.get_incarnation());
+        let (epoch, recorded) = response.await?;
+        self.merge_relayed(&[(node_id, recorded)]).ok()?;
+        (recorded == record.get_incarnation()).then_some(epoch)
+    }
+
+    /// Returns `false` if the catalog's incarnations show that this replica was replaced.
+    pub fn merge_catalog_incarnations(&self) -> bool {
+        self.get_arbiter().is_none_or(|arbiter| {
+            let check = self.merge_relayed(&arbiter.list_incarnations(self.group_id));
+            check.is_ok_and(|check| !check.is_receiver_replaced)
+        })
     }
 
     /// Returns the epoch in this node's copy of the catalog.
@@ -81,9 +117,11 @@ impl Group {
             log.inspect_membership(|stored| stored.membership().demotion.map(|_| stored.clone()));
         demoting.flatten().is_none_or(|stored| {
             let known_epoch = self.get_known_epoch(&stored);
-            stored
-                .membership()
-                .may_count(self.host.node_id, target, known_epoch)
+            let members = stored.membership();
+            if members.get_active_demotion(known_epoch).is_none() {
+                return self.merge_catalog_incarnations();
+            }
+            members.may_count(self.host.node_id, target, known_epoch)
                 || raftvec_mutation::is_enabled(Mutation::CountDemotedVoter)
         })
     }

@@ -13,7 +13,8 @@ use crate::host::GroupTable;
 use crate::instance::Instance;
 use crate::node_watch::NodeWatch;
 use crate::protocol::{
-    AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest, Request,
+    AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest,
+    Request, RequestIncarnations,
 };
 use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
 use crate::recovery::precedes_override;
@@ -44,7 +45,7 @@ impl RaftHandler {
             source,
             target,
             request,
-            header,
+            incarnations: RequestIncarnations { header, relayed },
         } = envelope;
         let options = &self.options;
         if (cluster_id, target) != (options.cluster_id, options.node_id) {
@@ -73,6 +74,7 @@ impl RaftHandler {
             }
             Request::Raft(request) => {
                 let group = get_group()?;
+                group.merge_relayed(&relayed)?;
                 if group.merge_header(source, header)?.is_sender_replaced
                     || *group.is_replaced.borrow()
                 {
@@ -141,7 +143,7 @@ impl Instance {
             RaftRequest::Append {
                 request,
                 is_pipelined,
-            } => encode_message(&self.handle_append(request, is_pipelined).await?),
+            } => encode_message(&self.handle_append(source, request, is_pipelined).await?),
             RaftRequest::Vote(request) => {
                 self.check_may_vote(&request)?;
                 encode_message(&self.raft.vote(request).await?)
@@ -197,9 +199,12 @@ impl Instance {
 
     async fn handle_append(
         &self,
+        source: NodeId,
         mut request: AppendEntriesRequest<TypeConfig>,
         is_pipelined: bool,
     ) -> Result<AppendResponse, Rejection> {
+        // An instance that turns out to be replaced must not answer as its next incarnation.
+        let header = self.group.create_header(source);
         // A new leader repeats its predecessor's commit position, whose entry an override may have
         // given up. Raft would commit the new leader's entries up to that index.
         let leader_term = request.vote.leader_id.term;
@@ -256,6 +261,7 @@ impl Instance {
             available_memory_bytes: state_machine
                 .get_available_memory_bytes()
                 .saturating_sub(self.get_unapplied_bytes()),
+            header,
         })
     }
 

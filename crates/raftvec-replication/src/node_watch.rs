@@ -100,9 +100,13 @@ impl NodeWatch {
         let mut known = None;
         loop {
             let start_time = Instant::now();
-            let call =
-                self.host
-                    .call_peer(0, node_id, Request::WatchNode(known), None, poll_timeout);
+            let call = self.host.call_peer(
+                0,
+                node_id,
+                Request::WatchNode(known),
+                Default::default(),
+                poll_timeout,
+            );
             // After a pause of this process, a buffered response says nothing about the present.
             known = call
                 .await

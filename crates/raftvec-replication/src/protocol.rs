@@ -33,9 +33,18 @@ pub(crate) struct Envelope {
     pub source: NodeId,
     pub target: NodeId,
     pub request: Request,
+    pub incarnations: RequestIncarnations,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RequestIncarnations {
     /// Releases before 0.3.0 neither send nor read it.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub header: Option<IncarnationHeader>,
+    /// The incarnations of other members, with entries and snapshots. Release 0.3.0 neither sends
+    /// nor reads them.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub relayed: Vec<(NodeId, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +121,9 @@ pub(crate) struct AppendResponse {
     /// Release 0.1.0 neither sends nor reads it.
     #[serde(deserialize_with = "deserialize_or_max")]
     pub available_memory_bytes: u64,
+    /// The follower's poll may have skipped the leader. Release 0.3.0 neither sends nor reads it.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub header: Option<IncarnationHeader>,
 }
 
 fn deserialize_or_max<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
@@ -168,7 +180,7 @@ impl HostOptions {
         group_id: GroupId,
         target: NodeId,
         request: Request,
-        header: Option<IncarnationHeader>,
+        incarnations: RequestIncarnations,
         timeout: Duration,
     ) -> Result<Response, TransportError> {
         let address = self
@@ -186,7 +198,7 @@ impl HostOptions {
                 source: self.node_id,
                 target,
                 request,
-                header,
+                incarnations,
             },
         );
         decode_message(
@@ -212,8 +224,15 @@ impl Group {
                 "the sending replica was replaced".to_owned(),
             ));
         }
+        let relayed = match &request {
+            Request::Raft(RaftRequest::Append { .. } | RaftRequest::OfferSnapshot(_)) => {
+                self.list_relayed(target)
+            }
+            _ => Vec::new(),
+        };
+        let incarnations = RequestIncarnations { header, relayed };
         self.host
-            .call_peer(self.group_id, target, request, header, timeout)
+            .call_peer(self.group_id, target, request, incarnations, timeout)
             .await
     }
 

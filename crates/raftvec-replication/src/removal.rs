@@ -29,7 +29,8 @@ impl ReplicaHost {
                     .all(|members| members.is_some_and(|members| !members.has_voter(host.node_id)))
         };
         let timeout = host.config.get_request_timeout();
-        let poll_voter = |voter| host.call_peer(group_id, voter, Request::Poll, None, timeout);
+        let poll_voter =
+            |voter| host.call_peer(group_id, voter, Request::Poll, Default::default(), timeout);
         let is_removed = FuturesUnordered::from_iter(voters.into_iter().map(poll_voter))
             .any(|response| std::future::ready(response.is_ok_and(proves_removal)))
             .await;

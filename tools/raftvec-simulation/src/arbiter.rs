@@ -40,6 +40,29 @@ impl DemotionArbiter for SimulatedArbiter {
         (!placement.is_catalog_down).then_some(placement.demotion_epoch)
     }
 
+    async fn record_incarnation(
+        &self,
+        _group_id: GroupId,
+        node_id: NodeId,
+        incarnation: u64,
+    ) -> Option<(u64, u64)> {
+        sleep(ONE_WAY_DELAY).await;
+        let response = {
+            let placement = &mut *self.environment.placement.lock();
+            (!placement.is_catalog_down).then(|| {
+                let recorded = placement.incarnations.entry(node_id).or_default();
+                *recorded = incarnation.max(*recorded);
+                (placement.demotion_epoch, *recorded)
+            })
+        };
+        sleep(ONE_WAY_DELAY).await;
+        response
+    }
+
+    fn list_incarnations(&self, _group_id: GroupId) -> Vec<(NodeId, u64)> {
+        Vec::from_iter(self.local_placement.lock().incarnations.clone())
+    }
+
     async fn revoke_epoch(&self, _group_id: GroupId, epoch: u64) {
         sleep(ONE_WAY_DELAY).await;
         let mut placement = self.environment.placement.lock();

@@ -1,6 +1,6 @@
 //! The catalog's part in a run: which nodes host the group.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ pub(crate) struct Placement {
     pub read_replicas: BTreeSet<NodeId>,
     pub target_read_replicas: BTreeSet<NodeId>,
     pub demotion_epoch: u64,
+    pub incarnations: BTreeMap<NodeId, u64>,
     pub is_catalog_down: bool,
     /// In a node's copy, whether the catalog has confirmed a copy since the process started.
     pub is_verified: bool,
@@ -40,6 +41,7 @@ impl Placement {
             read_replicas: BTreeSet::new(),
             target_read_replicas: BTreeSet::new(),
             demotion_epoch: 0,
+            incarnations: BTreeMap::new(),
             is_catalog_down: false,
             is_verified: false,
             is_being_created: true,

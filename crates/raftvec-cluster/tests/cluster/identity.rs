@@ -382,3 +382,30 @@ async fn replaced_machine_returns_without_a_catalog_leader_if_its_replacement_is
     cluster.nodes[..3].iter_mut().for_each(|node| node.start());
     cluster.wait_until_healthy().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replaced_machine_does_not_serve_with_a_voter_that_was_down_during_its_replacement() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(6, 1).await;
+    let node_ids = &collection.shards[0].node_ids;
+    let [current, replaced, demoted] = [0, 1, 2].map(|index| node_ids[index] as usize - 1);
+    cluster.kill_nodes([demoted]).await;
+    sleep(Duration::from_secs(8)).await;
+    cluster.kill_nodes([replaced]).await;
+    let first_machine = cluster.nodes[replaced].copy_machine();
+    cluster.nodes[replaced].lose_power().await;
+    let disk = DiskImage::create_empty();
+    cluster.nodes[replaced].restart_with_disk(disk).await;
+    cluster.write_to_all_shards(&collection).await;
+
+    cluster.kill_nodes([current, replaced]).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.nodes[replaced].restore_machine(first_machine);
+    cluster.nodes[replaced].start();
+    cluster.nodes[demoted].start();
+    sleep(Duration::from_secs(15)).await;
+    assert!(cluster.find_catalog_leader().is_some());
+    assert_eq!(cluster.check_reads(&collection, 0).await, 0);
+    cluster.start_nodes();
+    cluster.write_to_all_shards(&collection).await;
+    cluster.wait_until_healthy().await;
+}

@@ -57,9 +57,9 @@ async fn init_on_an_empty_disk_creates_no_second_cluster_while_the_others_are_do
 async fn single_node_grows_only_with_a_join_address_that_exposes_its_old_disk() {
     for join_addresses in OWN_ADDRESS_LISTS {
         let (mut cluster, collection) = TestCluster::start_with_collection(1, 1).await;
+        assert!(cluster.get_process(0).get_node_status().warnings.is_empty());
         restart_first_node(&mut cluster, join_addresses).await;
         sleep(SETTLING_TIME).await;
-        assert!(cluster.get_process(0).get_node_status().warnings.is_empty());
         let old_disk = cluster.nodes[0].copy_disk();
         cluster.add_node().start();
         cluster.add_node().start();

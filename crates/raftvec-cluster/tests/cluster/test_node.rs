@@ -31,6 +31,9 @@ impl DiskImage {
     }
 }
 
+/// A node's disks together with its markers.
+pub struct MachineImage(SimulatedLogDisk, Arc<SimulatedFileSystem>);
+
 /// What a node has handled for [`Service::Cluster`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
@@ -155,6 +158,15 @@ impl TestNode {
         self.log_disk.restore_image(image.log);
         self.files = image.files;
         self.start();
+    }
+
+    pub fn copy_machine(&self) -> MachineImage {
+        MachineImage(self.log_disk.copy_with_markers(0), self.files.copy_disk())
+    }
+
+    /// Requires that the node is stopped.
+    pub fn restore_machine(&mut self, image: MachineImage) {
+        MachineImage(self.log_disk, self.files) = image;
     }
 
     pub fn list_files(&self, subdirectory: &str) -> Vec<PathBuf> {

@@ -53,7 +53,7 @@ fn create_demoted_scenario() -> Scenario {
     commit_stages(create_demotion_scenario(), 1, &[1])
 }
 
-fn create_revocation_scenario() -> Scenario {
+pub fn create_revocation_scenario() -> Scenario {
     Scenario {
         has_revocation: true,
         ..create_demoted_scenario()

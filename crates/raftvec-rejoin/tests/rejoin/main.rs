@@ -8,4 +8,5 @@ mod model_checks;
 mod operator_checks;
 mod override_checks;
 mod quorum_checks;
+mod replacement_checks;
 mod scenarios;

@@ -6,7 +6,7 @@ use crate::model::{Event, NO_COMMITTED_ENTRY_LOST, Scenario, Weakening, create_s
 use crate::model_checks::{assert_properties_hold, assert_violation_found};
 use crate::scenarios::{create_growth_scenario, create_static_scenario, list_stage_actions};
 
-fn assert_safe_only_without(scenario: Scenario, weakening: Weakening) {
+pub fn assert_safe_only_without(scenario: Scenario, weakening: Weakening) {
     assert_properties_hold(scenario.clone());
     assert_violation_found(scenario, weakening, NO_COMMITTED_ENTRY_LOST);
 }

@@ -46,7 +46,7 @@ fn create_second_rollback_scenario() -> Scenario {
 }
 
 /// Read replica 3 becomes a learner, and then replaces voter 2.
-fn create_read_replica_scenario() -> Scenario {
+pub fn create_read_replica_scenario() -> Scenario {
     let mut scenario = create_replacement_scenario();
     let first_stage = Membership {
         read_replicas: [3].into(),
@@ -57,7 +57,7 @@ fn create_read_replica_scenario() -> Scenario {
 }
 
 /// The joint configuration is committed twice, as it is with the blank entry before its end.
-fn list_change_stages(old_voters: &[NodeId], new_voters: &[NodeId]) -> Vec<Membership<()>> {
+pub fn list_change_stages(old_voters: &[NodeId], new_voters: &[NodeId]) -> Vec<Membership<()>> {
     let learners = new_voters.iter().filter(|id| !old_voters.contains(id));
     vec![
         create_stage(&[old_voters], &Vec::from_iter(learners.copied())),

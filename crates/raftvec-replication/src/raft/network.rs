@@ -150,7 +150,17 @@ impl PeerClient {
             is_disk_full,
             pending_work_count,
             available_memory_bytes,
+            header,
         } = response?;
+        let group = &self.network.group;
+        match group.merge_header(self.target, header) {
+            Ok(check) if !check.is_sender_replaced && !check.is_receiver_replaced => {
+                if check.has_new_peer {
+                    group.sync_incarnation(self.target).await;
+                }
+            }
+            _ => return reject_locally("the leader or the follower was replaced"),
+        }
         followers.set_disk_full(self.target, is_disk_full);
         if !followers.is_read_replica(self.target) {
             followers.set_load(

@@ -74,6 +74,10 @@ impl RejoinRecord {
             .put_value(TERM_STARTS_KEY, encode_value(&recent_ids))?)
     }
 
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnations.lock().get_own()
+    }
+
     pub fn start_incarnation(&self, unix_time: Duration) -> Result<(), Failure> {
         let mut incarnations = self.incarnations.lock();
         incarnations.start_incarnation(unix_time.as_nanos() as u64);
@@ -117,14 +121,40 @@ impl Group {
         peer: NodeId,
         header: Option<IncarnationHeader>,
     ) -> Result<IncarnationCheck, Failure> {
-        let Some(header) = header else {
+        match header {
+            Some(header) => self.update_incarnations(|known| known.merge_header(peer, header)),
+            None => Ok(IncarnationCheck::default()),
+        }
+    }
+
+    /// Like [`Self::merge_header`], for the incarnations that a leader or the catalog relays.
+    pub fn merge_relayed(&self, relayed: &[(NodeId, u64)]) -> Result<IncarnationCheck, Failure> {
+        if relayed.is_empty() {
             return Ok(IncarnationCheck::default());
+        }
+        self.update_incarnations(|known| known.merge_relayed(self.host.node_id, relayed))
+    }
+
+    /// Lists the incarnations that accompany this leader's entries to `peer`.
+    pub fn list_relayed(&self, peer: NodeId) -> Vec<(NodeId, u64)> {
+        let (Some(log), Some(record)) = (&*self.log.load(), self.rejoin_record.get()) else {
+            return Vec::new();
         };
+        // The log's lock is taken after this one elsewhere too.
+        let incarnations = record.incarnations.lock();
+        log.inspect_membership(|stored| incarnations.list_relayed(&stored.membership().0, peer))
+            .unwrap_or_default()
+    }
+
+    fn update_incarnations(
+        &self,
+        merge: impl FnOnce(&mut Incarnations) -> IncarnationCheck,
+    ) -> Result<IncarnationCheck, Failure> {
         let log = self.log.load();
         let log = log.as_ref().ok_or_else(Failure::from_stopped_instance)?;
         let record = self.get_rejoin_record();
         let mut incarnations = record.incarnations.lock();
-        let check = incarnations.merge_header(peer, header);
+        let check = merge(&mut incarnations);
         if check.is_receiver_replaced {
             // Any other replica has yet to finish its poll.
             let report = self.create_report(log);
@@ -137,7 +167,7 @@ impl Group {
                 self.record_damage("the node has since run with another disk or host".to_owned());
             }
         }
-        if check.is_sender_new || check.is_receiver_replaced {
+        if check.has_new_peer || check.is_receiver_replaced {
             record.write_incarnations(&incarnations)?;
         }
         Ok(check)

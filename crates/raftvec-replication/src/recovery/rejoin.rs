@@ -43,6 +43,7 @@ pub(crate) async fn wait_for_rejoin_start(
         return Ok(rejoin);
     }
     group.enter_recovery_phase(ReplicaPhase::PollingPeers);
+    group.merge_catalog_incarnations();
     record.start_incarnation(group.get_unix_time())?;
     loop {
         if group.is_rejoin_forced.swap(false, Ordering::Relaxed) {
@@ -162,7 +163,7 @@ async fn read_demotion_epoch(group: &Group, log: &RaftLog, rejoin: &SharedRejoin
     if !rejoin.lock().needs_demotion_epoch(&local, known_epoch) {
         return;
     }
-    match group.read_demotion_epoch().await {
+    match group.record_incarnation_and_read_epoch().await {
         Some(epoch) => rejoin.lock().set_demotion_epoch(epoch),
         None => tokio::time::sleep(CATALOG_RETRY_DELAY).await,
     }

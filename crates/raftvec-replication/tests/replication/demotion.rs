@@ -1,10 +1,12 @@
 //! Demoted voters, their revocation, and old disks around both.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use raftvec_mutation::{Mutation, enable_on_thread};
 use raftvec_replication::{DemotionArbiter, GroupId, NodeId, ReplicationConfig};
 use tokio::time::sleep;
@@ -16,9 +18,10 @@ use crate::membership::change_voters;
 const SETTLING_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
-struct TestArbiter {
+pub struct TestArbiter {
     epoch: AtomicU64,
     is_down: AtomicBool,
+    incarnations: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 #[async_trait]
@@ -40,6 +43,23 @@ impl DemotionArbiter for TestArbiter {
         (!self.is_down.load(SeqCst)).then(|| self.epoch.load(SeqCst))
     }
 
+    async fn record_incarnation(
+        &self,
+        group_id: GroupId,
+        node_id: NodeId,
+        incarnation: u64,
+    ) -> Option<(u64, u64)> {
+        let epoch = self.read_epoch(group_id).await?;
+        let mut incarnations = self.incarnations.lock();
+        let recorded = incarnations.entry(node_id).or_default();
+        *recorded = incarnation.max(*recorded);
+        Some((epoch, *recorded))
+    }
+
+    fn list_incarnations(&self, _group_id: GroupId) -> Vec<(NodeId, u64)> {
+        Vec::from_iter(self.incarnations.lock().clone())
+    }
+
     async fn revoke_epoch(&self, _group_id: GroupId, epoch: u64) {
         if !self.is_down.load(SeqCst) {
             self.epoch.fetch_max(epoch + 1, SeqCst);
@@ -47,7 +67,7 @@ impl DemotionArbiter for TestArbiter {
     }
 }
 
-async fn start_with_arbiter() -> (Cluster, Arc<TestArbiter>, [NodeId; 3]) {
+pub async fn start_with_arbiter() -> (Cluster, Arc<TestArbiter>, [NodeId; 3]) {
     let (mut cluster, arbiter) = (Cluster::start().await, Arc::new(TestArbiter::default()));
     cluster.arbiter = Some(arbiter.clone());
     for node_id in 1..=3 {
@@ -59,7 +79,7 @@ async fn start_with_arbiter() -> (Cluster, Arc<TestArbiter>, [NodeId; 3]) {
     (cluster, arbiter, roles)
 }
 
-async fn kill_and_demote(cluster: &mut Cluster, node_id: NodeId) {
+pub async fn kill_and_demote(cluster: &mut Cluster, node_id: NodeId) {
     cluster.kill_node(node_id).await;
     let survivor = node_id % 3 + 1;
     let is_demoted = || cluster.get_status(survivor).demoted_voter == Some(node_id);
@@ -68,7 +88,7 @@ async fn kill_and_demote(cluster: &mut Cluster, node_id: NodeId) {
 }
 
 /// Returns whether every replica of `node_ids` either waits or has every acknowledged command.
-async fn is_no_write_lost(cluster: &Cluster, node_ids: [NodeId; 2]) -> bool {
+pub async fn is_no_write_lost(cluster: &Cluster, node_ids: [NodeId; 2]) -> bool {
     sleep(SETTLING_TIME).await;
     node_ids.into_iter().all(|node_id| {
         !cluster.get_replica(node_id).is_serving()

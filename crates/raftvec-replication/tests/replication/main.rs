@@ -18,6 +18,7 @@ mod reads;
 mod real_storage;
 mod rejoin;
 mod repair;
+mod replaced_machines;
 mod resources;
 mod snapshots;
 mod writes;

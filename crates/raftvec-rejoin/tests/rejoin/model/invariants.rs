@@ -42,7 +42,7 @@ impl GroupState {
                 return true;
             }
             for node_index in running_nodes.clone() {
-                state.nodes[node_index].read_demotion_epoch(scenario, self.epoch);
+                state.read_demotion_epoch(scenario, node_index);
                 state.nodes[node_index].read_placement(scenario, node_index);
                 let targets = state.nodes[node_index].list_pending_targets(scenario);
                 if let Some(peer) = targets.into_iter().find(is_running) {

@@ -7,6 +7,7 @@
 //! one counter, the demotion epoch, whose increment each node may act on at once or never.
 
 mod actions;
+mod incarnations;
 mod invariants;
 mod node;
 mod overrides;

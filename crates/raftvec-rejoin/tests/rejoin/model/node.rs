@@ -242,7 +242,8 @@ impl Node {
     }
 
     /// Reads the epoch if the rejoin logic asks for it.
-    pub fn read_demotion_epoch(&mut self, scenario: &Scenario, epoch: u8) {
+    /// Returns whether the poll needed the epoch.
+    pub fn read_demotion_epoch(&mut self, scenario: &Scenario, epoch: u8) -> bool {
         let local = self.create_report(scenario);
         if let Some(recovery) = &mut self.recovery
             && recovery.rejoin.needs_demotion_epoch(&local, 0)
@@ -252,7 +253,9 @@ impl Node {
             if scenario.is_weakened(Weakening::ReuseEpochRead) {
                 recovery.reused_epoch = Some(epoch);
             }
+            return true;
         }
+        false
     }
 
     /// Records a reply, and ends the round at the earliest permitted moment. The requests to

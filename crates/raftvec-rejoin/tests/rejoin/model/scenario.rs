@@ -34,6 +34,12 @@ pub enum Weakening {
     /// Every poll of a catch-up has the override anew.
     RepeatOverride,
     OmitIncarnations,
+    /// A leader's entries come without the incarnations of the other members.
+    OmitRelayedIncarnations,
+    /// A poll skips the demoted voter without recording its incarnation in the catalog.
+    OmitCatalogIncarnations,
+    /// An acknowledgement comes without the follower's incarnation.
+    OmitResponseHeader,
     /// A single voter does not verify its placement.
     TrustOldPlacement,
     /// An empty disk without a marker does not count as a data loss.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use raftvec_rejoin::{DiskState, NodeId};
+use raftvec_rejoin::DiskState;
 
 use super::actions::{Action, Event};
 use super::node::{Entry, Log, MAX_NODES, Node, Role};
@@ -25,6 +25,8 @@ pub struct GroupState {
     pub damaged_node: Option<usize>,
     /// The catalog's demotion epoch.
     pub epoch: u8,
+    /// The incarnations that the catalog has recorded.
+    pub incarnations: [u8; MAX_NODES],
     pub proposal_count: u8,
     pub rollback_count: u8,
     pub reboot_count: u8,
@@ -52,7 +54,8 @@ impl GroupState {
 
     pub fn apply_action(&mut self, scenario: &Scenario, (node_index, event): Action) {
         if let Event::RequestVote { peer } | Event::Replicate { peer, .. } = event
-            && !self.deliver_header(scenario, node_index, peer)
+            && !(self.merge_catalog_incarnations(scenario, node_index)
+                && self.deliver_header(scenario, node_index, peer))
         {
             return;
         }
@@ -78,7 +81,12 @@ impl GroupState {
             Event::SyncLog => node.unsynced_count = 0,
             Event::Replicate { peer, length } => {
                 let log = node.log.clone();
-                self.replicate_entries(node_index, peer, &log[..length]);
+                self.relay_incarnations(scenario, node_index, peer);
+                if self.replicate_entries(node_index, peer, &log[..length])
+                    && !scenario.is_weakened(Weakening::OmitResponseHeader)
+                {
+                    self.deliver_header(scenario, peer, node_index);
+                }
             }
             Event::DelayAppend => {
                 self.delayed_append = Some((node_index, node.term, node.log.clone()))
@@ -127,7 +135,7 @@ impl GroupState {
                 *node = Arc::unwrap_or_clone(node.replaced_machine.take().unwrap());
                 node.restart_process(scenario, node_index);
             }
-            Event::ReadDemotionEpoch => node.read_demotion_epoch(scenario, self.epoch),
+            Event::ReadDemotionEpoch => self.read_demotion_epoch(scenario, node_index),
             Event::RevokeDemotion => self.epoch += 1,
             Event::FetchSnapshot { donor } => self.fetch_snapshot(node_index, donor),
             Event::KillProcess => node.restart_process(scenario, node_index),
@@ -232,27 +240,10 @@ impl GroupState {
         }
     }
 
-    /// Returns whether Raft may get a request from `source` to `target`.
-    fn deliver_header(&mut self, scenario: &Scenario, source: usize, target: usize) -> bool {
-        if !scenario.has_incarnations() || source == target {
-            return true;
-        }
-        let header = self.nodes[source]
-            .incarnations
-            .create_header(target as NodeId);
-        let node = &mut self.nodes[target];
-        let check = node.incarnations.merge_header(source as NodeId, header);
-        if check.is_receiver_replaced && node.role != Role::Stopped {
-            node.disk_state = DiskState::DataLost;
-            node.restart_process(scenario, target);
-        }
-        !check.is_sender_replaced && !check.is_receiver_replaced
-    }
-
     pub fn poll_twice(&mut self, scenario: &Scenario, node_index: usize, silent_peer: usize) {
         let was_stopped = self.nodes[node_index].role == Role::Stopped;
         for _ in 0..2 {
-            self.nodes[node_index].read_demotion_epoch(scenario, self.epoch);
+            self.read_demotion_epoch(scenario, node_index);
             self.poll_round(scenario, node_index, silent_peer);
         }
         if was_stopped && scenario.max_overrides > 0 {
