@@ -421,3 +421,24 @@ async fn demoted_voter_does_not_serve_while_the_leader_cannot_commit() {
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
 }
+
+/// A known issue: a group without an arbiter grows from three voters to four while one is demoted.
+/// That voter returns after another is lost, and does not count until `cluster recover`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "was demoted while it was down")]
+async fn demoted_one_of_four_voters_restores_the_majority_without_an_arbiter() {
+    let mut cluster = Cluster::start().await;
+    let [leader, lost, demoted] = cluster.get_roles().await;
+    kill_and_demote(&mut cluster, demoted).await;
+    cluster.start_node(4);
+    change_voters(&mut cluster, (1..=4).collect()).await;
+    cluster.kill_node(lost).await;
+    cluster.start_node(demoted);
+    sleep(SETTLING_TIME).await;
+    let status = cluster.get_status(leader);
+    assert!(
+        cluster.get_replica(leader).is_serving(),
+        "{:?}",
+        status.waiting_for
+    );
+}

@@ -61,15 +61,6 @@ fn seeds_that_have_found_bugs_keep_every_promise() {
     }
 }
 
-/// A known issue: a group without an arbiter grows from three voters to four while one is demoted.
-/// That voter returns after another is lost, and does not count until `cluster recover`.
-#[test]
-#[should_panic(expected = "waiting for a quorum of voters {1, 3, 4}; node 2 was demoted")]
-fn demoted_one_of_four_voters_restores_the_majority_without_an_arbiter() {
-    let report = run_plan(&Plan::generate(14029));
-    assert_eq!(report.violation, None);
-}
-
 #[test]
 fn seed_reproduces_every_message_on_any_thread() {
     let mut reports = BTreeMap::new();
