@@ -193,13 +193,18 @@ impl<S: ShardMachine> Member<S> {
         self.check_replicas(|_| false)
     }
 
-    /// A stalled shard is exempt, since another node could not answer for it either. But if nothing
-    /// serves here and the catalog does not answer, this node is probably the one that is cut off.
-    pub fn is_ready(&self) -> bool {
+    /// A shard that has lost its leader is exempt, and optionally a stalled one, since another node
+    /// could not answer for it either. But if nothing serves here and the catalog does not answer,
+    /// this node is probably the one that is cut off.
+    pub fn is_ready(&self, ignores_stalled_replicas: bool) -> bool {
         let view = self.view.load();
         let is_connected = self.context.catalog_leader.lock().is_some()
             || view.list_shards().any(|shard| shard.replica.is_serving());
-        self.check_replicas(|replica| is_connected && replica.get_status().is_stalled)
+        self.check_replicas(|replica| {
+            is_connected
+                && ((!replica.is_serving() && replica.is_waiting_for_leader())
+                    || (ignores_stalled_replicas && replica.get_status().is_stalled))
+        })
     }
 
     fn check_replicas(&self, is_exempt: impl Fn(&Replica) -> bool) -> bool {

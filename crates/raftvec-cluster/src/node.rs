@@ -168,9 +168,16 @@ impl<S: ShardMachine> ClusterNode<S> {
     }
 
     /// Returns whether a load balancer should use the node. Unlike [`Self::is_recovered`], it does
-    /// not wait for replicas that are stalled.
+    /// not wait for replicas that are stalled or have lost their leader.
     pub fn is_ready(&self) -> bool {
-        self.shared.member.get().is_some_and(Member::is_ready)
+        (self.shared.member.get()).is_some_and(|member| member.is_ready(true))
+    }
+
+    /// Returns whether a rolling restart may continue. Unlike [`Self::is_ready`], it waits until
+    /// every replica has caught up once, and for a stalled disk.
+    pub fn is_fully_ready(&self) -> bool {
+        (self.shared.member.get()).is_some_and(|member| member.is_ready(false))
+            && !self.is_disk_stalled()
     }
 
     /// Returns whether the node's free disk space is below its reserve.

@@ -37,6 +37,8 @@ struct GateState {
     /// Once it has passed, only [`ReadGate::open`] extends it. A deadline, unlike a flag, is also
     /// correct in the first moment after a pause of the process.
     contact_deadline: Option<Instant>,
+    /// When a leader last confirmed a read index, applied or not.
+    confirmed_at: Option<Instant>,
 }
 
 impl GateState {
@@ -82,6 +84,13 @@ impl ReadGate {
         state.refreshed_at.is_some() && (state.has_leader_contact() || has_node_contact)
     }
 
+    /// Returns whether the replica has caught up, and no leader has confirmed a read index recently.
+    pub fn is_waiting_for_leader(&self) -> bool {
+        let state = self.state.borrow();
+        state.refreshed_at.is_some()
+            && (state.confirmed_at).is_none_or(|time| time.elapsed() >= CONTACT_TIMEOUT)
+    }
+
     /// The last answer of the previous source still counts.
     pub fn set_contact_source(&self, new_source: Option<PeerWatch>) {
         let mut source = self.contact_source.lock();
@@ -95,8 +104,10 @@ impl ReadGate {
     /// Records that a leader has confirmed a read index, which may not be applied yet.
     pub fn renew_contact(&self) {
         self.state.send_if_modified(|state| {
+            let now = Instant::now();
+            state.confirmed_at = Some(now);
             if state.has_leader_contact() {
-                state.contact_deadline = Some(Instant::now() + CONTACT_TIMEOUT);
+                state.contact_deadline = Some(now + CONTACT_TIMEOUT);
             }
             false
         });

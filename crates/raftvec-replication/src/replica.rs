@@ -88,6 +88,11 @@ impl Replica {
         self.group.gate.is_serving()
     }
 
+    /// Returns whether the replica has caught up since its start, and lacks only a leader to serve.
+    pub fn is_waiting_for_leader(&self) -> bool {
+        self.group.gate.is_waiting_for_leader()
+    }
+
     /// Returns whether commands that add data must be refused, because free space is below the
     /// reserve on this node or on so many followers that no majority has space.
     pub fn is_disk_full(&self) -> bool {

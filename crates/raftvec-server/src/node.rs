@@ -356,7 +356,7 @@ impl Node {
         let cluster = self.cluster.clone();
         let is_ready = move |query: ReadinessQuery| {
             std::future::ready(if query.full {
-                cluster.is_recovered() && !cluster.is_disk_stalled()
+                cluster.is_fully_ready()
             } else {
                 cluster.is_ready()
             })

@@ -13,6 +13,7 @@ mod overrides;
 mod power_loss;
 mod random_faults;
 mod read_replicas;
+mod readiness;
 mod removed_nodes;
 mod repair;
 mod scale;

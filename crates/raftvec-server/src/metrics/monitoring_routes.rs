@@ -17,7 +17,7 @@ const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct ReadinessQuery {
-    /// Whether stalled replicas must serve too, as before the next step of a rolling restart.
+    /// Whether every replica must have caught up since its start, as before the next step of a rolling restart.
     pub full: bool,
 }
 
