@@ -37,8 +37,11 @@ metadata:
 spec:
   serviceName: raftvec
   replicas: 3
-  # No node becomes ready alone, so pods must start together. Updates still replace one at a time.
+  # No node becomes ready alone, so pods must start together.
   podManagementPolicy: Parallel
+  # With Parallel, RollingUpdate can delete a pod while another is down. update-pods evicts them
+  # instead, which the PodDisruptionBudget refuses until all others are ready.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app: raftvec}
   template:
@@ -87,7 +90,7 @@ spec:
             - {name: grpc, containerPort: 6334}
             - {name: peer, containerPort: 6335}
           # There is no liveness probe. A node exits by itself when a restart would help.
-          # An update or an eviction must wait for stalled replicas too.
+          # The next eviction must wait until each replica of a new pod has caught up.
           readinessProbe:
             httpGet: {path: "/readyz?full=true", port: http, scheme: HTTPS}
             periodSeconds: 1

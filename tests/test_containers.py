@@ -19,7 +19,9 @@ import yaml
 from local_cluster import TIMEOUT_S, TMPFS_DIRECTORY, reserve_loopback_ip, wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parent.parent / "deploy"
-*_, STATEFUL_SET = yaml.safe_load_all((DEPLOY_DIRECTORY / "kubernetes.yaml").read_text())
+*_, DISRUPTION_BUDGET, STATEFUL_SET = yaml.safe_load_all(
+    (DEPLOY_DIRECTORY / "kubernetes.yaml").read_text()
+)
 [CONTAINER] = STATEFUL_SET["spec"]["template"]["spec"]["containers"]
 IMAGE_ENVIRONMENT = dict(
     re.findall(r"(RAFTVEC_\w+)=(\S+)", (DEPLOY_DIRECTORY / "Dockerfile").read_text())
@@ -140,6 +142,13 @@ def pods(binary, tmp_path):
         yield pods
 
 
+def test_only_evictions_within_the_disruption_budget_update_pods():
+    spec = STATEFUL_SET["spec"]
+    # `kubectl apply` removes the default parameters of RollingUpdate only for an explicit null.
+    assert spec["updateStrategy"] == {"type": "OnDelete", "rollingUpdate": None}
+    assert DISRUPTION_BUDGET["spec"] == {"maxUnavailable": 1, "selector": spec["selector"]}
+
+
 def test_pods_keep_every_write_through_replacements(pods):
     configuration = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 3}
     pods[0].send_request("PUT", COLLECTION_PATH, configuration).raise_for_status()
@@ -178,7 +187,7 @@ def test_pods_keep_every_write_through_replacements(pods):
     assert [node["reachable"] for node in status["nodes"]] == [True] * 3
 
 
-def test_readiness_probe_waits_for_stalled_replicas(pods):
+def test_readiness_probe_waits_for_stalled_replicas_only_after_a_restart(pods):
     configuration = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 3}
     response = pods[0].send_request(
         "PUT", COLLECTION_PATH, configuration | {"replication_factor": 2}
@@ -191,5 +200,9 @@ def test_readiness_probe_waits_for_stalled_replicas(pods):
             pod for pod in pods[:2] if pattern.search(pod.send_request("GET", "/metrics").text)
         ]
     )
+    assert pod.is_ready()
+
+    pod.kill()
+    pod.create()
     wait_until(lambda: pod.send_request("GET", "/readyz").is_success)
     assert not pod.is_ready()
