@@ -11,3 +11,5 @@ did not show the bug. Nothing was lost.
 **Not fixed.** No fix was tried. The fault model lets a partition in one direction cost availability.
 
 **Expected failure.** `clients/leader_without_inbound_connections_stops_writes.py`.
+
+Fixed later: [1365](1365-leader-that-receives-no-request.md).

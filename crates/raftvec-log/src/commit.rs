@@ -110,6 +110,10 @@ impl SharedLog {
     /// Returns the next batch. The writer completes it before taking another.
     pub fn take_batch(&self) -> Option<Batch> {
         let mut state = self.state.lock();
+        assert_eq!(
+            state.pending_batch_number, None,
+            "the previous batch is not complete"
+        );
         let mut batch = Batch::default();
         let mut byte_count = 0;
         while byte_count < MAX_BATCH_BYTES

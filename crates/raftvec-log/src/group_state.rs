@@ -76,6 +76,7 @@ impl GroupState {
             self.tail.push_back(entry);
             self.record.index_range.end += 1;
         }
+        self.assert_invariants();
         Ok(())
     }
 
@@ -119,6 +120,23 @@ impl GroupState {
         self.submitted_end = self.clamp_index(self.submitted_end);
         self.durable_end = self.clamp_index(self.durable_end);
         self.removal_count += 1;
+        self.assert_invariants();
+    }
+
+    fn assert_invariants(&self) {
+        let Range { start, end } = self.record.index_range;
+        let indexes = [
+            start,
+            self.get_tail_start(),
+            self.durable_end,
+            self.submitted_end,
+            end,
+        ];
+        assert!(
+            indexes.is_sorted(),
+            "start, tail_start, durable_end, submitted_end and end are {indexes:?}"
+        );
+        assert_eq!(self.byte_offsets.len() as u64, end - start + 1);
     }
 
     /// Returns all changes since the previous call.
@@ -145,6 +163,7 @@ impl GroupState {
         {
             self.tail.pop_front();
         }
+        self.assert_invariants();
     }
 
     /// Splits a read into the range that the backend must read and the entries that follow it.

@@ -292,6 +292,13 @@ impl<L: Clone + Ord> Rejoin<L> {
     ) -> Step {
         let poll = self.create_poll(local, [&self.previous_round, &replies]);
         let outcome = poll.evaluate();
+        if let Ok(result) = &outcome {
+            assert!(
+                (replies.values().chain([local])).all(|report| report.term <= result.term),
+                "term {} is below that of a report",
+                result.term
+            );
+        }
         let has_new_responder = replies
             .keys()
             .any(|node_id| !self.previous_round.contains_key(node_id));
@@ -362,6 +369,10 @@ impl<L: Clone + Ord> Rejoin<L> {
 
     /// Records that the marker is written. Call it only after [`Self::is_floor_reached`].
     pub fn mark_confirmed(&mut self) {
+        assert!(
+            !matches!(self.phase, Phase::Polling { .. }),
+            "a disk is confirmed only after a complete poll"
+        );
         self.phase = Phase::Confirmed;
         self.previous_round.clear();
     }

@@ -16,7 +16,7 @@ use crate::protocol::{
     AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest,
     Request, RequestIncarnations,
 };
-use crate::raft::{LogId, TypeConfig, Vote, get_command, get_log_position};
+use crate::raft::{LogId, TypeConfig, Vote, are_consecutive, get_command, get_log_position};
 use crate::recovery::precedes_override;
 use crate::{HostOptions, NodeId, ReplicaPhase};
 
@@ -128,6 +128,7 @@ impl Instance {
         source: NodeId,
         request: RaftRequest,
     ) -> Result<Bytes, Rejection> {
+        self.inbound_activity.record_request();
         if !matches!(
             request,
             RaftRequest::Quiesce { .. } | RaftRequest::WatchLeader(_)
@@ -223,6 +224,9 @@ impl Instance {
         }
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
+        if !are_consecutive(log_ids.clone()) {
+            return Err("prev_log_id and the log ids of the entries are not consecutive".into());
+        }
         self.check_history(leader_term, log_ids)?;
         let disk_space = &self.group.services.disk_space;
         let has_command = request.entries.iter().find_map(get_command).is_some();

@@ -16,7 +16,7 @@ use crate::error::Failure;
 use crate::failure_detector::FailureDetector;
 use crate::followers::Followers;
 use crate::group::Group;
-use crate::quiescence::Quiescence;
+use crate::quiescence::{Activity, Quiescence};
 use crate::raft::{Applier, LogPosition, Raft, RaftLog, Vote, start_raft};
 use crate::read_index::ReadRounds;
 use crate::snapshot::{SaveHistory, SnapshotOffer};
@@ -33,6 +33,8 @@ pub(crate) struct Instance {
     pub failure_detector: Arc<FailureDetector>,
     pub read_rounds: ReadRounds,
     pub quiescence: Quiescence,
+    /// The requests of peers.
+    pub inbound_activity: Activity,
     /// One permit for each byte that may wait in a proposal.
     pub proposal_capacity: Semaphore,
     /// The first entry that the leader could send when this replica started.
@@ -85,6 +87,7 @@ impl Instance {
             failure_detector,
             read_rounds: ReadRounds::default(),
             quiescence: Quiescence::default(),
+            inbound_activity: Activity::default(),
             leader_first_index: watch::Sender::new(None),
             snapshot_offer: watch::Sender::new(None),
             requested_snapshot_index: AtomicU64::new(0),
@@ -101,6 +104,7 @@ impl Instance {
             ((), never) = join(self.announce_start(), self.monitor_leader()) => match never {},
             never = self.manage_demotions() => match never {},
             never = self.monitor_disk_health() => match never {},
+            never = self.monitor_inbound_requests() => match never {},
         }
     }
 

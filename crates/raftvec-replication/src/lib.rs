@@ -18,6 +18,7 @@ mod followers;
 mod group;
 mod handler;
 mod host;
+mod inbound_contact;
 mod instance;
 mod leadership;
 mod lifecycle;

@@ -29,7 +29,7 @@ const CHECK_INTERVAL_FACTOR: u32 = 5;
 /// The nodes on which a replica's quiescence depends, with the generations that they had then.
 type WatchedPeers = Vec<(PeerWatch, Generation)>;
 
-/// Whether a replica has had a request since the last attempt to quiesce.
+/// Whether a replica has had a request since the last check.
 #[derive(Default)]
 pub(crate) struct Activity(AtomicBool);
 
@@ -41,7 +41,7 @@ impl Activity {
         }
     }
 
-    fn take_flag(&self) -> bool {
+    pub fn take_flag(&self) -> bool {
         self.0.swap(false, Ordering::Relaxed)
     }
 }

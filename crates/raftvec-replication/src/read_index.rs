@@ -200,6 +200,7 @@ impl Group {
 impl Instance {
     /// Opens the read gate after each start or snapshot installation, and keeps it fresh.
     pub async fn refresh_read_gate(&self) -> Infallible {
+        assert!(self.is_confirmed(), "only a confirmed disk serves reads");
         let gate = &self.group.gate;
         loop {
             let epoch = gate.get_epoch();

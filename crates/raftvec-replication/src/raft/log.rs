@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use openraft::vote::leader_id_std::CommittedLeaderId;
@@ -45,6 +46,8 @@ pub(crate) struct RaftLog {
     /// When the election of the last saved vote should have finished, at this disk's speed.
     election_deadline: Mutex<Instant>,
     corrupt_index: OnceLock<u64>,
+    /// The index after the last entry that was ever committed. The loss of entries does not lower it.
+    max_committed_end: AtomicU64,
     appends: Notify,
     pub commits: Notify,
     /// Provides the scopes of commands once Raft runs.
@@ -73,6 +76,7 @@ impl RaftLog {
         }
         let log = Self {
             store,
+            max_committed_end: summary.committed.next_index().into(),
             summary: Mutex::new(summary),
             election_deadline: Mutex::new(Instant::now()),
             corrupt_index: OnceLock::new(),
@@ -146,6 +150,14 @@ impl RaftLog {
         self.summary.lock().get_committed()
     }
 
+    pub fn assert_committed(&self, log_id: LogId) {
+        let end_index = self.max_committed_end.load(Ordering::SeqCst);
+        assert!(
+            log_id.index < end_index,
+            "entry {log_id} is not committed; committed entries end at index {end_index}"
+        );
+    }
+
     pub fn get_first_index(&self) -> u64 {
         self.summary.lock().purged.next_index()
     }
@@ -208,6 +220,11 @@ impl RaftLog {
         entries: &[Entry],
         on_durable: impl FnOnce() + Send + 'static,
     ) -> Result<()> {
+        let log_ids = entries.iter().map(|entry| entry.log_id);
+        assert!(
+            are_consecutive(log_ids),
+            "the log ids of appended entries have a gap"
+        );
         let records = entries.iter().map(encode_entry).collect();
         for entry in entries {
             let command = self.state_machine.get().zip(get_command(entry));
@@ -289,7 +306,14 @@ impl RaftLog {
 
     pub async fn write_vote(&self, vote: Vote) -> Result<()> {
         let started_at = Instant::now();
-        self.summary.lock().vote = Some(vote);
+        if let Some(previous) = self.summary.lock().vote.replace(vote) {
+            let (old, new) = (previous.leader_id, vote.leader_id);
+            // A committed vote names an elected leader, whichever candidate this replica voted for.
+            assert!(
+                old.term < new.term || (old.term == new.term && (old == new || vote.committed)),
+                "vote {vote} must not follow {previous}"
+            );
+        }
         self.put_value(VOTE_KEY, &Some(vote))?;
         self.sync_unless_stopped().await?;
         let election_duration =
@@ -315,6 +339,7 @@ impl RaftLog {
 
     pub fn write_committed(&self, committed: Option<LogId>) -> Result<()> {
         self.summary.lock().committed = committed;
+        (self.max_committed_end).fetch_max(committed.next_index(), Ordering::SeqCst);
         self.commits.notify_waiters();
         self.put_value(COMMITTED_KEY, &committed)
     }
@@ -378,6 +403,12 @@ impl RaftLog {
     fn put_value(&self, key: &str, value: &impl Serialize) -> Result<()> {
         Ok(self.store.put_value(key, encode_value(value))?)
     }
+}
+
+/// Returns whether each log id has the next index, and no earlier term.
+pub(crate) fn are_consecutive(log_ids: impl Iterator<Item = LogId>) -> bool {
+    log_ids
+        .is_sorted_by(|left, right| left < right && right.index.checked_sub(left.index) == Some(1))
 }
 
 pub(crate) fn read_value<T: DeserializeOwned + Default>(store: &GroupLog, key: &str) -> Result<T> {

@@ -21,7 +21,7 @@ use openraft::{Config, EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::applier::Applier;
-pub(crate) use self::log::{RaftLog, read_value};
+pub(crate) use self::log::{RaftLog, are_consecutive, read_value};
 pub(crate) use self::log_codec::{decode_entry, encode_value};
 pub(crate) use self::membership::{Members, Membership};
 use self::network::Network;

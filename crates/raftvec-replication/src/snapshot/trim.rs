@@ -158,6 +158,11 @@ impl Instance {
         let registration =
             metrics.wait_until(|metrics| metrics.snapshot.index() >= Some(last_index));
         tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await??;
+        let snapshot_index = self.applier.get_snapshot_index();
+        assert!(
+            last_index <= snapshot_index,
+            "last_index={last_index} exceeds the durable snapshot_index={snapshot_index}"
+        );
         self.raft.trigger().purge_log(last_index).await?;
         self.followers.release_entries(last_index);
         Ok(())

@@ -1,7 +1,11 @@
 //! The replacement of a silent leader. All times are simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use raftvec_replication::{NodeId, ReadConsistency};
+use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
@@ -35,4 +39,48 @@ async fn silence_timeout_grows_after_repeated_failovers_and_then_resets() {
     );
     sleep(Duration::from_secs(30)).await;
     assert!(measure_silent_failover(&mut cluster).await < Duration::from_millis(550));
+}
+
+struct HoldingHandler;
+
+#[async_trait::async_trait]
+impl Handler for HoldingHandler {
+    async fn handle(&self, _request: Bytes) -> Result<Bytes, TransportError> {
+        std::future::pending().await
+    }
+}
+
+/// Holds the requests to `leader` for 8 s, in which reads keep every replica of `node_ids` active.
+async fn hold_inbound_requests(cluster: &Cluster, leader: NodeId, node_ids: &[NodeId]) {
+    let handler = Arc::new(HoldingHandler);
+    (cluster.network).register_handler(&leader.to_string(), Service::Raft, handler);
+    for _ in 0..80 {
+        for &node_id in node_ids {
+            let replica = cluster.get_replica(node_id);
+            let read = replica.wait_for_read(ReadConsistency::Linearizable, Duration::ZERO);
+            _ = read.await;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_receives_no_request_transfers_its_leadership() {
+    let mut cluster = Cluster::start().await;
+    cluster.write_commands(1).await;
+    let roles @ [leader, ..] = cluster.get_roles().await;
+    hold_inbound_requests(&cluster, leader, &roles).await;
+    assert_ne!(cluster.wait_for_leader().await, leader);
+    cluster.write_commands(1).await;
+    cluster.restart_node(leader).await;
+    cluster.assert_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_receives_no_request_stays_if_the_others_are_no_quorum() {
+    let mut cluster = Cluster::start().await;
+    let [leader, follower, stopped] = cluster.get_roles().await;
+    cluster.kill_node(stopped).await;
+    hold_inbound_requests(&cluster, leader, &[leader, follower]).await;
+    assert!(cluster.propose_on(leader, "command").await.is_ok());
 }

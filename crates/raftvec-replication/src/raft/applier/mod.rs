@@ -136,6 +136,14 @@ impl Applier {
         let applier = self.clone();
         let apply = self.access_state(move |state_machine, position| {
             let started_at = Instant::now();
+            if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+                assert!(
+                    position.last_log_id.next_index() <= first.log_id.index,
+                    "entry {} is already applied at {position}",
+                    first.log_id
+                );
+                applier.log.assert_committed(last.log_id);
+            }
             let commands: Vec<_> = entries
                 .iter()
                 .map(|entry| (entry.log_id.index, get_command(entry).cloned()))
