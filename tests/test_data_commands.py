@@ -290,3 +290,25 @@ def test_only_complete_generation_is_dropped_only_after_confirmation(create_coll
     assert target.export_rows() == [row]
     target.run_command("generation drop", "v1 --accept-data-loss")
     assert target.get_coverage("v1") == {}
+
+
+def test_import_checks_the_model_also_after_a_restore(create_collection, binary):
+    original = create_collection()
+    original.run_command("generation add", "v2 --dimension 3 --metric dot --model e5")
+    original.import_rows([json.loads(GOOD_LINE)])
+    original.run_command("backup", "backups")
+    restored = Collection(binary, original.url, f"{original.name}-restored")
+    arguments = ["backups", "--collection", restored.name, "--url", restored.url]
+    subprocess.run([binary, "restore", *arguments], check=True)
+    try:
+        for collection in [original, restored]:
+            [row] = collection.export_rows()
+            write_rows("rows.jsonl", [row | {"vector": {"v2": [1, 2, 3]}}])
+            error = collection.get_error("import", "rows.jsonl --backfill --model minilm")
+            assert "nothing was imported" in error
+            assert 'model "minilm", but generation "v2" has model "e5"' in error
+            assert collection.get_coverage("v2")[None] == (1, False)
+            collection.run_command("import", "rows.jsonl --backfill --model e5")
+            assert collection.get_coverage("v2")[None] == (0, False)
+    finally:
+        httpx.delete(f"{restored.url}/collections/{restored.name}")

@@ -48,6 +48,21 @@ impl GenerationSpec {
         )))
     }
 
+    /// Refuses a vector that names a model, unless the generation has recorded that one.
+    pub fn check_model(&self, vector: &Vector) -> Result<()> {
+        if vector.model.is_empty() || vector.model == self.model {
+            return Ok(());
+        }
+        let recorded = match self.model.as_str() {
+            "" => "no recorded model".to_owned(),
+            model => format!("model {model:?}"),
+        };
+        Err(Error::invalid_argument(format!(
+            "vector has model {:?}, but generation {:?} has {recorded}",
+            vector.model, self.name
+        )))
+    }
+
     /// Returns the size of one stored vector.
     pub fn get_vector_bytes(&self) -> usize {
         let value_bytes = match self.datatype() {

@@ -73,7 +73,15 @@ impl Vector {
         Self {
             generation: generation.into(),
             values: Bytes::copy_from_slice(bytemuck::cast_slice(values)),
+            model: String::new(),
         }
+    }
+
+    /// Names the model that produced the values. A generation of another model refuses them.
+    #[must_use]
+    pub fn with_model(mut self, model: impl Into<String>) -> Self {
+        self.model = model.into();
+        self
     }
 
     /// Returns the number of values.
@@ -146,6 +154,7 @@ mod tests {
         let vector = Vector {
             generation: String::new(),
             values: bytes.slice(1..),
+            model: String::new(),
         };
         assert_eq!(vector.to_floats(), [1.5, -2.0]);
     }

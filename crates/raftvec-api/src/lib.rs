@@ -52,7 +52,7 @@ pub use refusal_counts::{HTTP_REFUSALS, REPLICA_REFUSALS, RefusalCounts};
 pub use stored_payload::StoredPayload;
 pub use token::advance_positions;
 pub use unique_keys::{check_payload_keys, check_unique_keys};
-pub use validation::require_field;
+pub use validation::{check_model_name, require_field};
 pub use version::{
     CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, ClusterVersion,
     FULL_STOP_UPGRADE_STEP, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION, check_cluster_version,

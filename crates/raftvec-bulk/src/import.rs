@@ -29,6 +29,9 @@ pub struct ImportOptions {
     /// Generation of all vectors
     #[arg(long)]
     pub generation: Option<String>,
+    /// Model of all vectors; the import is refused unless their generation has recorded it
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    pub model: Option<String>,
     /// For .npy: JSON Lines with the id, tenant and payload of each row, in the same order
     #[arg(long, value_name = "FILE")]
     pub metadata: Option<PathBuf>,

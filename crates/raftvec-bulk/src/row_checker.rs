@@ -125,6 +125,7 @@ fn check_vector(vector: &Vector, generations: &[GenerationStatus]) -> Result<()>
         );
         bail!("generation {name:?} does not exist; the collection has {names:?}");
     };
+    spec.check_model(vector)?;
     ensure!(
         vector.dimension() == spec.dimension as usize,
         "field vector has {} values, but generation {name:?} has dimension {}",

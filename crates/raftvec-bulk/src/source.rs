@@ -123,11 +123,12 @@ impl Source {
             .collect()
     }
 
-    /// Fills in the tenant and the generation where `row` names none.
+    /// Fills in the tenant, the model and the generation where `row` names none.
     fn apply_options(&self, row: &mut Row) -> Result<()> {
         assign_name("tenant", &mut row.tenant, &self.options.tenant)?;
         let mut vectors = row.item.vectors.iter_mut();
         vectors.try_for_each(|vector| {
+            assign_name("model", &mut vector.model, &self.options.model)?;
             assign_name(
                 "generation",
                 &mut vector.generation,

@@ -98,6 +98,14 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// request created the collection, and returns an empty message if it has been deleted since.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
         spec.validate()?;
+        if spec.has_model() {
+            let version = self.fetch_state().await?.extension.cluster_version;
+            raftvec_api::check_cluster_version(
+                "a model's name",
+                raftvec_api::CLUSTER_VERSION_4,
+                version,
+            )?;
+        }
         if self.request_id.is_some()
             && let Some(request_id) = self.get_request_id(&*self.fetch_state().await?)
         {

@@ -45,6 +45,7 @@ paths:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Tenant"
         - $ref: "#/components/parameters/Routing"
+        - $ref: "#/components/parameters/Model"
         - $ref: "#/components/parameters/MaxStaleness"
       responses:
         "200": {$ref: "#/components/responses/CollectionInfo"}
@@ -115,6 +116,7 @@ paths:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Tenant"
         - $ref: "#/components/parameters/Routing"
+        - $ref: "#/components/parameters/Model"
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/ShardKeyRequest"}}}
@@ -619,6 +621,11 @@ components:
       in: header
       description: Replaces shard_key
       schema: {type: string}
+    Model:
+      name: x-raftvec-model
+      in: header
+      description: The model of the request's vectors, or a JSON object with one for each generation
+      schema: {type: string}
     Routing:
       name: x-raftvec-routing
       in: header
@@ -960,6 +967,7 @@ components:
         distance: {enum: [Cosine, Dot, Euclid]}
         datatype: {enum: [float32, float16], description: How the vectors are stored}
         on_disk: {type: boolean, description: Keeps the original vectors out of memory even if they fit}
+        model: {type: string, description: The embedding model. Requests that name another one are refused}
         memory: {enum: [cold, cached], description: Overrides on_disk. cold equals on_disk true}
     CreateCollection:
       type: object

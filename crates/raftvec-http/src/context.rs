@@ -21,6 +21,7 @@ use crate::json::ShardKey;
 use crate::json::body::JsonBody;
 use crate::json::output::write_json;
 use crate::keyed_request::KeyedRequest;
+use crate::model_header::{MODEL_HEADER, ModelNames};
 use crate::offload::run_by_size;
 use crate::response_writer::ResponseWriter;
 use crate::session_header::{merge_request_tokens, register_session};
@@ -59,6 +60,7 @@ struct QueryParameters {
 pub(crate) struct Context {
     pub path: PathParameters,
     pub body: JsonBody,
+    pub models: ModelNames,
     state: Arc<RouterState>,
     caller: Caller,
     session: Session,
@@ -92,6 +94,7 @@ impl FromRequest<Arc<RouterState>> for Context {
         Ok(Self {
             is_get_request: parts.method == Method::GET,
             session: apply_query_parameters(&session, &parts, body.len())?,
+            models: ModelNames::parse(get_header(&parts.headers, MODEL_HEADER)?)?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
                 Box::new(KeyedRequest {

@@ -11,6 +11,7 @@ mod hit_source;
 mod json;
 mod keyed_request;
 mod mmr;
+mod model_header;
 mod offload;
 mod paging;
 mod response_writer;

@@ -104,6 +104,7 @@ enum Origin {
     Item {
         id: ItemId,
         generation: String,
+        model: String,
     },
 }
 
@@ -128,11 +129,16 @@ fn parse_query(
         )));
     }
     let generation = using.or(name).unwrap_or_default();
+    let model = context.models.get_model(&generation)?.to_owned();
     let origin = if matches!(nearest.get().as_bytes(), [b'"' | b'0'..=b'9', ..]) {
         let PointId(id) = parse_json(nearest.get().as_bytes())?;
-        Origin::Item { id, generation }
+        Origin::Item {
+            id,
+            generation,
+            model,
+        }
     } else {
-        Origin::Vector(parse_vector(generation, context.body.expand(nearest))?)
+        Origin::Vector(parse_vector(generation, context.body.expand(nearest))?.with_model(model))
     };
     Ok((origin, mmr))
 }
@@ -324,10 +330,16 @@ impl Search {
         self.selection
             .check_generations(&source.get_session(0)?)
             .await?;
-        if let Some(Origin::Item { id, generation }) = &self.origin {
+        if let Some(Origin::Item {
+            id,
+            generation,
+            model,
+        }) = &self.origin
+        {
             source
                 .use_stored_vector(id.clone(), generation.clone())
                 .await?;
+            source.vector = source.vector.take().map(|vector| vector.with_model(model));
         }
         if let Some(Origin::Vector(vector)) = self.origin.take() {
             source.vector = Some(vector);

@@ -209,7 +209,9 @@ impl Generation {
         row_number
     }
 
-    pub fn check_dimension(&self, vector: &Vector) -> Result<()> {
+    /// Refuses a vector of another model or dimension.
+    pub fn check_vector(&self, vector: &Vector) -> Result<()> {
+        self.metadata.spec.check_model(vector)?;
         let dimension = self.metadata.spec.dimension as usize;
         if vector.values.len() == dimension * size_of::<f32>() {
             return Ok(());

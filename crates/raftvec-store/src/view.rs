@@ -78,6 +78,9 @@ impl View {
             // The catalog accepts them only at that version, and a snapshot must store them.
             view.format_version = CLUSTER_VERSION_2;
         }
+        if config.spec.has_model() {
+            view.format_version = raftvec_api::CLUSTER_VERSION_4;
+        }
         for spec in &config.spec.generations {
             view.push_generation(spec.clone(), true);
         }
@@ -220,10 +223,10 @@ impl View {
             .find(|generation| generation.metadata.id == id)
     }
 
-    /// Returns the index of the generation of `vector`, after checking the dimension.
+    /// Returns the index of the generation of `vector`, after checking the model and the dimension.
     pub fn check_vector(&self, vector: &Vector) -> Result<usize> {
         let generation_index = self.resolve_generation(&vector.generation)?;
-        self.generations[generation_index].check_dimension(vector)?;
+        self.generations[generation_index].check_vector(vector)?;
         Ok(generation_index)
     }
 

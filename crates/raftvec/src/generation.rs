@@ -21,6 +21,9 @@ pub enum GenerationCommand {
         /// How vectors are compared
         #[arg(long, ignore_case = true)]
         metric: MetricName,
+        /// Name of the embedding model; requests that name another one are refused
+        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        model: Option<String>,
         /// Store the values as float16, which halves their size
         #[arg(long)]
         float16: bool,
@@ -112,6 +115,7 @@ pub async fn run_generation_command(command: GenerationCommand) -> Result<()> {
             target,
             dimension,
             metric,
+            model,
             float16,
             on_disk,
         } => {
@@ -128,6 +132,7 @@ pub async fn run_generation_command(command: GenerationCommand) -> Result<()> {
                     metric,
                     on_disk,
                     datatype: datatype.into(),
+                    model: model.unwrap_or_default(),
                 })
             };
             target
@@ -215,6 +220,8 @@ impl NamedGeneration {
 struct Coverage {
     tenant: Option<String>,
     generation: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    model: String,
     dimension: u32,
     metric: String,
     active: bool,
@@ -269,6 +276,7 @@ impl Coverage {
             tenant,
             metric: format!("{:?}", spec.metric()).to_lowercase(),
             generation: spec.name,
+            model: spec.model,
             dimension: spec.dimension,
             active: status.active,
             item_count,
@@ -280,9 +288,13 @@ impl Coverage {
         // Rounding down keeps an incomplete generation below 100%.
         let permille = 1_000 - (self.missing_count * 1_000).div_ceil(self.item_count.max(1));
         let generation = Some(self.generation).filter(|name| !name.is_empty());
+        let mut generation = generation.unwrap_or_else(|| "(unnamed)".to_owned());
+        if !self.model.is_empty() {
+            generation += &format!(" ({})", self.model);
+        }
         [
             self.tenant.unwrap_or_else(|| "(all)".to_owned()),
-            generation.unwrap_or_else(|| "(unnamed)".to_owned()),
+            generation,
             self.dimension.to_string(),
             self.metric,
             if self.active { "active" } else { "inactive" }.to_owned(),

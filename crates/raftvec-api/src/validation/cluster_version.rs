@@ -1,15 +1,59 @@
 //! Refuses the parts of a request that a node of an earlier release would ignore.
 
-use crate::{CLUSTER_VERSION_4, Result, check_cluster_version, read_request};
+use crate::generation_change::Kind;
+use crate::{
+    CLUSTER_VERSION_4, CollectionSpec, ConditionalUpsert, Result, Upsert, Vector,
+    check_cluster_version, read_request, write_request,
+};
+
+const MODEL_FEATURE: &str = "a model's name";
+
+fn has_model<'a>(vectors: impl IntoIterator<Item = &'a Vector>) -> bool {
+    vectors.into_iter().any(|vector| !vector.model.is_empty())
+}
 
 impl read_request::Operation {
     /// Refuses the read if a node of `cluster_version` would answer another one.
     pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
-        match self {
-            Self::Query(query) if query.search_after.is_some() => {
-                check_cluster_version("search_after", CLUSTER_VERSION_4, cluster_version)
+        let feature = match self {
+            Self::Query(query) if query.search_after.is_some() => "search_after",
+            Self::Query(query) if has_model(&query.vector) => MODEL_FEATURE,
+            _ => return Ok(()),
+        };
+        check_cluster_version(feature, CLUSTER_VERSION_4, cluster_version)
+    }
+}
+
+impl write_request::Operation {
+    /// Refuses a write that names a model, if a node of `cluster_version` would not check it.
+    pub(super) fn check_model_version(&self, cluster_version: u32) -> Result<()> {
+        let names_model = match self {
+            _ if cluster_version >= CLUSTER_VERSION_4 => false,
+            Self::Upsert(Upsert { items })
+            | Self::ConditionalUpsert(ConditionalUpsert { items, .. }) => {
+                has_model(items.iter().flat_map(|item| &item.vectors))
             }
-            _ => Ok(()),
+            Self::UpdateVectors(update) => {
+                has_model(update.items.iter().flat_map(|item| &item.vectors))
+            }
+            Self::Backfill(backfill) => {
+                has_model(backfill.vectors.iter().flat_map(|entry| &entry.vector))
+            }
+            Self::ChangeGeneration(change) => {
+                matches!(&change.kind, Some(Kind::Add(spec)) if !spec.model.is_empty())
+            }
+            _ => false,
+        };
+        match names_model {
+            true => check_cluster_version(MODEL_FEATURE, CLUSTER_VERSION_4, cluster_version),
+            false => Ok(()),
         }
+    }
+}
+
+impl CollectionSpec {
+    /// Returns whether a generation records its model, which needs cluster version 4.
+    pub fn has_model(&self) -> bool {
+        self.generations.iter().any(|spec| !spec.model.is_empty())
     }
 }

@@ -155,6 +155,7 @@ impl CollectionSpec {
 impl GenerationSpec {
     fn validate(&self) -> Result<()> {
         check_name("generation", &self.name, 0)?;
+        check_model_name(&self.model)?;
         check_range("dimension", self.dimension as usize, 1..=MAX_DIMENSION)?;
         check_enum::<crate::Datatype>("datatype", self.datatype)?;
         check_enum::<Metric>("metric", self.metric)
@@ -336,6 +337,7 @@ impl BackfillVector {
 impl Vector {
     fn validate(&self) -> Result<()> {
         check_name("generation", &self.generation, 0)?;
+        check_model_name(&self.model)?;
         if !self.values.len().is_multiple_of(size_of::<f32>()) {
             return Err(Error::invalid_argument(format!(
                 "vector has {} bytes, which is not a multiple of 4",
@@ -359,6 +361,11 @@ impl Vector {
         }
         Ok(())
     }
+}
+
+/// Checks the size and the characters of a model's name, which may be empty.
+pub fn check_model_name(model: &str) -> Result<()> {
+    check_name("model", model, 0)
 }
 
 fn check_vectors(vectors: &[Vector], min_count: usize) -> Result<()> {

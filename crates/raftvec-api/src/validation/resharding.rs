@@ -14,7 +14,7 @@ impl Operation {
         check_min_cluster_version(cluster_version)?;
         match self {
             Self::MoveStep(step) => step.check_cluster_version(cluster_version),
-            _ => Ok(()),
+            _ => self.check_model_version(cluster_version),
         }
     }
 

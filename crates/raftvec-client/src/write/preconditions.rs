@@ -109,15 +109,15 @@ pub(crate) async fn describe(route: &Route<'_>) -> Result<Description> {
     }
 }
 
-/// If all items have the same generations and dimensions, and values that fit every datatype, all
+/// If all items have the same generations, models and dimensions, and values that fit every datatype, all
 /// shards reach the same verdict, so the usual batch needs no extra round trip.
 async fn check_batch(
     route: &Route<'_>,
     items: &[(&Option<ItemId>, &[Vector])],
     requires_active_generations: bool,
 ) -> Result<()> {
-    fn get_shape(vector: &Vector) -> (&str, usize) {
-        (&vector.generation, vector.dimension())
+    fn get_shape(vector: &Vector) -> (&str, &str, usize) {
+        (&vector.generation, &vector.model, vector.dimension())
     }
     if items
         .array_windows()
@@ -145,6 +145,7 @@ pub(crate) fn check_vectors(
     }
     for vector in vectors {
         let (spec, _) = find_generation(generations, &vector.generation)?;
+        spec.check_model(vector)?;
         if vector.dimension() != spec.dimension as usize {
             return Err(Error::invalid_argument(format!(
                 "vector dimension is {}; generation {:?} has dimension {}",

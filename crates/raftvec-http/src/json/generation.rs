@@ -41,6 +41,8 @@ pub struct VectorParameters {
     on_disk: Option<bool>,
     /// Overrides `on_disk`.
     memory: Option<Memory>,
+    /// Not a field of Qdrant.
+    model: Option<String>,
 }
 
 impl VectorParameters {
@@ -61,6 +63,7 @@ impl VectorParameters {
             on_disk: (self.memory)
                 .map_or(self.on_disk == Some(true), |memory| memory == Memory::Cold),
             datatype: datatype.into(),
+            model: self.model.unwrap_or_default(),
         }
     }
 }
@@ -87,6 +90,9 @@ pub fn format_coverage(generations: &[GenerationStatus]) -> Value {
     let entries = generations.iter().filter_map(|status| {
         let spec = status.spec.as_ref()?;
         let mut entry = format_parameters(spec);
+        if !spec.model.is_empty() {
+            entry["model"] = spec.model.as_str().into();
+        }
         entry["active"] = status.active.into();
         entry["missing_count"] = status.missing_count.into();
         entry["unlinked_count"] = status.unlinked_count.into();

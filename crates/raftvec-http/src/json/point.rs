@@ -184,7 +184,11 @@ fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> {
 /// Parses a list of numbers straight into packed float32 values.
 pub fn parse_vector(generation: String, json: &[u8]) -> Result<Vector> {
     match pack_numbers(json) {
-        Ok(values) => Ok(Vector { generation, values }),
+        Ok(values) => Ok(Vector {
+            generation,
+            values,
+            model: String::new(),
+        }),
         Err(message) => Err(Error::invalid_argument(format!(
             "vector {generation:?}: {message}"
         ))),

@@ -50,7 +50,7 @@ struct CreateBody {
     quantization_config: Ignored,
 }
 
-fn parse_generations(vectors: Value) -> Result<Vec<GenerationSpec>> {
+fn parse_generations(context: &Context, vectors: Value) -> Result<Vec<GenerationSpec>> {
     let is_keyed_by_name = vectors
         .as_object()
         .is_some_and(|fields| fields.values().all(Value::is_object));
@@ -61,10 +61,10 @@ fn parse_generations(vectors: Value) -> Result<Vec<GenerationSpec>> {
             .map(|parameters| [(String::new(), parameters)].into())
     }
     .map_err(|error| Error::invalid_argument(format!("vectors: {error}")))?;
-    Ok(parameters_by_name
+    parameters_by_name
         .into_iter()
-        .map(|(name, parameters)| parameters.into_spec(name))
-        .collect())
+        .map(|(name, parameters)| context.models.label_spec(parameters.into_spec(name)))
+        .collect()
 }
 
 pub async fn create_collection(context: Context) -> HttpResult {
@@ -76,7 +76,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
         replication_factor: body.replication_factor.map_or(0, NonZeroU32::get),
         target_shard_item_count: body.target_shard_item_count.map_or(0, Into::into),
         multi_tenant: body.sharding_method == Some(ShardingMethod::Custom),
-        generations: parse_generations(body.vectors.0)?,
+        generations: parse_generations(&context, body.vectors.0)?,
         ..CollectionSpec::default()
     };
     // The result may reveal that the token's collection has been deleted.

@@ -30,7 +30,9 @@ async fn change_generation(
 
 pub async fn add_generation(context: Context) -> HttpResult {
     let parameters: VectorParameters = context.parse_body()?;
-    let spec = parameters.into_spec(context.path.name.clone());
+    let spec = context
+        .models
+        .label_spec(parameters.into_spec(context.path.name.clone()))?;
     change_generation(&context, None, Kind::Add(spec)).await
 }
 
@@ -42,7 +44,9 @@ struct NamedVectorBody {
 
 pub async fn add_named_vector(context: Context) -> HttpResult {
     let NamedVectorBody { dense } = context.parse_body()?;
-    let spec = dense.into_spec(context.path.name.clone());
+    let spec = context
+        .models
+        .label_spec(dense.into_spec(context.path.name.clone()))?;
     change_generation(&context, None, Kind::Add(spec)).await
 }
 

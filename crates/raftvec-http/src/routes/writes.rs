@@ -35,7 +35,8 @@ pub async fn write_body(
     context: Context,
     parse: fn(&Context) -> Result<ParsedWrite>,
 ) -> HttpResult {
-    let (context, (shard_key, operation)) = context.convert_body(parse).await?;
+    let (context, (shard_key, mut operation)) = context.convert_body(parse).await?;
+    let _reservation = context.models.label_vectors(&mut operation)?;
     execute_write(&context, shard_key, operation).await
 }
 

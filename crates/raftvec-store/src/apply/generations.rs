@@ -42,8 +42,12 @@ impl View {
             if existing.is_equivalent(spec) {
                 return Ok(());
             }
+            let model = match existing.model.is_empty() && spec.model.is_empty() {
+                true => String::new(),
+                false => format!("model {:?}, ", existing.model),
+            };
             return Err(Error::already_exists(format!(
-                "generation {name:?} already exists with dimension {}, metric {:?} and datatype {:?}",
+                "generation {name:?} already exists with {model}dimension {}, metric {:?} and datatype {:?}",
                 existing.dimension,
                 existing.metric(),
                 existing.datatype()

@@ -12,6 +12,7 @@ mod log_archive;
 mod old_router;
 mod releases;
 mod replay;
+mod request_meanings;
 mod snapshots;
 mod stopped_node_during_upgrade;
 mod upgrade;

@@ -9,6 +9,7 @@ mod headers;
 mod idempotency;
 mod large_items;
 mod load_generator;
+mod models;
 mod paging;
 mod points;
 mod routing;

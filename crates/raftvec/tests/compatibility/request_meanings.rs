@@ -1,0 +1,104 @@
+//! During an upgrade, replicas of both releases give each request the same meaning.
+
+use anyhow::{Result, ensure};
+use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
+use serde_json::{Value, json};
+
+use crate::releases::{PREVIOUS_RELEASE, find_release_binary};
+use crate::{BINARY, TIMEOUT};
+
+const UUID: &str = "550e8400-e29b-41d4-a716-446655440000";
+
+/// Returns the response's body. `route` is a method and a path below `/collections`.
+async fn send_request(node: &LocalNode, route: &str, body: Value) -> Result<Value> {
+    let (method, path) = route.split_once(' ').unwrap_or_default();
+    let url = format!("http://{}/collections{path}?timeout=60", node.http_address);
+    let mut request = reqwest::Client::builder()
+        .no_proxy()
+        .build()?
+        .request(method.parse()?, url);
+    if path.ends_with("count") {
+        request = request.header("x-raftvec-routing", "local");
+    }
+    Ok(request.json(&body).send().await?.json().await?)
+}
+
+/// Counts on each replica the matches of a dotted key, and of a UUID.
+async fn count_matches(cluster: &LocalCluster) -> Result<Vec<Value>> {
+    let mut counts = Vec::new();
+    for node in &cluster.nodes {
+        for (key, value) in [("owner.name", "a"), ("user", UUID)] {
+            let body = json!({"filter": {"must": {"key": key, "match": {"value": value}}}});
+            let response = send_request(node, "POST /c/points/count", body).await?;
+            ensure!(response["status"] == "ok", "{response}");
+            counts.push(response["result"]["count"].clone());
+        }
+    }
+    Ok(counts)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the binary of the previous release"]
+async fn keys_and_uuids_change_their_meaning_only_at_cluster_version_4() -> Result<()> {
+    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(&previous_binary, 3)).await?;
+    let points = json!([
+        {"id": 1, "vector": [1], "payload": {"owner": {"name": "a"}, "user": UUID}},
+        {"id": 2, "vector": [2], "payload": {"owner": [{"name": "a"}], "user": UUID.to_uppercase()}},
+    ]);
+    for (route, body) in [
+        ("PUT /c", json!({"vectors": {"size": 1, "distance": "Dot"}})),
+        (
+            "PUT /c/index",
+            json!({"field_name": "owner.name", "field_schema": "keyword"}),
+        ),
+        (
+            "PUT /c/index",
+            json!({"field_name": "user", "field_schema": "uuid"}),
+        ),
+        ("PUT /c/points", json!({"points": points})),
+    ] {
+        let response = send_request(&cluster.nodes[0], route, body).await?;
+        ensure!(response["status"] == "ok", "{response}");
+    }
+    let parameters = json!({"size": 1, "distance": "Dot", "model": "e5"});
+    let new_requests = [
+        (
+            "POST /c/points/query",
+            json!({"query": [1], "search_after": {}}),
+        ),
+        ("PUT /d", json!({"vectors": {"v1": parameters}})),
+        ("PUT /d/vectors/v2", json!({"dense": parameters})),
+    ];
+    for node_index in 0..3 {
+        let counts = wait_until(TIMEOUT, || count_matches(&cluster)).await?;
+        ensure!(counts == [2, 1].repeat(3), "{counts:?}");
+        for (route, body) in new_requests.iter().filter(|_| node_index > 0) {
+            let response = send_request(&cluster.nodes[0], route, body.clone()).await?;
+            ensure!(
+                response.to_string().contains("requires cluster version 4"),
+                "{response}"
+            );
+        }
+        let node = &mut cluster.nodes[node_index];
+        ensure!(node.terminate().await?.success());
+        node.binary = BINARY.into();
+        node.start()?;
+        node.wait_until_ready().await?;
+    }
+    wait_until(TIMEOUT, || async {
+        let counts = count_matches(&cluster).await?;
+        ensure!(counts == [1, 2].repeat(3), "{counts:?}");
+        Ok(())
+    })
+    .await?;
+    for (route, body) in new_requests {
+        wait_until(TIMEOUT, || async {
+            let response = send_request(&cluster.nodes[0], route, body.clone()).await?;
+            ensure!(response["status"] == "ok", "{response}");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
