@@ -302,7 +302,7 @@ def test_import_checks_the_model_also_after_a_restore(create_collection, binary)
     subprocess.run([binary, "restore", *arguments], check=True)
     try:
         for collection in [original, restored]:
-            [row] = collection.export_rows()
+            [row] = collection.export_rows("--missing v2")
             write_rows("rows.jsonl", [row | {"vector": {"v2": [1, 2, 3]}}])
             error = collection.get_error("import", "rows.jsonl --backfill --model minilm")
             assert "nothing was imported" in error

@@ -3,6 +3,7 @@
 //! [`raftvec_client`].
 
 mod assets;
+mod batch_rounds;
 mod context;
 mod error;
 mod full_page;

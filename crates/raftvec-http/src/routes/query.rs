@@ -1,15 +1,15 @@
 //! Nearest-neighbor queries. The `search` routes are those of older Qdrant clients.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::response::{AppendHeaders, IntoResponse};
-use futures::future::join_all;
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
 use raftvec_api::{Error, ErrorCode, Result};
 use raftvec_resources::{Reservation, get_memory_budget};
 use serde::{Deserialize, Serialize};
 
+use crate::batch_rounds::{BatchJob, run_in_rounds};
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::bounded::BoundedList;
@@ -19,10 +19,6 @@ use crate::search::{QueryBody, Search, SearchResult};
 /// Its value is given as bytes, because a header value made from a `str` must be ASCII.
 const GENERATION_HEADER: &str = "x-raftvec-generation";
 const MAX_SEARCH_COUNT: usize = 1_000;
-const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
-/// A batch runs as many searches at once as finish in this time. It is a quarter of the time that a
-/// node lets a read wait for a thread, so the searches do not overload a node by themselves.
-const TARGET_ROUND_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,16 +109,18 @@ fn parse_searches(context: &Context) -> Result<Vec<Search>> {
     Ok(searches)
 }
 
-/// Returns the result of `search`, and a reservation of its size. A full node still admits small
-/// reads, so only these reservations bound the results that batches accumulate.
-async fn execute_batched_search(
-    search: &mut Search,
-) -> Result<(SearchResult, Reservation<'static>)> {
-    let result = search.execute().await?;
-    let reservation = get_memory_budget()
-        .reserve_response(measure_records(&result.points) as u64)
-        .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
-    Ok((result, reservation))
+impl BatchJob for Search {
+    /// The result, and a reservation of its size. A full node still admits small reads, so only
+    /// these reservations bound the results that batches accumulate.
+    type Output = (SearchResult, Reservation<'static>);
+
+    async fn run_job(&mut self) -> Result<Self::Output> {
+        let result = self.execute().await?;
+        let reservation = get_memory_budget()
+            .reserve_response(measure_records(&result.points) as u64)
+            .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
+        Ok((result, reservation))
+    }
 }
 
 async fn execute_batch<T: Serialize + Send + 'static>(
@@ -131,34 +129,39 @@ async fn execute_batch<T: Serialize + Send + 'static>(
 ) -> HttpResult {
     let start_time = Instant::now();
     let (context, mut searches) = context.convert_body(parse_searches).await?;
+    let (timeout, search_count) = (
+        searches
+            .first()
+            .map(Search::get_timeout)
+            .unwrap_or_default(),
+        searches.len(),
+    );
     for search in &mut searches {
-        search.set_deadline(start_time + search.get_timeout());
+        search.set_deadline(start_time + timeout);
     }
     let (mut results, mut headers, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
     let mut reservations = Vec::new();
-    let (mut searches, mut round_length) = (searches.into_iter(), 1);
-    while searches.len() > 0 {
-        let mut round = Vec::from_iter(searches.by_ref().take(round_length));
-        let round_start_time = Instant::now();
-        let outcomes = join_all(round.iter_mut().map(execute_batched_search)).await;
-        for (search, outcome) in std::iter::zip(&mut round, outcomes) {
-            let (result, reservation) = match outcome {
-                // The searches of this round may have been slower than the earlier ones.
-                Err(error) if error.code() == ErrorCode::Overloaded && round_length > 1 => {
-                    Box::pin(execute_batched_search(search)).await?
-                }
-                outcome => outcome?,
-            };
-            byte_count += reservation.get_byte_count() as usize;
-            reservations.push(reservation);
-            check_result_size(byte_count)?;
-            headers.extend(build_generation_header(result.generation.as_deref()));
-            results.push(format_result(result));
+    let outcome = run_in_rounds(searches, |(result, reservation)| {
+        byte_count += reservation.get_byte_count() as usize;
+        reservations.push(reservation);
+        headers.extend(build_generation_header(result.generation.as_deref()));
+        results.push(format_result(result));
+        check_result_size(byte_count)
+    });
+    outcome.await.map_err(|error| {
+        // A read that starts just before the deadline gets no answer, which looks like an outage.
+        let is_late = !results.is_empty() && start_time.elapsed() >= timeout;
+        match error.code() {
+            ErrorCode::Unavailable | ErrorCode::DeadlineExceeded if is_late => {
+                Error::deadline_exceeded(format!(
+                    "{} of {search_count} searches finished within the timeout of {timeout:?}: {}",
+                    results.len(),
+                    error.message
+                ))
+            }
+            _ => error,
         }
-        let speedup = TARGET_ROUND_DURATION.div_duration_f64(round_start_time.elapsed());
-        round_length =
-            ((round_length as f64 * speedup) as usize).clamp(1, MAX_CONCURRENT_SEARCH_COUNT);
-    }
+    })?;
     // The measured usage includes `results`, and the JSON gets its own reservations.
     drop(reservations);
     let response = context.build_large_response(byte_count, results).await?;

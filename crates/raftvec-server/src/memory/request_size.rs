@@ -16,7 +16,7 @@ use crate::ingress::admission::MEMORY_PER_BODY_BYTE;
 use crate::ingress::stream_admission::MessageFraming;
 
 /// An element as decoded, with the spare capacity of its list, as validated and as routed.
-pub const MEMORY_PER_ELEMENT_BYTES: usize = 192;
+pub const MEMORY_PER_ELEMENT_BYTES: usize = 224;
 /// The same for one byte of a packed list of numbers.
 const MEMORY_PER_PACKED_BYTE: usize = 24;
 /// A value or an id of a filter on one replica: as decoded from the log entry, and as compiled.

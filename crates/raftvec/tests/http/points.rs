@@ -160,3 +160,22 @@ async fn id_that_equals_a_route_name_is_retrieved() {
         assert_eq!(point["id"], id);
     }
 }
+
+#[tokio::test]
+async fn batch_has_one_deadline() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    api.call(
+        "PUT /collections/c/points",
+        json!({"points": build_points(0..20_000)}),
+    )
+    .await;
+    // No index has a string of this length, so the batch parses payloads 400 million times.
+    let build_condition =
+        |index| json!({"key": format!("key{index}"), "match": {"value": "x".repeat(257)}});
+    let search = json!({"query": [1, 0], "filter": {"should": Vec::from_iter((0..20).map(build_condition))}});
+    let body = json!({"searches": vec![search; 1_000]});
+    let reply = api
+        .send("POST /collections/c/points/query/batch?timeout=1", body)
+        .await;
+    reply.assert_error(408, &["timeout"]);
+}
