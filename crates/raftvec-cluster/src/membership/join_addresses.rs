@@ -38,14 +38,14 @@ impl NodeContext {
         };
         (self.lacks_join_address() && has_peer()).then(|| {
             format!(
-                "{}; until then no node can join, and the cluster version does not rise",
+                "{}; until then no node can join, and the cluster version does not rise above 3",
                 describe_missing_join_address(&self.config.name)
             )
         })
     }
 
     /// Fails if the node must not run in the cluster of `state`. An older cluster continues, so that
-    /// it can be upgraded, but its version does not rise.
+    /// it can be upgraded, but its version does not reach 4.
     pub(super) fn check_join_addresses(&self, state: &CatalogState) -> Result<()> {
         if state.extension.cluster_version >= CLUSTER_VERSION_4
             && state.nodes.len() > 1

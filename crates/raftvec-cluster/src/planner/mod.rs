@@ -152,14 +152,18 @@ impl Planner<'_> {
         plan
     }
 
-    /// An unreachable node may return with an older release, so it prevents the change. So does one
-    /// of several nodes that lacks a join address, which would exit at the new version.
+    /// An unreachable node may return with an older release, so it prevents the change. One of several
+    /// nodes that lacks a join address limits it to version 3, because that node would exit at 4.
     fn plan_version_raise(self) -> Option<Command> {
         let node_ids: Vec<NodeId> = self.state.nodes.keys().copied().collect();
         let get_version = |&node_id| {
             let report = &self.observations.get_report(node_id)?.extension;
-            (!report.lacks_join_address || node_ids.len() == 1)
-                .then_some(report.max_cluster_version)
+            Some(match report.lacks_join_address && node_ids.len() > 1 {
+                true => report
+                    .max_cluster_version
+                    .min(raftvec_api::CLUSTER_VERSION_3),
+                false => report.max_cluster_version,
+            })
         };
         let version = node_ids.iter().map(get_version).min()??;
         (version > self.state.extension.cluster_version)

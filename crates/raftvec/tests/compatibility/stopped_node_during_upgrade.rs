@@ -1,4 +1,4 @@
-//! An upgrade during which a node is stopped.
+//! Upgrades in which one node keeps the version from rising: it is stopped, or lacks a join address.
 
 use std::time::Duration;
 
@@ -51,4 +51,52 @@ async fn version_stays_while_an_upgraded_node_is_stopped() -> Result<()> {
     wait_until(TIMEOUT, || check_version(PREVIOUS_CLUSTER_VERSION)).await?;
     nodes[stopped_index].start()?;
     wait_until(TIMEOUT, || check_version(MAX_CLUSTER_VERSION)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn cluster_with_one_join_address_warns_and_keeps_its_version() -> Result<()> {
+    const WARNING: &str = "lists no other node";
+    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
+    let mut cluster = LocalCluster::create(ClusterOptions::new(previous_binary, 3))?;
+    for node in &mut cluster.nodes {
+        node.join_addresses.truncate(1);
+    }
+    cluster.start_nodes()?;
+    cluster.initialize().await?;
+    for node in &mut cluster.nodes {
+        node.binary = BINARY.into();
+        node.restart()?;
+        wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
+    }
+    // The catalog leader has every node's heartbeat by then.
+    sleep(OBSERVATION_TIME).await;
+    let added_node = cluster.add_node()?;
+    added_node.binary = BINARY.into();
+    added_node.start()?;
+    wait_until(TIMEOUT, || async {
+        let reason = cluster.nodes[3].get_status().await?.waiting_for;
+        ensure!(reason.contains(WARNING), "{reason}");
+        Ok(())
+    })
+    .await?;
+    let client = cluster.connect()?;
+    let check_topology = async |expected| {
+        let topology = client.refresh_topology().await?;
+        let actual = (topology.get_cluster_version(), topology.nodes.len());
+        ensure!(
+            actual == expected,
+            "(cluster_version, node_count)={actual:?}"
+        );
+        Ok(())
+    };
+    check_topology((PREVIOUS_CLUSTER_VERSION, 3)).await?;
+    let join_address = cluster.nodes[1].peer_address;
+    let first_node = &mut cluster.nodes[0];
+    assert!(first_node.get_status().await?.warnings[0].contains(WARNING));
+    assert!(std::fs::read_to_string(&first_node.log_path)?.contains(WARNING));
+
+    first_node.join_addresses.push(join_address);
+    first_node.restart()?;
+    wait_until(TIMEOUT, || check_topology((MAX_CLUSTER_VERSION, 4))).await
 }
