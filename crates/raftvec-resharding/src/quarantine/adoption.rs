@@ -33,9 +33,12 @@ impl TenantShards<'_> {
             max_item_version: versions.max().unwrap_or(0),
             ..self.select_tenant_state(copy)
         };
-        let schemas = self.shards.iter().filter(|shard| shard.schema.is_some());
-        let schema = (schemas.min_by_key(|shard| shard.is_overridden))
-            .and_then(|shard| shard.schema.as_ref());
+        // Any shard may have lost changes, and each addition of a generation raises this count for good.
+        let schemas = self.shards.iter().flat_map(|shard| &shard.schema);
+        let schema = schemas.max_by_key(|schema| {
+            let dropped_count = schema.dropped_generations.len();
+            (schema.generations.len() + dropped_count, dropped_count)
+        });
         // Write ids are scoped to the lost declaration's version, so no shard would recognize a retry.
         let refuses_keyed_writes = self.has_lost_declaration()
             || (self.shards.iter().flat_map(|shard| &shard.quarantines))

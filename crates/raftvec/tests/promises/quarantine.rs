@@ -6,7 +6,7 @@ use anyhow::ensure;
 use raftvec_api::generation_change::Kind::{Activate, Add, Deactivate, Drop};
 use raftvec_api::sharding::{get_home_shard, get_item_shard};
 use raftvec_api::*;
-use raftvec_client::{DECLARED_ITEMS_PER_SHARD, Session};
+use raftvec_client::{DECLARED_ITEMS_PER_SHARD, Session, ShardCaller};
 use raftvec_harness::{DiskCopy, wait_until};
 use serde_json::Value;
 
@@ -366,4 +366,33 @@ async fn shard_recovers_while_the_tenants_that_have_left_it_keep_moving() {
     for session in &sessions {
         assert_eq!(list_ids(&list_items(session).await.unwrap()), [0, 1, 2]);
     }
+}
+
+#[tokio::test]
+async fn leader_finishes_an_abandoned_comparison() {
+    let fixture = start_fixture().await;
+    let session = fixture.session.with_tenant("acme");
+    retry_until_ok(|| session.upsert(build_items(0..3, 0, &["v1"]))).await;
+    let client = fixture.cluster.connect().unwrap();
+    let uuid = session.get_token().unwrap().collection_uuid;
+    let caller = ShardCaller::new(&client, COLLECTION, &uuid, "")
+        .await
+        .unwrap();
+    let kind = Some(quarantine_action::Kind::Fence(true));
+    let fence = write_request::Operation::MoveStep(MoveStep {
+        layout_version: 0,
+        kind: Some(move_step::Kind::Quarantine(QuarantineStep {
+            fence_id: 1,
+            actions: [("acme".to_owned(), QuarantineAction { kind })].into(),
+        })),
+    });
+    (caller
+        .write(get_home_shard("acme", 3), &fence, TIMEOUT)
+        .await)
+        .unwrap();
+    assert_error(
+        session.with_timeout(SHORT_TIMEOUT).count(None).await,
+        ErrorCode::Unavailable,
+    );
+    assert_eq!(retry_until_ok(|| session.count(None)).await, 3);
 }

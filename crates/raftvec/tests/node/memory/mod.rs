@@ -2,6 +2,7 @@
 
 mod backup_streams;
 mod connections;
+mod quarantine;
 mod requests;
 mod small_tenants;
 mod stored_data;
