@@ -10,6 +10,7 @@ mod contents;
 mod full_stop_upgrade;
 mod log_archive;
 mod old_router;
+mod quarantine_after_upgrade;
 mod releases;
 mod replay;
 mod request_meanings;

@@ -19,7 +19,10 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 async fn find_node_index(cluster: &LocalCluster, shard_index: u32) -> Result<usize> {
     for (index, node) in cluster.nodes.iter().enumerate() {
         let replicas = node.get_status().await?.replicas;
-        if replicas.iter().any(|known| known.shard_index == shard_index) {
+        if replicas
+            .iter()
+            .any(|known| known.shard_index == shard_index)
+        {
             return Ok(index);
         }
     }
@@ -71,8 +74,16 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
     let home_url = format!("--url=http://{}", node.http_address);
     let force_rejoin = || async {
         let mut command = tokio::process::Command::new(BINARY);
-        command.args(["cluster", "force-rejoin", "--accept-data-loss", "--collection", COLLECTION]);
-        Ok(String::from_utf8(command.arg(&home_url).output().await?.stderr)?)
+        command.args([
+            "cluster",
+            "force-rejoin",
+            "--accept-data-loss",
+            "--collection",
+            COLLECTION,
+        ]);
+        anyhow::Ok(String::from_utf8(
+            command.arg(&home_url).output().await?.stderr,
+        )?)
     };
     let check_refusal = || async {
         let catalog = cluster.nodes[home].get_status().await?.catalog_replica;
@@ -93,7 +104,9 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
     cluster.start_nodes()?;
     for binary in [Path::new(BINARY), &previous_binary] {
         restart_node(&mut cluster.nodes[home], binary).await?;
-        let session = open_session(&cluster)?.with_tenant(TENANT).with_timeout(REFUSAL_TIMEOUT);
+        let session = open_session(&cluster)?
+            .with_tenant(TENANT)
+            .with_timeout(REFUSAL_TIMEOUT);
         let result = session.upsert(build_items(20..21, 0, &["v1"])).await;
         assert_eq!(result.unwrap_err().code(), ErrorCode::Unavailable);
     }
@@ -107,9 +120,15 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
         (tenant.filter(|tenant| !tenant.reason.is_empty())).context("no tenant is quarantined")
     };
     let copies = wait_until(TIMEOUT, find_tenant).await?.copies;
-    assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.get_item_count())), [15, 10]);
+    assert_eq!(
+        Vec::from_iter(copies.iter().map(|copy| copy.get_item_count())),
+        [15, 10]
+    );
     let choices = [(TENANT.to_owned(), copies[0].clone())];
-    wait_until(TIMEOUT, || async { Ok(quarantine.keep_copies(&choices).await?) }).await?;
+    wait_until(TIMEOUT, || async {
+        Ok(quarantine.keep_copies(&choices).await?)
+    })
+    .await?;
     assert_eq!(session.count(None).await?, 15);
     Ok(())
 }
