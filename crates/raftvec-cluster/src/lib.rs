@@ -10,6 +10,7 @@ mod calls;
 mod catalog;
 mod config;
 mod context;
+mod creation_pacer;
 mod deleted_writes;
 mod encoding;
 mod force_rejoin;

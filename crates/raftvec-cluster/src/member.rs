@@ -64,6 +64,8 @@ pub(crate) struct HostedCollection<S> {
 pub(crate) struct LocalView<S> {
     pub state: Arc<CatalogState>,
     pub freshness: Freshness,
+    /// Since the start, a shard has waited for a voter on this node. Restarting another node would stop it.
+    pub is_voter_missing: bool,
     pub topology: Arc<Topology>,
     pub catalog_replica: Option<CatalogReplica>,
     /// By collection UUID.
@@ -198,6 +200,9 @@ impl<S: ShardMachine> Member<S> {
     /// this node is probably the one that is cut off.
     pub fn is_ready(&self, ignores_stalled_replicas: bool) -> bool {
         let view = self.view.load();
+        if view.is_voter_missing && !ignores_stalled_replicas {
+            return false;
+        }
         let is_connected = self.context.catalog_leader.lock().is_some()
             || view.list_shards().any(|shard| shard.replica.is_serving());
         self.check_replicas(|replica| {

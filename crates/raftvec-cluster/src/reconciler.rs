@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState, CollectionRecord, Group};
 use crate::context::{CatalogCopy, Freshness};
+use crate::creation_pacer::{CreationPacer, PACING_INTERVAL};
 use crate::deleted_writes::list_deleted_groups;
 use crate::member::{CatalogReplica, HostedCollection, HostedShard, LocalView, Member};
 use crate::membership::{NodeFile, StoredNode};
@@ -27,6 +28,20 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// After a start, read replicas wait until the node's voters serve, but no longer than this.
 const MAX_READ_REPLICA_DELAY: Duration = Duration::from_mins(2);
 const MEMBERSHIP_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns whether a shard cannot reach its replication factor without a voter on `node_id`.
+fn needs_voter_on(state: &CatalogState, node_id: NodeId) -> bool {
+    let node_count = state
+        .nodes
+        .values()
+        .filter(|node| !node.is_draining)
+        .count();
+    (state.nodes.get(&node_id)).is_some_and(|node| !node.is_draining)
+        && state.list_active_collections().any(|record| {
+            record.spec.0.replication_factor as usize >= node_count
+                && (record.shards.iter()).any(|group| !group.voters.contains(&node_id))
+        })
+}
 
 pub(crate) struct Reconciler<S> {
     node_id: NodeId,
@@ -43,6 +58,9 @@ pub(crate) struct Reconciler<S> {
     removable_group_ids: BTreeSet<GroupId>,
     /// Loading them at the same time as the voters would prolong the risk of another failure.
     are_read_replicas_deferred: bool,
+    /// Cleared once every shard that needs a voter on this node has had one.
+    may_lack_voter: bool,
+    pacer: CreationPacer,
 }
 
 impl<S: ShardMachine> Reconciler<S> {
@@ -56,6 +74,8 @@ impl<S: ShardMachine> Reconciler<S> {
             shard_replicas: BTreeMap::new(),
             removable_group_ids: BTreeSet::new(),
             are_read_replicas_deferred: true,
+            may_lack_voter: true,
+            pacer: CreationPacer::default(),
         }
     }
 
@@ -102,7 +122,11 @@ impl<S: ShardMachine> Reconciler<S> {
                     }
                 }
             }
-            let _ = timeout(RETRY_INTERVAL, copies.changed()).await;
+            let interval = match self.pacer.has_waiting_groups() {
+                true => PACING_INTERVAL,
+                false => RETRY_INTERVAL,
+            };
+            let _ = timeout(interval, copies.changed()).await;
         }
     }
 
@@ -112,7 +136,9 @@ impl<S: ShardMachine> Reconciler<S> {
             && (view.are_shards_serving(|_| false)
                 || member.context.started_at.elapsed() >= MAX_READ_REPLICA_DELAY);
         self.are_read_replicas_deferred &= !ends_deferral;
-        if ends_deferral || (view.state.version, view.freshness) != (state.version, freshness) {
+        let has_changed = (view.state.version, view.freshness) != (state.version, freshness);
+        let may_open_more = self.pacer.remove_started_replicas();
+        if ends_deferral || has_changed || may_open_more {
             self.publish_view(member, state, freshness);
         }
         member.view.load().end_cold_exemptions();
@@ -135,6 +161,7 @@ impl<S: ShardMachine> Reconciler<S> {
         state: &Arc<CatalogState>,
         freshness: Freshness,
     ) -> LocalView<S> {
+        self.pacer.forget_waiting_groups();
         let has_catalog_replica = self.may_open(&state.catalog_group, freshness);
         let mut collections = BTreeMap::new();
         for record in state.collections.values() {
@@ -156,9 +183,12 @@ impl<S: ShardMachine> Reconciler<S> {
             }
         }
         collections.retain(|_, hosted| !hosted.shards.is_empty());
+        let is_voter_missing = self.may_lack_voter && needs_voter_on(state, self.node_id);
+        self.may_lack_voter &= is_voter_missing || freshness < Freshness::ConfirmedByLeader;
         LocalView {
             state: state.clone(),
             freshness,
+            is_voter_missing,
             topology: Arc::new(state.to_topology()),
             catalog_replica: has_catalog_replica.then(|| self.open_catalog_replica(state)),
             collections,
@@ -211,6 +241,13 @@ impl<S: ShardMachine> Reconciler<S> {
             if is_deferred || !(is_retained || self.may_open(group, freshness)) {
                 continue;
             }
+            // A restore addresses all its replicas at once.
+            let is_paced = record.is_creating
+                && !record.is_restoring()
+                && !self.stored_group_ids.lock().contains(&group.id);
+            if is_paced && !self.pacer.admit_group(record.uuid) {
+                continue;
+            }
             self.stored_group_ids.lock().insert(group.id);
             let shard = self.shard_replicas.entry(group.id).or_insert_with(|| {
                 tracing::info!(group_id = group.id, collection = ?record.spec.0.name, shard_index, "opening a replica");
@@ -222,6 +259,9 @@ impl<S: ShardMachine> Reconciler<S> {
                 .replica
                 .update_placement(group.get_voter_set(), may_initialize);
             shard.replica.set_being_created(is_creating);
+            if is_paced {
+                self.pacer.add_replica(record.uuid, shard.replica.clone());
+            }
             let is_incoming = !group.voters.contains(&self.node_id);
             (shard.may_be_cold).fetch_or(record.is_creating || is_incoming, Relaxed);
             shards.insert(
@@ -284,6 +324,7 @@ impl<S: ShardMachine> Reconciler<S> {
         group_id: GroupId,
     ) {
         let shard = self.shard_replicas.remove(&group_id);
+        self.pacer.remove_replica(group_id);
         if group_id == CATALOG_GROUP_ID {
             self.catalog_replica = None;
         }

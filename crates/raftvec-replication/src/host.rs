@@ -166,7 +166,9 @@ impl ReplicaHost {
             lifecycle::spawn_supervisor(group.clone());
             group
         });
-        Replica::new(group.clone())
+        let replica = Replica::new(group.clone());
+        self.services.node_watch.set_replica_count(groups.len());
+        replica
     }
 
     /// Returns the replica of `group_id` if it is open.
@@ -181,7 +183,9 @@ impl ReplicaHost {
         }
         // The stopped replica stays in the table meanwhile, so that its files cannot be reopened.
         let result = self.remove_files(group_id).await;
-        self.groups.write().remove(&group_id);
+        let mut groups = self.groups.write();
+        groups.remove(&group_id);
+        self.services.node_watch.set_replica_count(groups.len());
         result
     }
 

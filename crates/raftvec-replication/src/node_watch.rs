@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -16,6 +18,10 @@ use crate::protocol::Request;
 use crate::{HostOptions, NodeId};
 
 pub(crate) type Generation = u64;
+
+/// The timeout of a poll grows by one election timeout for this many replicas of the node.
+const REPLICAS_PER_TIMEOUT: usize = 64;
+const MAX_TIMEOUT_FACTOR: usize = 12;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Observation {
@@ -54,6 +60,7 @@ impl PeerWatch {
 pub(crate) struct NodeWatch {
     host: Arc<HostOptions>,
     generation: watch::Sender<Generation>,
+    replica_count: AtomicUsize,
     peers: Mutex<BTreeMap<NodeId, watch::Sender<PeerState>>>,
 }
 
@@ -62,8 +69,20 @@ impl NodeWatch {
         Arc::new(Self {
             host,
             generation: watch::Sender::default(),
+            replica_count: AtomicUsize::new(0),
             peers: Mutex::default(),
         })
+    }
+
+    pub fn set_replica_count(&self, replica_count: usize) {
+        self.replica_count.store(replica_count, Ordering::Relaxed);
+    }
+
+    /// Returns how long a peer may be silent before the quiescent groups resume. If many resume
+    /// needlessly, their messages delay the next answers, and they never quiesce again.
+    pub fn get_silence_timeout(&self) -> Duration {
+        let factor = self.replica_count.load(Ordering::Relaxed) / REPLICAS_PER_TIMEOUT;
+        self.host.config.election_timeout * factor.clamp(1, MAX_TIMEOUT_FACTOR) as u32
     }
 
     pub fn get_generation(&self) -> Generation {
@@ -96,10 +115,9 @@ impl NodeWatch {
     }
 
     async fn poll_peer(self: Arc<Self>, node_id: NodeId, sender: watch::Sender<PeerState>) {
-        let poll_timeout = self.host.config.election_timeout;
         let mut known = None;
         loop {
-            let start_time = Instant::now();
+            let (start_time, poll_timeout) = (Instant::now(), self.get_silence_timeout());
             let call = self.host.call_peer(
                 0,
                 node_id,
@@ -116,7 +134,8 @@ impl NodeWatch {
             let observation = known.map_or(Observation::Failed, Observation::Answered);
             sender.send_if_modified(|state| {
                 if known.is_some() {
-                    state.contact_time = Instant::now();
+                    state.contact_time =
+                        Instant::now().min(start_time + self.host.config.election_timeout);
                 }
                 std::mem::replace(&mut state.observation, observation) != observation
             });

@@ -138,14 +138,17 @@ impl Instance {
     /// A leader whose outgoing connections have failed can resume its followers only through the
     /// polls that they send.
     async fn resume_followers(&self) {
-        let quorum_timeout = self.group.host.config.election_timeout;
+        let (node_watch, vote) = (&self.group.services.node_watch, self.log.get_vote());
+        let reach_followers = async {
+            // This fails during a transfer, after which the successor resumes them.
+            if self.confirm_read_index().await.is_err() {
+                wait_for_value(&self.group.leader_vote, |current| *current > vote).await;
+            }
+        };
         if self.raft.is_leader()
-            && !matches!(
-                timeout(quorum_timeout, self.confirm_read_index()).await,
-                Ok(Ok(_))
-            )
+            && (timeout(node_watch.get_silence_timeout(), reach_followers).await).is_err()
         {
-            self.group.services.node_watch.advance_generation();
+            node_watch.advance_generation();
         }
     }
 
@@ -157,8 +160,13 @@ impl Instance {
             sleep(config.election_timeout).await;
             raft_config.elect(true);
         }
+        // A group takes no request until all groups of its collection have been created.
+        let delay = match self.group.is_being_created.load(Ordering::Relaxed) {
+            true => config.heartbeat_interval,
+            false => config.quiescence_delay,
+        };
         // An attempt that coincides with a periodic request fails, so the next has another phase.
-        sleep(config.quiescence_delay + config.heartbeat_interval / 3).await;
+        sleep(delay + config.heartbeat_interval / 3).await;
     }
 
     /// Returns the last log id if the replica has applied it and has nothing else to do.
@@ -191,7 +199,7 @@ impl Instance {
                 last_log_id,
                 generation: node_watch.get_generation(),
             };
-            let response = group.call_peer(follower, request, group.host.config.heartbeat_interval);
+            let response = group.call_peer(follower, request, node_watch.get_silence_timeout() / 4);
             let generation: Option<Generation> = response.await.map_err(drop)?;
             Ok::<_, ()>((node_watch.watch_peer(follower), generation.ok_or(())?))
         };

@@ -238,13 +238,11 @@ impl CatalogLeader {
                 .get_report(node_id)
                 .is_some_and(|report| !report.is_full())
         };
+        let nodes = state.nodes.iter();
+        let live_nodes = nodes.filter(|&(&node_id, node)| is_live(node_id) && !node.is_draining);
+        let voter_count = select_voter_count(spec.replication_factor, live_nodes.count())?;
         let place_on = |is_eligible: &dyn Fn(NodeId) -> bool| {
-            place_shards(
-                state,
-                is_eligible,
-                spec.shard_count,
-                spec.replication_factor,
-            )
+            place_shards(state, is_eligible, spec.shard_count, voter_count)
         };
         let mut full_node_ids = BTreeSet::new();
         while let Some(shard_voters) = place_on(&|id| has_space(id) && !full_node_ids.contains(&id))
@@ -267,12 +265,6 @@ impl CatalogLeader {
             }
             full_node_ids.extend(node_ids);
         }
-        if full_node_ids.is_empty() {
-            return Err(Error::unavailable(format!(
-                "replication_factor {} exceeds the number of reachable nodes",
-                spec.replication_factor
-            )));
-        }
         let names = Vec::from_iter(full_node_ids.iter().map(|id| &state.nodes[id].name));
         let message = format!(
             "nodes {names:?} lack the memory for their replicas of {} new shards; delete data, or add memory or nodes",
@@ -280,6 +272,20 @@ impl CatalogLeader {
         );
         Err(Error::new(ErrorCode::MemoryFull, message))
     }
+}
+
+/// Returns the initial number of voters of a shard. An odd `replication_factor` has the same quorum
+/// with one voter less, which the planner adds once a node can take it.
+fn select_voter_count(replication_factor: u32, live_node_count: usize) -> Result<u32> {
+    let min_voter_count = (replication_factor / 2 * 2).max(1);
+    let voter_count = replication_factor.min(live_node_count as u32);
+    if voter_count < min_voter_count {
+        return Err(Error::unavailable(format!(
+            "replication_factor {replication_factor} needs {min_voter_count} reachable nodes, and \
+             the cluster has {live_node_count}"
+        )));
+    }
+    Ok(voter_count)
 }
 
 /// Clients may hold versions of a deleted collection that had the same name. No log grows by one

@@ -41,7 +41,6 @@ async fn invalid_creations_are_refused_and_store_nothing() {
         (create_spec("", 1, 1), ErrorCode::InvalidArgument),
         (create_spec("items", 2, 3), ErrorCode::AlreadyExists),
         (create_spec("other", 1, 5), ErrorCode::FailedPrecondition),
-        (create_spec("other", 1, 3), ErrorCode::Unavailable),
     ] {
         assert_eq!(
             cluster
@@ -290,5 +289,70 @@ async fn new_shards_use_the_only_node_of_a_rack_if_it_has_memory_for_them() {
     let result = process.create_collection(create_spec("a", 15, 3)).await;
     for shard in result.unwrap().shards {
         assert!(shard.node_ids.contains(&node_id), "{shard:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_with_one_of_three_nodes_down_gets_its_third_voters_at_the_return() {
+    for stopped_index in 0..3 {
+        let mut cluster = TestCluster::start_initialized(3).await;
+        cluster.kill_nodes([stopped_index]).await;
+        let collection = cluster.create_collection("items", 5, 0).await;
+        assert_eq!(collection.spec.as_ref().unwrap().replication_factor, 3);
+        assert!(
+            cluster
+                .list_processes()
+                .all(|process| process.is_fully_ready())
+        );
+
+        // A rolling restart continues as soon as the node reports that it is ready.
+        cluster.start_nodes();
+        let is_ready = async || cluster.get_process(stopped_index).is_fully_ready();
+        cluster.wait_until("the node is ready", is_ready).await;
+        cluster.kill_nodes([(stopped_index + 1) % 3]).await;
+        cluster.write_to_all_shards(&collection).await;
+        cluster.start_nodes();
+        cluster.wait_until_healthy().await;
+        for shard_index in 0..5 {
+            assert_eq!(cluster.check_reads(&collection, shard_index).await, 3);
+        }
+        cluster.kill_nodes(0..3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_is_refused_if_the_reachable_nodes_would_have_a_smaller_quorum() {
+    let mut cluster = TestCluster::start_initialized(5).await;
+    cluster.kill_nodes([3, 4]).await;
+    sleep(Duration::from_secs(5)).await;
+    let process = cluster.get_any_process();
+    let result = process.create_collection(create_spec("items", 1, 5)).await;
+    let error = result.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unavailable);
+    assert!(error.message.contains("needs 4 reachable nodes"), "{error}");
+    assert_eq!(process.fetch_topology().await.unwrap().collections, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_of_many_shards_keeps_few_groups_active() {
+    const SHARD_COUNT: u32 = 400;
+    let mut cluster = TestCluster::start_initialized(3).await;
+    let process = cluster.get_process(0).clone();
+    let limit_active_groups = async {
+        loop {
+            for process in cluster.list_processes() {
+                let mut shards = process.list_replicas();
+                shards.retain(|shard| !shard.replica.get_status().is_quiescent);
+                assert!(shards.len() <= 128, "active_count={}", shards.len());
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let collection = tokio::select! {
+        result = process.create_collection(create_spec("items", SHARD_COUNT, 3)) => result.unwrap(),
+        never = limit_active_groups => never,
+    };
+    for shard_index in 0..SHARD_COUNT {
+        assert!(cluster.try_write(&collection, shard_index).await);
     }
 }
