@@ -54,3 +54,17 @@ combination of log ends after the last move, and during the moves every stop wit
 
 It found one bug in the first version. A kept hidden partition can have greater item versions than any remaining shard reports, if
 its source was wiped, so a later upsert lowered a version. The scan that hashes the ids now returns the greatest version too.
+
+## Real processes
+
+One run each, with an unoptimized build on four shared cores:
+
+- The old scripts for a full shard, a target with 400 MiB and 64 lost moves, and 6,000 tenants that keep moving pass unchanged. The
+  collection answered 0.4, 0.4 and 0.8 s after the override.
+- Three replicas, six shards and 40 tenants of 3,000 items under continuous moves, continued from one node's old disk, three times: 5, 3
+  and 1 tenants were quarantined, each with an unfinished move. After `keep`, every tenant had all its items.
+- The runbook's procedure after a rollback across a whole re-embedding, with and without tenants. It showed that a repeated `deactivate`
+  fails on the shards that have dropped the generation, which the runbook now says. It also showed that an added shard adopted the rolled-back
+  shard's schema; it now takes the one with the most generations, dropped ones included.
+
+By reading: a lost addition or rename of a generation that has been dropped since cannot be repeated, because shard 0 refuses the name.
