@@ -41,7 +41,7 @@ def list_scripts():
     ]
 
 
-def run_script(script, script_index, binary, environment):
+def run_script(script, script_index, binary):
     """Returns the exit status, which is None after a timeout, and the output."""
     cores = sorted(os.sched_getaffinity(0))
     first_index = script_index * CORES_PER_SCRIPT
@@ -56,7 +56,7 @@ def run_script(script, script_index, binary, environment):
             command,
             stdout=log,
             stderr=log,
-            env=environment | {"TMPDIR": directory},
+            env=os.environ | {"TMPDIR": directory},
             start_new_session=True,
         ) as process,
     ):
@@ -79,15 +79,9 @@ def results(request, binary):
     scripts = [
         item.callspec.params["script"] for item in items if not item.get_closest_marker("skip")
     ]
-    build_command = [request.config.rootpath / "scripts/build-previous-release"]
-    release_directory = subprocess.check_output(build_command, text=True).strip()
-    environment = os.environ | {
-        "RAFTVEC_OLD_BINARY": f"{release_directory}/raftvec-0.1.0",
-        "RAFTVEC_VERSION_2_BINARY": f"{release_directory}/raftvec-0.2.0",
-    }
     with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 2)) as executor:
         yield {
-            script: executor.submit(run_script, script, script_index, binary, environment)
+            script: executor.submit(run_script, script, script_index, binary)
             for script_index, script in enumerate(scripts)
         }
         executor.shutdown(cancel_futures=True)
@@ -111,21 +105,14 @@ def check_script_result(status, output):
     assert status == 0, output
 
 
-def test_each_file_is_a_listed_script_or_is_imported():
+def test_each_script_is_listed():
     listed_paths = {DIRECTORY / parameter.values[0] for parameter in list_scripts()}
-    paths = set(DIRECTORY.glob("*/*.py"))
-    imported_paths = {
-        path.with_stem(name)
-        for path in paths
-        for name in re.findall(r"^(?:from|import) (\w+)", path.read_text(), flags=re.MULTILINE)
-    }
-    assert paths - imported_paths == listed_paths
+    assert set(DIRECTORY.rglob("*.py")) - set(DIRECTORY.glob("harness/*.py")) == listed_paths
 
 
 def test_scripts_use_only_names_that_exist(tmp_path):
-    """This includes the scripts that are skipped, and the lines that a run does not reach."""
-    for directory in {path.parent for path in DIRECTORY.glob("*/*.py")}:
-        assert find_static_defects(directory, tmp_path) == []
+    """This includes the harness, the skipped scripts, and the lines that a run does not reach."""
+    assert find_static_defects(DIRECTORY, tmp_path) == []
 
 
 @pytest.mark.parametrize(
@@ -135,7 +122,7 @@ def test_broken_script_is_detected(source, tmp_path):
     (tmp_path / "harness.py").touch()
     (tmp_path / "script.py").write_text(source)
     assert find_static_defects(tmp_path, tmp_path / "cache")
-    result = run_script(tmp_path / "script.py", 0, "binary", os.environ)
+    result = run_script(tmp_path / "script.py", 0, "binary")
     with pytest.raises((pytest.fail.Exception, pytest.skip.Exception)) as outcome:
         check_script_result(*result)
     assert outcome.type is pytest.fail.Exception

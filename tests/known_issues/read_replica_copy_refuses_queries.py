@@ -13,7 +13,8 @@ copies the shard to them with default settings.
 import sys
 import time
 
-from load_harness import COLLECTION, Cluster, HarnessError, Load, run_main
+from harness.load import COLLECTION, Load, PinnedCluster
+from harness.script import IS_CONTROL, SetupError, run_script
 
 ROW_COUNT = 600_000
 RECEIVERS = (3, 4)
@@ -43,16 +44,14 @@ def find_baseline(load):
             load.errors.clear()
             return capacity, start_time
         capacity *= 1 + max(-0.08, min(0.08, (88 - figures["token_p99_ms"]) / 400))
-    raise HarnessError(f"no stable baseline: {figures}")
+    raise SetupError(f"no stable baseline: {figures}")
 
 
-def main(binary, first_port):
-    with Cluster(
-        binary, first_port, node_cores=[[0], [1], [2], [3], [7]], proxy_cores=[4, 5]
-    ) as cluster:
+def find_violations():
+    with PinnedCluster(node_cores=[[0], [1], [2], [3], [7]], proxy_cores=[4, 5]) as cluster:
         cluster.create_shard(ROW_COUNT)
-        if "--control" in sys.argv:
-            cluster.run_command("cluster", "pause")
+        if IS_CONTROL:
+            cluster.check_command(0, "cluster", "pause")
         if "--limited" in sys.argv:
             cluster.options.append("--max-transfer-mbit-s=160")
         with Load(cluster, core_index=6, replaced_row_count=ROW_COUNT) as load:
@@ -60,9 +59,7 @@ def main(binary, first_port):
             start_time = time.monotonic()
             for node in RECEIVERS:
                 cluster.start_node(node)
-            while time.monotonic() - start_time < (
-                12 if "--control" in sys.argv else MAX_COPY_DURATION_S
-            ):
+            while time.monotonic() - start_time < (12 if IS_CONTROL else MAX_COPY_DURATION_S):
                 run_load_cycle(load, capacity)
                 if is_copied := any(is_serving(cluster, node) for node in RECEIVERS):
                     break
@@ -71,18 +68,17 @@ def main(binary, first_port):
         print("baseline:", load.format_interval(baseline_start_time, start_time))
         load.print_timeline(start_time, end_time, 0.7 if end_time - start_time < 10 else 4)
         if load.summarize(baseline_start_time, start_time)["failed_query_count"]:
-            raise HarnessError("the baseline is not sustained")
+            raise SetupError("the baseline is not sustained")
         load.print_errors()
         figures = load.summarize(start_time, end_time)
-    if is_copied == ("--control" in sys.argv):
-        raise HarnessError(f"unexpected is_copied={is_copied}")
+    if is_copied == IS_CONTROL:
+        raise SetupError(f"unexpected is_copied={is_copied}")
     print(
         f"{figures['failed_query_count']} of {figures['query_count']} queries failed in {end_time - start_time:.0f} s"
     )
     if figures["failed_query_count"]:
-        print("BUG: queries failed while an optional replica was copied; expected none")
-        return 1
-    return 0
+        return ["queries failed while an optional replica was copied; expected none"]
+    return []
 
 
-run_main(main)
+run_script(find_violations)

@@ -8,23 +8,23 @@ replaces existing items, so the shard's size does not change.
 --control omits the burst.
 """
 
-import sys
 import time
 
-from load_harness import Cluster, Load, run_main
+from harness.load import Load, PinnedCluster
+from harness.script import IS_CONTROL, run_script
 
 ROW_COUNT = 600_000
 OBSERVATION_S = 20
 
 
-def main(binary, first_port):
-    with Cluster(binary, first_port, node_cores=[[0], [1], [2]], proxy_cores=[4, 5]) as cluster:
+def find_violations():
+    with PinnedCluster(node_cores=[[0], [1], [2]], proxy_cores=[4, 5]) as cluster:
         cluster.create_shard(ROW_COUNT)
         with Load(cluster, core_index=6, replaced_row_count=ROW_COUNT) as load:
             capacity = load.measure_capacity()
             query_rate, write_rate = 0.55 * capacity, 200
             load.check_baseline(query_rate, write_rate, 4)
-            if "--control" not in sys.argv:
+            if not IS_CONTROL:
                 load.run_phase(query_rate, 40_000, 3, batch_size=500)
             burst_end_time = time.monotonic()
             for _ in range(OBSERVATION_S // 10):
@@ -41,12 +41,11 @@ def main(binary, first_port):
         f"after the burst, {total['failed_query_count']} of {total['query_count']} queries failed"
     )
     if last["failed_query_count"] > 0.01 * last["query_count"]:
-        print(
-            f"BUG: {last['failed_query_count']} of {last['query_count']} queries failed in the last "
+        return [
+            f"{last['failed_query_count']} of {last['query_count']} queries failed in the last "
             f"10 s of the {end_time - burst_end_time:.0f} s after the burst; expected none"
-        )
-        return 1
-    return 0
+        ]
+    return []
 
 
-run_main(main)
+run_script(find_violations)

@@ -7,18 +7,17 @@ A calibration starts when the added and deleted rows reach 35 to 50% of the grap
 0.175 to 0.25 times ROW_COUNT replacements. --control sends the same rates, and stops before that count.
 """
 
-import sys
-
-from load_harness import Cluster, Load, run_main
+from harness.load import Load, PinnedCluster
+from harness.script import IS_CONTROL, run_script
 
 ROW_COUNT = 300_000
 # The load is near saturation, so a disturbance of the machine can fail a few queries.
 MAX_FAILED_FRACTION = 0.02
 
 
-def main(binary, first_port):
-    replaced_fraction = 0.17 if "--control" in sys.argv else 0.38
-    with Cluster(binary, first_port, node_cores=[[0], [1], [2]], proxy_cores=[4, 5]) as cluster:
+def find_violations():
+    replaced_fraction = 0.17 if IS_CONTROL else 0.38
+    with PinnedCluster(node_cores=[[0], [1], [2]], proxy_cores=[4, 5]) as cluster:
         cluster.create_shard(ROW_COUNT)
         with Load(cluster, core_index=6, replaced_row_count=ROW_COUNT) as load:
             capacity = load.measure_capacity()
@@ -32,11 +31,10 @@ def main(binary, first_port):
         figures = load.summarize(start_time, end_time)
     print(f"{figures['failed_query_count']} of {figures['query_count']} queries failed")
     if figures["failed_query_count"] > MAX_FAILED_FRACTION * figures["query_count"]:
-        print(
-            "BUG: queries failed under a constant load that the shard sustained at first; expected none"
-        )
-        return 1
-    return 0
+        return [
+            "queries failed under a constant load that the shard sustained at first; expected none"
+        ]
+    return []
 
 
-run_main(main)
+run_script(find_violations)

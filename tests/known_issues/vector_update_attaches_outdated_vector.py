@@ -1,16 +1,18 @@
-"""Known bug 22 (early): a vector update attaches the vector of a text that has been replaced.
+"""A vector update attaches the vector of a text that has been replaced.
 
 With --control, the job sends the vector as a backfill with the version that it read.
 """
 
-from local_cluster import COLLECTION, IS_CONTROL, RAFTVEC, Cluster, run_script
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, run_script
 
+COLLECTION, RAFTVEC = "/collections/c", "/raftvec/collections/c"
 GENERATION = {"size": 2, "distance": "Dot"}
 
 
 def find_violations():
     with Cluster() as cluster:
-        cluster.create_collection({"v1": GENERATION}, shard_count=1, has_tenants=False)
+        cluster.create_collection("c", vectors={"v1": GENERATION})
         cluster.call(0, "PUT", f"{RAFTVEC}/generations/v2", GENERATION)
         # The first component of each vector is the revision of the text that was embedded.
         cluster.call(

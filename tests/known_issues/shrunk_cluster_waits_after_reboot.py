@@ -6,14 +6,14 @@ Two of three nodes are drained and removed. The last keeps its `serve` command, 
 
 import signal
 
-from cluster_harness import IS_CONTROL, Cluster, poll_until, run_main, wait_until
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, poll_until, run_script, wait_until
 
 
-def run_scenario():
+def find_violations():
     with Cluster() as cluster:
-        cluster.initialize_cluster([0, 1, 2])
-        cluster.create_collection(0, "items", replication_factor=1, shard_count=3)
-        cluster.check_upsert(0, "items", range(100))
+        cluster.create_collection("items", replication_factor=1, shard_number=3)
+        cluster.upsert_points("items", range(100))
         for node in (2, 1):
             wait_until(
                 lambda: cluster.run_command(0, "cluster", "drain", f"n{node}")[0] == 0,
@@ -36,4 +36,4 @@ def run_scenario():
         return ["the only node of the cluster serves no read 30 s after its reboot"]
 
 
-run_main(run_scenario)
+run_script(find_violations)

@@ -12,14 +12,15 @@ outage, so there is no backlog of retries: the load resumes once every node is r
 import sys
 import time
 
-from load_harness import COLLECTION_PATH, Cluster, Load, run_main, send_request, wait_until
+from harness.load import COLLECTION_PATH, PROXY, Load, PinnedCluster
+from harness.script import IS_CONTROL, run_script, wait_until
 
 ROW_COUNT = 400_000
 RESTART_COUNT = 3
 
 
-def main(binary, first_port):
-    with Cluster(binary, first_port, node_cores=[[0], [1], [2]], proxy_cores=[4, 5]) as cluster:
+def find_violations():
+    with PinnedCluster(node_cores=[[0], [1], [2]], proxy_cores=[4, 5]) as cluster:
         cluster.create_shard(ROW_COUNT)
         with Load(cluster, core_index=6, replaced_row_count=ROW_COUNT) as load:
             query_rate, failed_counts = 0.7 * load.measure_capacity(), []
@@ -27,16 +28,14 @@ def main(binary, first_port):
             for _ in range(RESTART_COUNT):
                 load.run_phase(0, 0, 0.3)
                 for node in range(3):
-                    cluster.kill_process(f"n{node}")
+                    cluster.kill_node(node)
                 for node in range(3) if "--warm" not in sys.argv else ():
                     cluster.evict_node_files(node)
                 for node in range(3):
                     cluster.start_node(node)
-                wait_until(lambda: all(cluster.is_ready(node) for node in range(3)))
-                wait_until(
-                    lambda: send_request(cluster.proxy_port, "GET", COLLECTION_PATH)[0] == 200
-                )
-                if "--control" in sys.argv:
+                cluster.wait_until_ready(cluster.nodes, "/readyz")
+                wait_until(lambda: cluster.send(PROXY, "GET", COLLECTION_PATH)[0] == 200)
+                if IS_CONTROL:
                     time.sleep(3)
                 start_time, end_time = load.run_phase(query_rate, 200, 7)
                 load.run_phase(0, 0, 1)
@@ -46,11 +45,10 @@ def main(binary, first_port):
                 failed_counts.append(figures["failed_query_count"])
         load.print_errors()
     if sum(count > 0 for count in failed_counts) > RESTART_COUNT // 2:
-        print(
-            f"BUG: failed queries after each restart, with every node ready: {failed_counts}; expected none"
-        )
-        return 1
-    return 0
+        return [
+            f"failed queries after each restart, with every node ready: {failed_counts}; expected none"
+        ]
+    return []
 
 
-run_main(main)
+run_script(find_violations)

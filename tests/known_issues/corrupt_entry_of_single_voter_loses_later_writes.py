@@ -3,16 +3,16 @@
 `--control` flips no bit.
 """
 
-from cluster_harness import IS_CONTROL, Cluster, poll_until, run_main
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, poll_until, run_script
 
 CANARY = "payload-of-the-damaged-entry"
 
 
-def run_scenario():
-    with Cluster(join_nodes=(0,)) as cluster:
-        cluster.initialize_cluster([0])
-        cluster.create_collection(0, "items", replication_factor=1)
-        cluster.check_upsert(0, "items", range(10))
+def find_violations():
+    with Cluster(node_count=1) as cluster:
+        cluster.create_collection("items", replication_factor=1)
+        cluster.upsert_points("items", range(10))
         # A backup saves a snapshot.
         cluster.check_command(0, "backup", "items", cluster.root / "backups")
         cluster.call(
@@ -22,11 +22,11 @@ def run_scenario():
             {"points": [{"id": 10, "vector": [1, 1], "payload": {"text": CANARY}}]},
         )
         for point_id in range(11, 30):
-            cluster.check_upsert(0, "items", [point_id])
+            cluster.upsert_points("items", [point_id])
         cluster.call(0, "POST", "/collections/items/points/delete", {"points": [0]})
         cluster.kill_node(0)
         if not IS_CONTROL:
-            path = max((cluster.root / "n0" / "log" / "engine").glob("*.raftlog"))
+            path = max(cluster.get_data_directory(0).glob("log/engine/*.raftlog"))
             content = bytearray(path.read_bytes())
             content[content.index(CANARY.encode())] ^= 1
             path.write_bytes(content)
@@ -46,4 +46,4 @@ def run_scenario():
         )
 
 
-run_main(run_scenario)
+run_script(find_violations)

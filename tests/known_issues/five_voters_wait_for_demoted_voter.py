@@ -10,7 +10,8 @@ import resource
 import signal
 import time
 
-from cluster_harness import IS_CONTROL, Cluster, poll_until, run_main, wait_until
+from harness.cluster import Cluster, get_node_number
+from harness.script import IS_CONTROL, poll_until, run_script, wait_until
 
 NODES = list(range(5))
 
@@ -18,7 +19,7 @@ NODES = list(range(5))
 def get_catalog_replicas(cluster: Cluster, node: int) -> dict[int, dict]:
     """Return the catalog replica of each node that answers, by node number."""
     return {
-        int(entry["node"]["name"][1:]): entry["catalog_replica"]
+        get_node_number(entry): entry["catalog_replica"]
         for entry in (cluster.get_status(node) or {}).get("nodes", [])
         if entry.get("catalog_replica")
     }
@@ -38,12 +39,11 @@ def crash_at_next_write(cluster: Cluster, node: int) -> None:
         resource.prlimit(cluster.processes[node].pid, limit, (0, 0))
 
 
-def run_scenario() -> list[str]:
-    with Cluster(rack_count=len(NODES)) as cluster:
-        cluster.initialize_cluster(NODES)
+def find_violations() -> list[str]:
+    with Cluster(node_count=len(NODES), rack_count=len(NODES)) as cluster:
         leader = wait_until(lambda: find_leader(cluster), description="catalog leader")[0]
         demoted, lost, *followers = (node for node in NODES if node != leader)
-        cluster.processes[demoted].send_signal(signal.SIGSTOP)
+        cluster.signal_node(demoted, signal.SIGSTOP)
         wait_until(
             lambda: get_catalog_replicas(cluster, leader)[followers[0]].get("demoted_node_id"),
             description="demotion",
@@ -55,7 +55,7 @@ def run_scenario() -> list[str]:
             cluster.kill_node(demoted)
         else:
             # The leader appends the end of the demotion once the voter answers.
-            cluster.processes[demoted].send_signal(signal.SIGCONT)
+            cluster.signal_node(demoted, signal.SIGCONT)
         time.sleep(3)
         for node in (leader, lost, *followers):
             cluster.kill_node(node)
@@ -73,4 +73,4 @@ def run_scenario() -> list[str]:
         return ["three of five catalog voters ran for 40 s, and needed `cluster recover`"]
 
 
-run_main(run_scenario)
+run_script(find_violations)

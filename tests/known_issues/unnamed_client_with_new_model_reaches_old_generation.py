@@ -1,12 +1,14 @@
-"""Known bug 15 (late): while v1 is active, a client with the new model and no vector name reaches v1.
+"""While v1 is active, a client with the new model and no vector name reaches v1.
 
 With --control, the collection is created with the name v1, so it has no alias.
 """
 
 import random
 
-from local_cluster import COLLECTION, IS_CONTROL, RAFTVEC, Cluster, run_script
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, run_script
 
+COLLECTION, RAFTVEC = "/collections/c", "/raftvec/collections/c"
 ITEM_COUNT = 100
 GENERATION = {"size": 16, "distance": "Cosine"}
 
@@ -18,9 +20,7 @@ def embed(model, id):
 
 def find_violations():
     with Cluster() as cluster:
-        cluster.create_collection(
-            {"v1": GENERATION} if IS_CONTROL else GENERATION, shard_count=1, has_tenants=False
-        )
+        cluster.create_collection("c", vectors={"v1": GENERATION} if IS_CONTROL else GENERATION)
         if not IS_CONTROL:
             cluster.call(0, "POST", f"{RAFTVEC}/rename-generation", {"name": "v1"})
         cluster.call(0, "PUT", f"{RAFTVEC}/generations/v2", GENERATION)

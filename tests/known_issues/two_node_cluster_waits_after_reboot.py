@@ -5,21 +5,21 @@ The stopped node has no replica. `--control` leaves it running.
 
 import time
 
-from cluster_harness import IS_CONTROL, Cluster, poll_until, run_main
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, poll_until, run_script
 
 
-def run_scenario():
-    with Cluster(join_nodes=(0,)) as cluster:
-        cluster.initialize_cluster([0])
-        cluster.create_collection(0, "items", replication_factor=1)
-        cluster.check_upsert(0, "items", range(100))
+def find_violations():
+    with Cluster(node_count=1) as cluster:
+        cluster.create_collection("items", replication_factor=1)
+        cluster.upsert_points("items", range(100))
         cluster.start_node(1)
         cluster.wait_until_ready([1])
         time.sleep(5)
         if not IS_CONTROL:
             cluster.kill_node(1)
         time.sleep(18)
-        cluster.reboot_nodes([0])
+        cluster.cut_power([0])
         cluster.start_node(0)
         if poll_until(lambda: cluster.read_point_ids(0, "items"), 30) == set(range(100)):
             return []
@@ -27,4 +27,4 @@ def run_scenario():
         return ["n0 has every replica, but serves no read 30 s after its reboot"]
 
 
-run_main(run_scenario)
+run_script(find_violations)
