@@ -12,6 +12,7 @@ of ten. One run each; recall is of the 50 hits together.
 | `offset`, 0.3.0 | One | 66 | 0.990 |
 | `offset`, 0.3.0 | In turn | 80 | 0.987 |
 | `offset`, now | One | 0 | 0.999 |
+| `offset`, now | As one idle node chooses them | 0 | 0.999 |
 | `offset`, now | In turn | 67 | 0.991 |
 | `search_after` | In turn | 0 | 0.996 |
 
@@ -31,7 +32,8 @@ hits of a page come from one read and cannot show half of a write. A query witho
 {x} for k = 1 while replica B, whose graph differs, finds the nearer {y}. One client has page 1 from A and another
 from B, and both send the same request for page 2. The first needs y and not x, and the second x and not y. The
 same holds for one replica whose graph changed between the pages, and for earlier pages of another `limit`. Only
-state in the request, or identical results everywhere (`exact`), can settle it.
+state in the request, or identical results everywhere (`exact`), can settle it. Asking every replica for its
+first page and excluding all of them would omit both x and y, need all replicas up, and still miss a changed graph.
 
 ## `search_after`
 
@@ -44,7 +46,7 @@ A shard searches for 2k candidates and doubles that until k lie after the cursor
 not tie with the last hit. Without the second condition, a page would end with arbitrary members of a group of
 equal scores, and the cursor would skip the others. That is also why the first page sends an empty cursor. Beyond
 1,000 candidates the shard scans. In a query of several tenants, equal ids are ordered by tenant, so the cursor has
-the tenant too.
+the tenant too. A score of -0.0 is ranked as 0.0, because protobuf omits both, and the cursor would repeat its page.
 
 | Event | Effect |
 |---|---|

@@ -36,7 +36,9 @@ impl<'a> ExactRanking<'a> {
     }
 
     /// Calls `find_id` only if the row may be among the first `k`.
-    pub fn offer_row(&mut self, neighbor: Neighbor, find_id: impl FnOnce() -> Option<Id<'a>>) {
+    pub fn offer_row(&mut self, mut neighbor: Neighbor, find_id: impl FnOnce() -> Option<Id<'a>>) {
+        // Protobuf and JavaScript turn a score of -0.0 into 0.0, which sorts before it.
+        neighbor.score += 0.0;
         let metric = self.metric;
         if (self.threshold)
             .is_some_and(|score| metric.compare_scores(neighbor.score, score).is_gt())

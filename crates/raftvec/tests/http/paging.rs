@@ -122,3 +122,13 @@ async fn cursor_passes_more_ties_than_one_search_returns_in_two_tenants() {
         api.send(QUERY, body).await.assert_error(400, &[fragment]);
     }
 }
+
+#[tokio::test]
+async fn cursor_passes_scores_that_round_to_negative_zero() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let points = Value::from_iter((0..3).map(|id| json!({"id": id, "vector": [-1e-30, 0]})));
+    api.call("PUT /collections/c/points", json!({"points": points}))
+        .await;
+    let body = json!({"query": [1e-30, 0], "search_after": {"score": 0, "id": 1}});
+    assert_eq!(list_ids(&api.call(QUERY, body).await["points"]), json!([2]));
+}
