@@ -49,6 +49,7 @@ is demoted commits one catalog entry. The demoted voter itself, which is the com
 
 `replacement_checks.rs` checks each history with the fix (391,096, 400,654 and 2,846 states), and finds the loss without its part of the fix. A wider
 scenario of the third did not finish in 200 s. The two tests of `replaced_machines.rs` failed before the fix.
-`replaced_machine_does_not_serve_with_a_voter_that_was_down_during_its_replacement` has the real catalog.
+`replaced_machine_does_not_serve_with_a_voter_that_was_down_during_its_replacement` has the real catalog. The simulation now repeats its replaced machine
+beside a demoted voter. Without the catalog's records, 8 of its first 150 seeds diverge.
 
 The change shifted the simulation's timing, so seed 14029 no longer reached the known wait of four voters. A directed test with the same name now expects that failure.

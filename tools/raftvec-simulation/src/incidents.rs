@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use raftvec_replication::{NodeId, Replica, ReplicaPhase};
+use raftvec_replication::{MAX_CLUSTER_VERSION, NodeId, Replica, ReplicaPhase};
 use rand::RngExt;
 
 use crate::cluster::Cluster;
@@ -28,7 +28,16 @@ impl Run<'_> {
                 "former_single_voters_restored"
             }
             (0, [replaced, others @ ..]) if others.len() >= 2 => {
-                self.return_replaced_machine(*replaced, others)?;
+                self.return_replaced_machine(*replaced, others, false)?;
+                let environment = &self.cluster.environment;
+                if voters.len() == 3
+                    && environment.has_arbiter
+                    && environment.cluster_version == MAX_CLUSTER_VERSION
+                {
+                    self.start_all_nodes();
+                    self.repair_cluster()?;
+                    self.return_replaced_machine(*replaced, others, true)?;
+                }
                 "replaced_machines_returned"
             }
             (1, _) => {
@@ -84,16 +93,35 @@ impl Run<'_> {
         self.run_for(0..3000)
     }
 
-    /// The first machine returns with its marker, beside voters that lack the latest writes.
-    fn return_replaced_machine(&mut self, replaced: NodeId, others: &[NodeId]) -> Option<()> {
+    /// The first machine returns with its marker, beside voters that lack the latest writes. If
+    /// `is_lagging_demoted`, the replacement has never polled them.
+    fn return_replaced_machine(
+        &mut self,
+        replaced: NodeId,
+        others: &[NodeId],
+        is_lagging_demoted: bool,
+    ) -> Option<()> {
+        let (lagging, current) = others.split_at(others.len() / 2);
+        if is_lagging_demoted {
+            self.stop_nodes(lagging, CrashKind::Kill);
+            self.run_until(self.get_time_ms(), |cluster| {
+                let mut statuses = cluster.nodes.iter().filter_map(Node::get_status);
+                statuses.any(|status| status.is_leader && status.demoted_voter.is_some())
+            })?;
+            self.wait_for_new_write()?;
+            self.run_for(500..1000)?;
+        }
         let is_empty = self.cluster.rng.random();
         let machine = self.cluster.get_node(replaced).replace_machine(is_empty);
         self.wait_for_new_write()?;
-        let (lagging, current) = others.split_at(others.len() / 2);
         self.stop_nodes(lagging, CrashKind::Kill);
         self.wait_for_new_write()?;
         self.stop_nodes(current, CrashKind::Kill);
         self.cluster.get_node(replaced).return_machine(machine);
+        if is_lagging_demoted {
+            // A request that is still in transit would reveal the replacement.
+            self.run_for(0..500)?;
+        }
         self.start_nodes(lagging);
         self.run_for(0..3000)
     }
