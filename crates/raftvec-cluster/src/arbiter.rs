@@ -9,7 +9,7 @@ use raftvec_replication::{DemotionArbiter, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogState, Command};
-use crate::context::{CatalogCopy, Freshness, NodeContext};
+use crate::context::{CatalogCopy, CatalogVerificationLevel, NodeContext};
 use crate::protocol::{LeaderRequest, PEER_TIMEOUT};
 
 /// The incarnation of a replica whose poll may skip a demoted voter.
@@ -77,13 +77,16 @@ impl DemotionArbiter for NodeContext {
     }
 
     fn is_verified_single_voter(&self, group_id: GroupId) -> bool {
-        let CatalogCopy { state, freshness } = self.catalog.borrow().clone();
-        let required_freshness = match group_id {
-            CATALOG_GROUP_ID => Freshness::ComparedWithAllPeers,
-            _ => Freshness::ConfirmedByLeader,
+        let CatalogCopy {
+            state,
+            verification_level,
+        } = self.catalog.borrow().clone();
+        let required_level = match group_id {
+            CATALOG_GROUP_ID => CatalogVerificationLevel::ComparedWithAllPeers,
+            _ => CatalogVerificationLevel::ConfirmedByLeader,
         };
         let mut groups = state.iter().flat_map(|state| state.list_groups());
-        freshness >= required_freshness
+        verification_level >= required_level
             && self.node_id.get().is_some_and(|&node_id| {
                 groups.any(|group| group.id == group_id && group.may_be_single_voter(node_id))
             })

@@ -18,7 +18,7 @@ use crate::membership::{Contacts, NameCheck, NodeFile};
 
 /// What this process has done to check that its copy of the catalog is not from an old disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Freshness {
+pub(crate) enum CatalogVerificationLevel {
     #[default]
     Unchecked,
     /// It has asked the reachable peers for a newer copy.
@@ -33,11 +33,11 @@ pub(crate) enum Freshness {
     ConfirmedByLeader,
 }
 
-/// A node's newest copy of the catalog. Neither its version nor its freshness ever decreases.
+/// A node's newest copy of the catalog. Neither its version nor its verification level ever decreases.
 #[derive(Clone, Default)]
 pub(crate) struct CatalogCopy {
     pub state: Option<Arc<CatalogState>>,
-    pub freshness: Freshness,
+    pub verification_level: CatalogVerificationLevel,
 }
 
 pub(crate) struct NodeContext {
@@ -132,14 +132,14 @@ impl NodeContext {
         });
     }
 
-    pub fn get_freshness(&self) -> Freshness {
-        self.catalog.borrow().freshness
+    pub fn get_verification_level(&self) -> CatalogVerificationLevel {
+        self.catalog.borrow().verification_level
     }
 
-    pub fn raise_freshness(&self, freshness: Freshness) {
+    pub fn raise_verification_level(&self, verification_level: CatalogVerificationLevel) {
         self.catalog.send_if_modified(|copy| {
-            let is_higher = freshness > copy.freshness;
-            copy.freshness = copy.freshness.max(freshness);
+            let is_higher = verification_level > copy.verification_level;
+            copy.verification_level = copy.verification_level.max(verification_level);
             is_higher
         });
     }

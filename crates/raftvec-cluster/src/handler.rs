@@ -88,7 +88,9 @@ impl<S: ShardMachine> PeerHandler<S> {
                 self.node.get_member()?.prepare_override(holders, &state);
                 encode_result(Ok(()))
             }
-            Request::VouchForDisks => encode_result(Ok(self.node.get_member()?.vouch_for_disks())),
+            Request::ConfirmDisksNotRestored => {
+                encode_result(Ok(self.node.get_member()?.confirm_disks_not_restored()))
+            }
             Request::Leader(request) => {
                 let leader = self
                     .node

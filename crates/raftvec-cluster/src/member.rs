@@ -12,7 +12,7 @@ use raftvec_api::{Collection, Error, ErrorCode, Result, Topology};
 use raftvec_replication::{GroupId, NodeId, Replica, ReplicaHost, StateMachine};
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState};
-use crate::context::{Freshness, NodeContext};
+use crate::context::{CatalogVerificationLevel, NodeContext};
 use crate::leader::{CatalogLeader, LeaderState};
 use crate::membership::REMOVAL_CHECK_MESSAGE;
 use crate::planner::Instruction;
@@ -63,7 +63,7 @@ pub(crate) struct HostedCollection<S> {
 /// The open replicas, and the version of the catalog that assigns them to this node.
 pub(crate) struct LocalView<S> {
     pub state: Arc<CatalogState>,
-    pub freshness: Freshness,
+    pub verification_level: CatalogVerificationLevel,
     /// Since the start, a shard has waited for a voter on this node. Restarting another node would stop it.
     pub is_voter_missing: bool,
     pub topology: Arc<Topology>,
@@ -85,7 +85,7 @@ impl<S: ShardMachine> LocalView<S> {
             )));
         }
         let shard = self.find_shard(collection_uuid, shard_index)?;
-        if self.freshness < Freshness::MembershipVerified {
+        if self.verification_level < CatalogVerificationLevel::MembershipVerified {
             return Err(Error::unavailable(REMOVAL_CHECK_MESSAGE));
         }
         raftvec_api::check_min_cluster_version(self.topology.get_cluster_version())?;
@@ -152,7 +152,7 @@ impl<S: ShardMachine> LocalView<S> {
     where
         S: ShardMachine,
     {
-        self.freshness >= Freshness::MembershipVerified
+        self.verification_level >= CatalogVerificationLevel::MembershipVerified
             && self.topology.get_cluster_version() >= raftvec_api::MIN_CLUSTER_VERSION
             && self.list_active_voters().all(|shard| {
                 let is_warm_enough = shard.may_be_cold.load(Relaxed) || !shard.machine.is_cold();

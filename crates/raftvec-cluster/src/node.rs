@@ -12,7 +12,7 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::context::{Freshness, NodeContext};
+use crate::context::{CatalogVerificationLevel, NodeContext};
 use crate::handler::PeerHandler;
 use crate::leader::run_executor;
 use crate::load_meter::run_load_meters;
@@ -230,7 +230,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         status
             .replicas
             .sort_by(|left, right| left.collection.cmp(&right.collection));
-        if view.freshness < Freshness::MembershipVerified {
+        if view.verification_level < CatalogVerificationLevel::MembershipVerified {
             context.report_removal_check(&mut status.replicas);
         }
         status.catalog_replica = view
@@ -339,7 +339,7 @@ impl<S: ShardMachine> SharedState<S> {
             host,
             stored_group_ids: reconciler.stored_group_ids.clone(),
             view: ArcSwap::from_pointee(
-                reconciler.open_replicas(&node.state, Freshness::Unchecked),
+                reconciler.open_replicas(&node.state, CatalogVerificationLevel::Unchecked),
             ),
             describe_memory: resources.describe_memory,
             leader_state: Arc::default(),

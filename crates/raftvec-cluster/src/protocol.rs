@@ -54,7 +54,7 @@ pub(crate) enum Request {
     },
     Leader(LeaderRequest),
     /// Returns the number of replicas that were waiting. Since cluster version 2.
-    VouchForDisks,
+    ConfirmDisksNotRestored,
     /// Precedes `ForceRejoin`, with the newest copy of the catalog. Returns `()`. Since release 0.3.0.
     PrepareOverride {
         holders: ReplicaHolders,
@@ -64,7 +64,7 @@ pub(crate) enum Request {
     ReadDeletedWrites(GroupId),
     /// Returns `Option<u32>`, the recorded number of replicas.
     FindOverride(RequestId),
-    /// Executes a `ForceRejoin` or `VouchForDisks`, or returns 0 if the id is recorded.
+    /// Executes a `ForceRejoin` or `ConfirmDisksNotRestored`, or returns 0 if the id is recorded.
     KeyedOverride(RequestId, Box<Request>),
     /// Records an override's number of replicas. Returns `()`.
     RecordOverride(RequestId, u32),

@@ -16,7 +16,7 @@ use raftvec_replication::{GroupId, NodeId, ReplicaHost};
 use tokio::time::timeout;
 
 use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState, CollectionRecord, Group};
-use crate::context::{CatalogCopy, Freshness};
+use crate::context::{CatalogCopy, CatalogVerificationLevel};
 use crate::creation_pacer::{CreationPacer, PACING_INTERVAL};
 use crate::deleted_writes::list_deleted_groups;
 use crate::member::{CatalogReplica, HostedCollection, HostedShard, LocalView, Member};
@@ -90,7 +90,10 @@ impl<S: ShardMachine> Reconciler<S> {
         let mut deleted_group_ids = None;
         let mut copies = context.catalog.subscribe();
         loop {
-            let CatalogCopy { state, freshness } = copies.borrow_and_update().clone();
+            let CatalogCopy {
+                state,
+                verification_level,
+            } = copies.borrow_and_update().clone();
             if let Some(state) = state {
                 // With that copy, the next start would take the replacement for a change of address.
                 if saved_version != Some(state.version) && !context.is_replaced(&state) {
@@ -108,8 +111,8 @@ impl<S: ShardMachine> Reconciler<S> {
                         Err(error) => tracing::warn!(%error, "cannot save the placement"),
                     }
                 }
-                self.update_view(member, &state, freshness);
-                if freshness == Freshness::ConfirmedByLeader {
+                self.update_view(member, &state, verification_level);
+                if verification_level == CatalogVerificationLevel::ConfirmedByLeader {
                     self.delete_obsolete_replicas(member, &state).await;
                     let groups = state.list_groups_on_node(self.node_id);
                     self.host.release_damaged_logs(groups.map(|group| group.id));
@@ -130,16 +133,22 @@ impl<S: ShardMachine> Reconciler<S> {
         }
     }
 
-    fn update_view(&mut self, member: &Member<S>, state: &Arc<CatalogState>, freshness: Freshness) {
+    fn update_view(
+        &mut self,
+        member: &Member<S>,
+        state: &Arc<CatalogState>,
+        verification_level: CatalogVerificationLevel,
+    ) {
         let view = member.view.load();
         let ends_deferral = self.are_read_replicas_deferred
             && (view.are_shards_serving(|_| false)
                 || member.context.started_at.elapsed() >= MAX_READ_REPLICA_DELAY);
         self.are_read_replicas_deferred &= !ends_deferral;
-        let has_changed = (view.state.version, view.freshness) != (state.version, freshness);
+        let has_changed =
+            (view.state.version, view.verification_level) != (state.version, verification_level);
         let may_open_more = self.pacer.remove_started_replicas();
         if ends_deferral || has_changed || may_open_more {
-            self.publish_view(member, state, freshness);
+            self.publish_view(member, state, verification_level);
         }
         member.view.load().end_cold_exemptions();
     }
@@ -148,9 +157,9 @@ impl<S: ShardMachine> Reconciler<S> {
         &mut self,
         member: &Member<S>,
         state: &Arc<CatalogState>,
-        freshness: Freshness,
+        verification_level: CatalogVerificationLevel,
     ) {
-        let view = self.open_replicas(state, freshness);
+        let view = self.open_replicas(state, verification_level);
         member.view.store(Arc::new(view));
         member.context.contact_wakeup.notify_one();
     }
@@ -159,13 +168,13 @@ impl<S: ShardMachine> Reconciler<S> {
     pub fn open_replicas(
         &mut self,
         state: &Arc<CatalogState>,
-        freshness: Freshness,
+        verification_level: CatalogVerificationLevel,
     ) -> LocalView<S> {
         self.pacer.forget_waiting_groups();
-        let has_catalog_replica = self.may_open(&state.catalog_group, freshness);
+        let has_catalog_replica = self.may_open(&state.catalog_group, verification_level);
         let mut collections = BTreeMap::new();
         for record in state.collections.values() {
-            let mut hosted = self.open_collection(record, 0, freshness);
+            let mut hosted = self.open_collection(record, 0, verification_level);
             let is_retained =
                 |&index: &u32, _: &mut _| !record.shards[index as usize].has_member(self.node_id);
             let retained = HostedCollection {
@@ -177,17 +186,21 @@ impl<S: ShardMachine> Reconciler<S> {
             collections.insert(record.uuid.to_string(), hosted);
             if let Some(new_shards) = state.find_new_shards(record) {
                 // No request finds them under this key. An aborted addition's indexes are reused.
-                let hosted =
-                    self.open_collection(&new_shards, record.shards.len() as u32, freshness);
+                let hosted = self.open_collection(
+                    &new_shards,
+                    record.shards.len() as u32,
+                    verification_level,
+                );
                 collections.insert(format!("{}/new", record.uuid), hosted);
             }
         }
         collections.retain(|_, hosted| !hosted.shards.is_empty());
         let is_voter_missing = self.may_lack_voter && needs_voter_on(state, self.node_id);
-        self.may_lack_voter &= is_voter_missing || freshness < Freshness::ConfirmedByLeader;
+        self.may_lack_voter &=
+            is_voter_missing || verification_level < CatalogVerificationLevel::ConfirmedByLeader;
         LocalView {
             state: state.clone(),
-            freshness,
+            verification_level,
             is_voter_missing,
             topology: Arc::new(state.to_topology()),
             catalog_replica: has_catalog_replica.then(|| self.open_catalog_replica(state)),
@@ -197,9 +210,10 @@ impl<S: ShardMachine> Reconciler<S> {
 
     /// A single voter has no peer to poll and elects itself at once. If the group has since moved
     /// or grown, that would start a second history, so the node first asks for a newer placement.
-    fn may_open(&self, group: &Group, freshness: Freshness) -> bool {
+    fn may_open(&self, group: &Group, verification_level: CatalogVerificationLevel) -> bool {
         group.has_member(self.node_id)
-            && (group.voters != [self.node_id] || freshness > Freshness::Unchecked)
+            && (group.voters != [self.node_id]
+                || verification_level > CatalogVerificationLevel::Unchecked)
     }
 
     fn open_catalog_replica(&mut self, state: &CatalogState) -> CatalogReplica {
@@ -223,9 +237,10 @@ impl<S: ShardMachine> Reconciler<S> {
         &mut self,
         record: &CollectionRecord,
         first_shard_index: u32,
-        freshness: Freshness,
+        verification_level: CatalogVerificationLevel,
     ) -> HostedCollection<S> {
-        let is_creating = record.is_creating && freshness == Freshness::ConfirmedByLeader;
+        let is_creating =
+            record.is_creating && verification_level == CatalogVerificationLevel::ConfirmedByLeader;
         let may_initialize = is_creating && !record.is_restoring();
         let collection = Arc::new(record.to_api());
         let mut shards = BTreeMap::new();
@@ -238,7 +253,7 @@ impl<S: ShardMachine> Reconciler<S> {
             let is_retained = !group.has_member(self.node_id)
                 && self.stored_group_ids.lock().contains(&group.id)
                 && !self.removable_group_ids.contains(&group.id);
-            if is_deferred || !(is_retained || self.may_open(group, freshness)) {
+            if is_deferred || !(is_retained || self.may_open(group, verification_level)) {
                 continue;
             }
             // A restore addresses all its replicas at once.
@@ -290,7 +305,7 @@ impl<S: ShardMachine> Reconciler<S> {
         let removed_ids = BTreeSet::from_iter(join_all(checks).await.into_iter().flatten());
         if removed_ids != self.removable_group_ids {
             self.removable_group_ids = removed_ids.clone();
-            self.publish_view(member, state, Freshness::ConfirmedByLeader);
+            self.publish_view(member, state, CatalogVerificationLevel::ConfirmedByLeader);
         }
         for group_id in removed_ids {
             // The earlier deletions took time, in which the group may have moved back.

@@ -8,7 +8,7 @@ use raftvec_api::{Error, RecoverClusterRequest, RecoverClusterResponse, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::CatalogState;
-use crate::context::Freshness;
+use crate::context::CatalogVerificationLevel;
 use crate::member::Member;
 use crate::protocol::Request;
 use crate::{ClusterNode, ShardMachine};
@@ -34,7 +34,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         let state = self.collect_newest_state().await?;
         let node_ids = Vec::from_iter(state.nodes.keys().copied());
         let replica_count = self
-            .send_override(&state, node_ids, Request::VouchForDisks)
+            .send_override(&state, node_ids, Request::ConfirmDisksNotRestored)
             .await;
         let deadline = Instant::now() + RECOVER_TIMEOUT;
         loop {
@@ -61,11 +61,12 @@ impl<S: ShardMachine> ClusterNode<S> {
 
 impl<S: ShardMachine> Member<S> {
     /// Returns how many of the node's replicas were waiting.
-    pub fn vouch_for_disks(&self) -> u32 {
-        self.context.raise_freshness(Freshness::MembershipVerified);
+    pub fn confirm_disks_not_restored(&self) -> u32 {
+        self.context
+            .raise_verification_level(CatalogVerificationLevel::MembershipVerified);
         let view = self.view.load();
         let replicas = view.list_replicas().into_iter();
-        let waiting = replicas.filter(|(replica, _)| replica.vouch_for_disks());
+        let waiting = replicas.filter(|(replica, _)| replica.confirm_disks_not_restored());
         let group_ids = Vec::from_iter(waiting.map(|(replica, _)| replica.get_group_id()));
         if !group_ids.is_empty() {
             tracing::warn!(?group_ids, "an operator stated that no disk was restored");

@@ -24,7 +24,7 @@ pub(crate) struct PollResult<L> {
     pub term: u64,
     pub floor: Option<L>,
     pub should_initialize: bool,
-    pub should_abstain: bool,
+    pub is_voting_disabled: bool,
     pub has_lost_log: bool,
 }
 
@@ -55,7 +55,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
                 .fold(0, u64::max),
             floor: self.compute_floor(&members),
             should_initialize: false,
-            should_abstain: self.should_abstain(),
+            is_voting_disabled: self.is_voting_disabled(),
             has_lost_log: self.local.is_unconfirmed_and_empty()
                 && self.list_damaged_voters().contains(&self.config.node_id),
         };
@@ -63,7 +63,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
             return Ok(result);
         }
         match self.override_state {
-            OverrideState::Absent if self.has_vouched_majority() => {}
+            OverrideState::Absent if self.has_unrestored_majority() => {}
             OverrideState::Absent => self.check_evidence(&members)?,
             OverrideState::Requested => self.check_override_quorum()?,
             OverrideState::Applied(_) if is_enabled(Mutation::KeepOverrideInEffect) => {}
@@ -276,7 +276,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
     /// A replica that knows it lost data abstains, unless an election may depend on its vote: if the
     /// other counted voters that replied are no majority, or during a membership change, when the
     /// new voter may refuse every candidate.
-    fn should_abstain(&self) -> bool {
+    fn is_voting_disabled(&self) -> bool {
         let voter_sets = self.get_voter_sets();
         let demoted = self
             .iter_live_memberships()

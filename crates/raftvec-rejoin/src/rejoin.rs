@@ -23,7 +23,7 @@ pub struct RejoinConfig {
     /// Whether a quorum of replies may be sufficient. It requires cluster version 2.
     pub may_skip_members: bool,
     /// Whether an operator has stated that no disk of the group was restored or rolled back.
-    pub are_disks_vouched_for: bool,
+    pub are_disks_confirmed_not_restored: bool,
     /// Whether `known_voters` is only this node or omits it, and no verified placement has it as
     /// the only voter.
     pub is_single_voter_unverified: bool,
@@ -115,7 +115,7 @@ enum Phase<L> {
     /// Raft runs and acknowledges entries, with restricted voting.
     CatchingUp {
         floor: Option<L>,
-        should_abstain: bool,
+        is_voting_disabled: bool,
     },
     Confirmed,
 }
@@ -337,7 +337,7 @@ impl<L: Clone + Ord> Rejoin<L> {
                 self.has_lost_log |= result.has_lost_log;
                 self.phase = Phase::CatchingUp {
                     floor: result.floor,
-                    should_abstain: result.should_abstain,
+                    is_voting_disabled: result.is_voting_disabled,
                 };
                 Step::Start {
                     term: result.term,
@@ -348,10 +348,10 @@ impl<L: Clone + Ord> Rejoin<L> {
             // must be able to decrease, because its entry may be uncommitted and disappear.
             Phase::CatchingUp {
                 floor,
-                should_abstain,
+                is_voting_disabled,
             } => {
                 *floor = floor.take().min(result.floor);
-                *should_abstain = result.should_abstain;
+                *is_voting_disabled = result.is_voting_disabled;
                 Step::Wait
             }
             Phase::Confirmed => Step::Wait,
@@ -387,7 +387,7 @@ impl<L: Clone + Ord> Rejoin<L> {
         !matches!(
             self.phase,
             Phase::CatchingUp {
-                should_abstain: true,
+                is_voting_disabled: true,
                 ..
             }
         ) && self.is_floor_reached(candidate_last_log_id)

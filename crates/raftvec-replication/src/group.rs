@@ -85,7 +85,7 @@ pub(crate) struct Group {
     /// Set when a peer knows a later incarnation of this replica, until the next rejoin begins.
     pub is_replaced: watch::Sender<bool>,
     /// Set when an operator states that no disk is old, and cleared by the next poll.
-    pub are_disks_vouched_for: AtomicBool,
+    pub are_disks_confirmed_not_restored: AtomicBool,
     /// Whether the group's creation or restore is unfinished.
     pub is_being_created: AtomicBool,
     /// The membership entry whose demotion an operator has revoked.
@@ -132,7 +132,7 @@ impl Group {
             override_placement: Mutex::default(),
             contacting_leader: Mutex::default(),
             is_replaced: watch::Sender::new(false),
-            are_disks_vouched_for: AtomicBool::new(false),
+            are_disks_confirmed_not_restored: AtomicBool::new(false),
             is_being_created: AtomicBool::new(false),
             overridden_membership: Mutex::new(None),
             stall_detector: Mutex::default(),

@@ -257,8 +257,8 @@ impl Replica {
 
     /// Continues the recovery with a majority of the voters, on an operator's word that none of
     /// their disks is old. If that is true, nothing is lost. Returns whether the replica was waiting.
-    pub fn vouch_for_disks(&self) -> bool {
-        self.end_wait(&self.group.are_disks_vouched_for)
+    pub fn confirm_disks_not_restored(&self) -> bool {
+        self.end_wait(&self.group.are_disks_confirmed_not_restored)
     }
 
     fn end_wait(&self, override_flag: &AtomicBool) -> bool {

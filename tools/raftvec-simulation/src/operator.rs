@@ -160,7 +160,7 @@ fn send_command(cluster: &Cluster, command: Command) -> Vec<NodeId> {
     let placement = cluster.environment.placement.lock().clone();
     let node_ids = || cluster.nodes.iter().map(|node| node.id);
     let end_wait = |replica: &Replica| match command {
-        Command::Recover => replica.vouch_for_disks(),
+        Command::Recover => replica.confirm_disks_not_restored(),
         Command::ForceRejoin => {
             replica.add_replica_holders(node_ids().filter(|&id| placement.has_replica(id)));
             replica.set_override_placement(OverridePlacement {

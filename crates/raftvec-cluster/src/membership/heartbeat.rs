@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::probe::{ProbeRound, create_duplicate_name_error};
 use crate::ShardMachine;
 use crate::catalog::CatalogState;
-use crate::context::Freshness;
+use crate::context::CatalogVerificationLevel;
 use crate::member::Member;
 use crate::planner::NodeReport;
 use crate::protocol::{Heartbeat, LeaderRequest, PEER_TIMEOUT};
@@ -91,10 +91,10 @@ impl<S: ShardMachine> Member<S> {
     /// Returns the report that the leader has received.
     async fn contact_leader(&self) -> Result<NodeReport> {
         let context = &self.context;
-        if context.get_freshness() < Freshness::ConfirmedByLeader {
+        if context.get_verification_level() < CatalogVerificationLevel::ConfirmedByLeader {
             context.check_registration().await?;
             context.install_state(&context.register(&*context.get_state()?).await?);
-            context.raise_freshness(Freshness::ConfirmedByLeader);
+            context.raise_verification_level(CatalogVerificationLevel::ConfirmedByLeader);
         }
         let (state, report) = (context.get_state()?, self.create_report());
         let request = LeaderRequest::Heartbeat(Heartbeat {
@@ -113,7 +113,8 @@ impl<S: ShardMachine> Member<S> {
     /// lacks a join address.
     fn check_own_record(&self) -> Result<()> {
         let config = &self.context.config;
-        let is_registered = self.context.get_freshness() == Freshness::ConfirmedByLeader;
+        let is_registered =
+            self.context.get_verification_level() == CatalogVerificationLevel::ConfirmedByLeader;
         let state = self.context.get_state()?;
         match state.nodes.get(&self.node_id) {
             None => Err(Error::failed_precondition(format!(
@@ -137,12 +138,13 @@ impl<S: ShardMachine> Member<S> {
             let round = context
                 .run_probe_round(round_index, self.list_peer_addresses(&state))
                 .await;
-            if context.get_freshness() < Freshness::ConfirmedByLeader {
+            if context.get_verification_level() < CatalogVerificationLevel::ConfirmedByLeader {
                 round.check_cluster_id(state.cluster_id)?;
                 context.check_own_name().await?;
             }
             if !context.is_replaced(&*context.get_state()?) {
-                self.update_freshness(&state, &round, round_index).await;
+                self.update_verification_level(&state, &round, round_index)
+                    .await;
             }
             round_index += 1;
             sleep(self.get_probe_interval(&state)).await;
@@ -150,17 +152,22 @@ impl<S: ShardMachine> Member<S> {
     }
 
     /// `round` was sent with `state`.
-    async fn update_freshness(&self, state: &CatalogState, round: &ProbeRound, round_index: usize) {
+    async fn update_verification_level(
+        &self,
+        state: &CatalogState,
+        round: &ProbeRound,
+        round_index: usize,
+    ) {
         let context = &self.context;
-        context.raise_freshness(Freshness::ComparedWithPeers);
-        if context.get_freshness() < Freshness::MembershipVerified {
+        context.raise_verification_level(CatalogVerificationLevel::ComparedWithPeers);
+        if context.get_verification_level() < CatalogVerificationLevel::MembershipVerified {
             context.verify_membership(round, round_index).await;
         }
         if state.catalog_group.may_be_single_voter(self.node_id)
-            && context.get_freshness() < Freshness::ComparedWithAllPeers
+            && context.get_verification_level() < CatalogVerificationLevel::ComparedWithAllPeers
             && self.probe_all_peers(state).await
         {
-            context.raise_freshness(Freshness::ComparedWithAllPeers);
+            context.raise_verification_level(CatalogVerificationLevel::ComparedWithAllPeers);
         }
     }
 

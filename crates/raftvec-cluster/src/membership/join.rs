@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::{NodeFile, StoredNode};
 use crate::catalog::CatalogState;
-use crate::context::{Freshness, NodeContext};
+use crate::context::{CatalogVerificationLevel, NodeContext};
 use crate::protocol::{LeaderRequest, Registration};
 use crate::retry::is_retryable;
 
@@ -29,23 +29,23 @@ impl NodeContext {
         stored: Option<StoredNode>,
         node_file: &NodeFile,
     ) -> Result<StoredNode> {
-        let (node, freshness) = match stored {
+        let (node, verification_level) = match stored {
             Some(stored) => {
                 self.check_address_change(&stored).await?;
                 self.name_check.require_peer_contact(&stored);
-                (stored, Freshness::Unchecked)
+                (stored, CatalogVerificationLevel::Unchecked)
             }
             None => {
-                let (state, freshness) = self.wait_for_cluster(node_file).await?;
+                let (state, verification_level) = self.wait_for_cluster(node_file).await?;
                 self.name_check.mark_complete();
-                (self.find_own_identity(state)?, freshness)
+                (self.find_own_identity(state)?, verification_level)
             }
         };
         self.check_join_addresses(&node.state)?;
         self.name_check.record_own_address(&node);
         self.node_id.get_or_init(|| node.node_id);
         self.install_state(&node.state);
-        self.raise_freshness(freshness);
+        self.raise_verification_level(verification_level);
         tracing::info!(node_id = node.node_id, cluster_id = %node.state.cluster_id, "joined the cluster");
         Ok(node)
     }
@@ -87,7 +87,7 @@ impl NodeContext {
     async fn wait_for_cluster(
         &self,
         node_file: &NodeFile,
-    ) -> Result<(Arc<CatalogState>, Freshness)> {
+    ) -> Result<(Arc<CatalogState>, CatalogVerificationLevel)> {
         let mut round_index = 0;
         loop {
             // An existing cluster always takes precedence over a proposed one.
@@ -116,9 +116,9 @@ impl NodeContext {
     async fn join_existing_cluster(
         &self,
         peer_state: Arc<CatalogState>,
-    ) -> Result<(Arc<CatalogState>, Freshness)> {
+    ) -> Result<(Arc<CatalogState>, CatalogVerificationLevel)> {
         let error = match self.register(&peer_state).await {
-            Ok(state) => return Ok((state, Freshness::ConfirmedByLeader)),
+            Ok(state) => return Ok((state, CatalogVerificationLevel::ConfirmedByLeader)),
             Err(error) if is_retryable(&error) => error,
             Err(error) => return Err(error),
         };
@@ -133,7 +133,7 @@ impl NodeContext {
                 return Err(error);
             }
         }
-        Ok((peer_state, Freshness::ComparedWithPeers))
+        Ok((peer_state, CatalogVerificationLevel::ComparedWithPeers))
     }
 
     /// The cluster exists from the moment at which this node's file is durable. No other node
@@ -141,7 +141,7 @@ impl NodeContext {
     async fn adopt_proposed_cluster(
         &self,
         node_file: &NodeFile,
-    ) -> Result<(Arc<CatalogState>, Freshness)> {
+    ) -> Result<(Arc<CatalogState>, CatalogVerificationLevel)> {
         let proposed = self.proposed_cluster.lock().take();
         let state = proposed.map(Arc::new).ok_or_else(|| {
             Error::unavailable(
@@ -155,7 +155,7 @@ impl NodeContext {
             .map_err(|error| {
                 Error::failed_precondition(format!("cannot save the new cluster: {error}"))
             })?;
-        Ok((state, Freshness::MembershipVerified))
+        Ok((state, CatalogVerificationLevel::MembershipVerified))
     }
 
     /// Records this node's rack and addresses in the catalog, and returns the current state.

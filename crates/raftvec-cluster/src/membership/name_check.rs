@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::StoredNode;
 use super::probe::MAX_ADDRESSES_PER_LIST;
 use crate::catalog::{CatalogState, NodeRecord};
-use crate::context::{Freshness, NodeContext};
+use crate::context::{CatalogVerificationLevel, NodeContext};
 
 /// How long the replicas wait for the rest of a probe round after its first response. That response
 /// may be from another replaced machine, and the last may never arrive.
@@ -104,7 +104,7 @@ impl NodeContext {
     /// The catalog leader checks the name at the registration.
     fn is_name_checked(&self) -> bool {
         self.name_check.is_complete.load(Ordering::Relaxed)
-            || self.get_freshness() == Freshness::ConfirmedByLeader
+            || self.get_verification_level() == CatalogVerificationLevel::ConfirmedByLeader
     }
 
     /// Returns this node's record if it has another address, at which a replacement may be running.
@@ -145,7 +145,7 @@ impl NodeContext {
     }
 
     pub(super) fn list_unchecked_peer_addresses(&self) -> Vec<String> {
-        if self.get_freshness() == Freshness::ConfirmedByLeader {
+        if self.get_verification_level() == CatalogVerificationLevel::ConfirmedByLeader {
             return Vec::new();
         }
         let peer_ids = self.name_check.unchecked_peer_ids.lock().clone();
@@ -159,7 +159,7 @@ impl NodeContext {
     fn may_replicas_contact(&self, node_id: NodeId) -> bool {
         let check = &self.name_check;
         if self.node_id.get() == Some(&node_id)
-            || self.get_freshness() == Freshness::ConfirmedByLeader
+            || self.get_verification_level() == CatalogVerificationLevel::ConfirmedByLeader
         {
             return true;
         }

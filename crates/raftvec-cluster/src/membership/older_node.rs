@@ -66,9 +66,10 @@ impl NodeContext {
         }
         check_min_cluster_version(self.cluster_version.get())?;
         match request {
-            Request::Probe(_) => Ok(encode_result(Ok(
-                self.create_probe_response(Some(self.create_referral()?), self.get_freshness())
-            ))),
+            Request::Probe(_) => Ok(encode_result(Ok(self.create_probe_response(
+                Some(self.create_referral()?),
+                self.get_verification_level(),
+            )))),
             Request::Discover => Ok(encode_result(Ok(None::<WaitingNode>))),
             Request::Leader(LeaderRequest::CheckLeadership) => Ok(encode_result(Ok(()))),
             _ => Err(Error::failed_precondition(format!(

@@ -13,7 +13,7 @@ use uuid::Uuid;
 
 use super::contacts::{ChangedAddress, ContactKind};
 use crate::catalog::{CatalogState, NodeRecord};
-use crate::context::{CatalogCopy, Freshness, NodeContext};
+use crate::context::{CatalogCopy, CatalogVerificationLevel, NodeContext};
 use crate::protocol::{PEER_TIMEOUT, Request};
 
 /// Addresses that one round takes from one list. A longer list is used in rotation, so traffic
@@ -88,7 +88,7 @@ impl NodeContext {
     pub fn handle_probe(&self, sender: PeerIdentity) -> ProbeResponse {
         let CatalogCopy {
             state: own_state,
-            freshness,
+            verification_level,
         } = self.catalog.borrow().clone();
         let state = match (sender.member, own_state) {
             (None, own_state) => {
@@ -111,20 +111,20 @@ impl NodeContext {
             }
             (Some(_), Some(_)) => None,
         };
-        self.create_probe_response(state, freshness)
+        self.create_probe_response(state, verification_level)
     }
 
-    /// `freshness` is that of the copy with which the sender's was compared.
+    /// `verification_level` is that of the copy with which the sender's was compared.
     pub(super) fn create_probe_response(
         &self,
         state: Option<Arc<CatalogState>>,
-        freshness: Freshness,
+        verification_level: CatalogVerificationLevel,
     ) -> ProbeResponse {
         ProbeResponse {
             responder: self.get_identity(),
             state,
             changed_addresses: self.contacts.list_direct_addresses(),
-            is_unverified: freshness < Freshness::MembershipVerified,
+            is_unverified: verification_level < CatalogVerificationLevel::MembershipVerified,
         }
     }
 

@@ -15,7 +15,7 @@ use raftvec_replication::{NodeId, ReplicaPhase};
 
 use super::probe::{ProbeRound, select_addresses};
 use crate::catalog::CatalogState;
-use crate::context::{Freshness, NodeContext};
+use crate::context::{CatalogVerificationLevel, NodeContext};
 
 pub(crate) const REMOVAL_CHECK_MESSAGE: &str =
     "waiting for the catalog's nodes to confirm that this node has not been removed";
@@ -24,7 +24,7 @@ pub(crate) const REMOVAL_CHECK_MESSAGE: &str =
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl NodeContext {
-    /// Raises the freshness if a verified node or half of the catalog's voters answer. The node then
+    /// Raises the verification level if a verified node or half of the catalog's voters answer. The node then
     /// has their newest copy of the catalog, which must still list it.
     pub(super) async fn verify_membership(&self, round: &ProbeRound, round_index: usize) {
         let Ok(state) = self.get_state() else {
@@ -35,7 +35,7 @@ impl NodeContext {
             || self.compare_with_verified_node(&state, round_index).await;
         let newest = self.get_state().ok().zip(self.node_id.get());
         if is_compared && newest.is_some_and(|(state, id)| state.nodes.contains_key(id)) {
-            self.raise_freshness(Freshness::MembershipVerified);
+            self.raise_verification_level(CatalogVerificationLevel::MembershipVerified);
         }
     }
 

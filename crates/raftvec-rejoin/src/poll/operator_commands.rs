@@ -82,9 +82,9 @@ impl<L: Clone + Ord> Poll<'_, L> {
         }
     }
 
-    /// Returns whether the operator vouches for the disks, and a majority of those disks replied.
-    /// Nobody can vouch for a disk that is empty, is known to have lost data, or was catching up.
-    pub(super) fn has_vouched_majority(&self) -> bool {
+    /// Returns whether the operator has stated that no disk was restored, and a majority replied.
+    /// The statement covers no disk that is empty, is known to have lost data, or was catching up.
+    pub(super) fn has_unrestored_majority(&self) -> bool {
         let has_history = |node_id: &NodeId| {
             let mut reports = self.iter_reports().filter(|(id, _)| id == node_id);
             self.has_replied(*node_id)
@@ -92,7 +92,7 @@ impl<L: Clone + Ord> Poll<'_, L> {
                     report.disk_state != DiskState::DataLost && report.last_log_id.is_some()
                 })
         };
-        self.config.are_disks_vouched_for
+        self.config.are_disks_confirmed_not_restored
             && has_history(&self.config.node_id)
             && !self.is_below_stored_floor()
             && self

@@ -279,22 +279,22 @@ fn even_set_needs_every_reply_before_cluster_version_2() {
 }
 
 #[test]
-fn operator_vouches_only_for_a_majority_of_disks_that_have_a_log_and_no_known_loss() {
-    let poll_with_voucher = |(disk_state, log_id), peers: &[_]| {
+fn operator_statement_covers_only_a_majority_of_disks_that_have_a_log_and_no_known_loss() {
+    let poll_with_statement = |(disk_state, log_id), peers: &[_]| {
         let mut replica = TestReplica::new(VOTERS, disk_state, log_id);
         replica.rejoin.set_config(RejoinConfig {
-            are_disks_vouched_for: true,
+            are_disks_confirmed_not_restored: true,
             ..create_config(VOTERS, false)
         });
         replica.poll_twice(peers)
     };
     let intact = (Unconfirmed, Some(5));
     let intact_peer = [(2, Unconfirmed, Some(9))];
-    assert_eq!(poll_with_voucher(intact, &intact_peer), START);
-    assert_eq!(poll_with_voucher(intact, &[]), Step::Wait);
+    assert_eq!(poll_with_statement(intact, &intact_peer), START);
+    assert_eq!(poll_with_statement(intact, &[]), Step::Wait);
     for damaged in [(DataLost, Some(5)), (Unconfirmed, None)] {
-        assert_eq!(poll_with_voucher(damaged, &intact_peer), Step::Wait);
+        assert_eq!(poll_with_statement(damaged, &intact_peer), Step::Wait);
         let damaged_peer = [(2, damaged.0, damaged.1)];
-        assert_eq!(poll_with_voucher(intact, &damaged_peer), Step::Wait);
+        assert_eq!(poll_with_statement(intact, &damaged_peer), Step::Wait);
     }
 }

@@ -108,7 +108,9 @@ fn create_config(group: &Group) -> RejoinConfig {
         may_initialize: may_initialize || group.seed.lock().is_some(),
         is_being_created: group.is_being_created.load(Ordering::Relaxed),
         may_skip_members: group.supports_roles(),
-        are_disks_vouched_for: group.are_disks_vouched_for.load(Ordering::Relaxed),
+        are_disks_confirmed_not_restored: group
+            .are_disks_confirmed_not_restored
+            .load(Ordering::Relaxed),
     }
 }
 
@@ -118,7 +120,7 @@ async fn run_poll_round(
     rejoin: &SharedRejoin,
     config: RejoinConfig,
 ) -> Step {
-    let are_disks_vouched_for = config.are_disks_vouched_for;
+    let are_disks_confirmed_not_restored = config.are_disks_confirmed_not_restored;
     rejoin.lock().set_config(config);
     let targets = rejoin.lock().get_poll_targets(&group.create_report(log));
     let mut responses = group.poll_peers(targets);
@@ -146,8 +148,10 @@ async fn run_poll_round(
     let local = group.create_report(log);
     let step = rejoin.finish_round(&local, reports);
     // The operator's statement does not cover a disk that returns later.
-    if are_disks_vouched_for && step != Step::PollAgain {
-        group.are_disks_vouched_for.store(false, Ordering::Relaxed);
+    if are_disks_confirmed_not_restored && step != Step::PollAgain {
+        group
+            .are_disks_confirmed_not_restored
+            .store(false, Ordering::Relaxed);
     }
     group.diagnostics.lock().is_below_stored_floor = rejoin.is_below_stored_floor(&local);
     let wait_reason = rejoin.get_wait_reason();
@@ -213,7 +217,7 @@ impl Instance {
         self.group.diagnostics.lock().is_below_stored_floor = false;
         self.group.is_rejoin_forced.store(false, Ordering::Relaxed);
         self.group
-            .are_disks_vouched_for
+            .are_disks_confirmed_not_restored
             .store(false, Ordering::Relaxed);
         self.raft.runtime_config().elect(true);
         Ok(())

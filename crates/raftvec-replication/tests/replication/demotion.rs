@@ -158,12 +158,12 @@ async fn operator_revokes_a_demotion_that_has_no_arbiter() {
     let [a, b, c] = cluster.get_roles().await;
     kill_and_demote(&mut cluster, a).await;
     cluster.write_commands(1).await;
-    assert!(!cluster.get_replica(b).vouch_for_disks());
+    assert!(!cluster.get_replica(b).confirm_disks_not_restored());
     cluster.kill_node(c).await;
     cluster.start_node(a);
     let is_blocked = || cluster.get_status(b).is_blocked_by_rejoin_rule;
     cluster.wait_until("the replica stalls", is_blocked).await;
-    assert!(cluster.get_replica(b).vouch_for_disks());
+    assert!(cluster.get_replica(b).confirm_disks_not_restored());
     cluster.write_commands(1).await;
     cluster.start_node(c);
     cluster.assert_converged().await;
@@ -184,7 +184,7 @@ async fn operator_revokes_a_demotion_after_the_group_has_grown_to_four_voters() 
     let reason = cluster.get_status(leader).waiting_for.unwrap();
     assert!(reason.contains("cluster recover"), "{reason}");
     for node_id in [leader, demoted, 4] {
-        cluster.get_replica(node_id).vouch_for_disks();
+        cluster.get_replica(node_id).confirm_disks_not_restored();
     }
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
@@ -203,7 +203,7 @@ async fn operator_revokes_a_demotion_at_any_point_of_the_leaders_attempt_to_end_
         let is_blocked = || cluster.get_status(leader).is_blocked_by_rejoin_rule;
         cluster.wait_until("the replica stalls", is_blocked).await;
         sleep(Duration::from_millis(delay_ms)).await;
-        assert!(cluster.get_replica(leader).vouch_for_disks());
+        assert!(cluster.get_replica(leader).confirm_disks_not_restored());
         sleep(SETTLING_TIME).await;
         let status = cluster.get_status(leader);
         assert_eq!(status.demoted_voter, None, "delay_ms={delay_ms}");
@@ -225,11 +225,11 @@ async fn operator_statement_does_not_cover_a_disk_that_returns_later() {
     for node_id in [1, 2] {
         cluster.start_node(node_id);
         sleep(SETTLING_TIME).await;
-        assert!(cluster.get_replica(node_id).vouch_for_disks());
+        assert!(cluster.get_replica(node_id).confirm_disks_not_restored());
         sleep(SETTLING_TIME).await;
     }
     assert!(!cluster.get_status(1).is_confirmed);
-    assert!(cluster.get_replica(1).vouch_for_disks());
+    assert!(cluster.get_replica(1).confirm_disks_not_restored());
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
 }
@@ -395,7 +395,7 @@ async fn status_names_the_command_if_only_the_demoted_one_of_five_voters_can_lea
     let waiting_for = cluster.get_status(demoted).waiting_for.unwrap();
     assert!(waiting_for.contains("cluster recover"), "{waiting_for}");
     for node_id in 1..=5 {
-        cluster.get_replica(node_id).vouch_for_disks();
+        cluster.get_replica(node_id).confirm_disks_not_restored();
     }
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
@@ -417,7 +417,7 @@ async fn demoted_voter_does_not_serve_while_the_leader_cannot_commit() {
     let is_blocked = || cluster.get_status(leader).is_blocked_by_rejoin_rule;
     cluster.wait_until("the replica stalls", is_blocked).await;
     assert!(!cluster.get_replica(demoted).is_serving());
-    assert!(cluster.get_replica(leader).vouch_for_disks());
+    assert!(cluster.get_replica(leader).confirm_disks_not_restored());
     cluster.write_commands(1).await;
     cluster.assert_converged().await;
 }

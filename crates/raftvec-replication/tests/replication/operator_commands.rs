@@ -88,7 +88,7 @@ async fn operator_statement_does_not_cover_a_disk_that_was_catching_up() {
     }
     sleep(SETTLING_TIME).await;
     for node_id in [restored, lagging] {
-        assert!(cluster.get_replica(node_id).vouch_for_disks());
+        assert!(cluster.get_replica(node_id).confirm_disks_not_restored());
     }
     cluster.assert_unavailable().await;
     assert!(cluster.get_status(restored).has_lost_data);
@@ -224,7 +224,7 @@ async fn replica_that_waits_for_intact_copies_reports_lost_data_and_needs_the_ov
     cluster.start_node(damaged);
     cluster.start_node(lagging);
     sleep(SETTLING_TIME).await;
-    cluster.get_replica(damaged).vouch_for_disks();
+    cluster.get_replica(damaged).confirm_disks_not_restored();
     cluster.assert_unavailable().await;
     let status = cluster.get_status(damaged);
     assert!(status.waiting_for.unwrap().contains("intact copies"));

@@ -39,7 +39,7 @@ pub enum Event {
         silent_peer: usize,
     },
     /// `PollTwice` under the operator's statement that no disk is old.
-    Vouch {
+    PollWithStatement {
         silent_peer: usize,
     },
     /// `PollTwice` under the override. Only a prefix has it.
@@ -140,7 +140,7 @@ impl GroupState {
             }
             if scenario.has_statement && node.recovery.is_some() && !node.is_restored {
                 (0..self.nodes.len())
-                    .for_each(|silent_peer| add_event(Event::Vouch { silent_peer }));
+                    .for_each(|silent_peer| add_event(Event::PollWithStatement { silent_peer }));
             }
             if scenario.has_placement_read {
                 add_event(Event::ReadPlacement);

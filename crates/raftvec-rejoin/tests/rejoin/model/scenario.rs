@@ -92,7 +92,7 @@ pub struct Scenario {
     pub has_repair: bool,
     pub has_snapshots: bool,
     pub has_delayed_append: bool,
-    /// Whether an operator may vouch for a disk whose Raft has started since its last rollback.
+    /// Whether an operator's statement may cover a disk whose Raft has started since its last rollback.
     pub has_statement: bool,
     /// Whether a rollback is another machine, after which the first may return with its marker.
     pub has_machine_return: bool,

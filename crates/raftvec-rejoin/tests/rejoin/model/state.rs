@@ -122,11 +122,11 @@ impl GroupState {
                 self.apply_override(scenario, node_index, silent_peer)
             }
             Event::ReplaceVoters => self.replace_voters(scenario, node_index),
-            Event::Vouch { silent_peer } => {
+            Event::PollWithStatement { silent_peer } => {
                 let config = scenario.create_rejoin_config(node_index, 0);
-                let mut vouched_config = config.clone();
-                vouched_config.are_disks_vouched_for = true;
-                node.set_rejoin_config(vouched_config);
+                let mut statement_config = config.clone();
+                statement_config.are_disks_confirmed_not_restored = true;
+                node.set_rejoin_config(statement_config);
                 self.poll_twice(scenario, node_index, silent_peer);
                 self.nodes[node_index].set_rejoin_config(config);
             }
