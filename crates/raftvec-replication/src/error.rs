@@ -129,9 +129,11 @@ impl From<LogError> for Failure {
 
 impl From<raftvec_snapshot::Error> for Failure {
     fn from(error: raftvec_snapshot::Error) -> Self {
-        use raftvec_snapshot::Error::{Io, UnsupportedVersion, WrongGroup};
+        use raftvec_snapshot::Error::{Io, UnsupportedContent, UnsupportedVersion, WrongGroup};
         match error {
-            UnsupportedVersion { .. } | WrongGroup { .. } => Self::Fatal(error.to_string()),
+            UnsupportedContent { .. } | UnsupportedVersion { .. } | WrongGroup { .. } => {
+                Self::Fatal(error.to_string())
+            }
             Io { .. } => Self::SnapshotIo(error.to_string()),
             _ => Self::Recoverable(error.to_string()),
         }

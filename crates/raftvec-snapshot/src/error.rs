@@ -37,6 +37,15 @@ pub enum Error {
         /// Version that this build reads.
         supported_version: u32,
     },
+    /// An intact file has content that this build cannot read without loss. Unlike damage, that is no
+    /// reason to discard it.
+    #[error("{path:?} has unsupported content: {reason}")]
+    UnsupportedContent {
+        /// The file.
+        path: PathBuf,
+        /// What the decoder found.
+        reason: String,
+    },
     /// The repository has no complete copy of a data file.
     #[error("data file {file} is missing")]
     MissingFile {

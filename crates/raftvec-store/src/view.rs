@@ -11,7 +11,6 @@ use raftvec_api::{
     GenerationSpec, ItemId, Predicate, Result, SessionToken, Vector,
 };
 use raftvec_resources::Deadline;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardConfig;
 use crate::apply::{AbsenceMarkers, EarlierViews};
@@ -162,15 +161,6 @@ impl View {
         let generations = self.generations.iter();
         let vector_bytes = generations.map(|generation| generation.vectors.total_bytes);
         self.items.total_bytes + vector_bytes.sum::<usize>()
-    }
-
-    /// Returns a hash of all live rows, in time proportional to the number of generations.
-    pub fn compute_digest(&self) -> u64 {
-        let mut words = vec![self.items.live.checksum_sum];
-        for generation in &self.generations {
-            words.extend([generation.metadata.id, generation.vectors.live.checksum_sum]);
-        }
-        xxh3_64(bytemuck::cast_slice(&words))
     }
 
     /// Returns the tenant's record, or the state of an empty tenant if it has none.

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::legacy;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "StoredGroup", into = "StoredGroup")]
+#[serde(from = "legacy::Group", into = "legacy::Group")]
 pub(crate) struct Group {
     pub id: GroupId,
     /// Never empty. The preferred leader is first.
@@ -19,7 +21,7 @@ pub(crate) struct Group {
 }
 
 /// A change of one voter. A change of the group's size lacks a source or a target.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct ReplicaMove {
     pub source: Option<NodeId>,
     pub target: Option<NodeId>,
@@ -28,7 +30,7 @@ pub(crate) struct ReplicaMove {
 }
 
 /// A member that answers reads and never votes.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct ReadReplica {
     /// Whether the topology lists it, which it does once the replica has served.
     pub is_published: bool,
@@ -36,7 +38,7 @@ pub(crate) struct ReadReplica {
     pub reason: MoveReason,
 }
 
-/// Why a replica is added, moved or removed.
+/// Why a replica is added, moved or removed. It is stored as its index, so new ones go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum MoveReason {
     NodeLost,
@@ -148,89 +150,5 @@ impl Group {
     /// Returns whether release 0.1.0 cannot decode the group.
     pub fn is_extended(&self) -> bool {
         self.move_reason.is_some() || !self.read_replicas.is_empty()
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredGroup {
-    id: GroupId,
-    voters: Vec<NodeId>,
-    details: StoredDetails,
-}
-
-/// The first two variants have the encoding of `Option<ReplicaMove>`, which release 0.1.0 stores.
-#[derive(Serialize, Deserialize)]
-enum StoredDetails {
-    None,
-    Move(ReplicaMove),
-    Extended(
-        Option<ReplicaMove>,
-        Option<MoveReason>,
-        BTreeMap<NodeId, ReadReplica>,
-    ),
-}
-
-impl From<Group> for StoredGroup {
-    fn from(group: Group) -> Self {
-        let details = if group.is_extended() {
-            StoredDetails::Extended(group.pending_move, group.move_reason, group.read_replicas)
-        } else {
-            group
-                .pending_move
-                .map_or(StoredDetails::None, StoredDetails::Move)
-        };
-        Self {
-            id: group.id,
-            voters: group.voters,
-            details,
-        }
-    }
-}
-
-impl From<StoredGroup> for Group {
-    fn from(
-        StoredGroup {
-            id,
-            voters,
-            details,
-        }: StoredGroup,
-    ) -> Self {
-        let (pending_move, move_reason, read_replicas) = match details {
-            StoredDetails::None => Default::default(),
-            StoredDetails::Move(pending) => (Some(pending), None, BTreeMap::new()),
-            StoredDetails::Extended(pending, reason, replicas) => (pending, reason, replicas),
-        };
-        Self {
-            id,
-            voters,
-            pending_move,
-            move_reason,
-            read_replicas,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use raftvec_transport::{decode_message, encode_message};
-
-    use super::*;
-
-    #[test]
-    fn group_has_the_encoding_of_the_first_release_unless_it_is_extended() {
-        let pending = ReplicaMove {
-            source: Some(1),
-            target: Some(4),
-            is_evacuation: true,
-        };
-        let mut group = Group::new(7, vec![1, 2]);
-        for pending_move in [None, Some(pending)] {
-            group.pending_move = pending_move;
-            let expected = encode_message(&(7_u64, &group.voters, pending_move));
-            assert_eq!(encode_message(&group), expected);
-            assert_eq!(decode_message(&expected).as_ref(), Ok(&group));
-        }
-        group.move_reason = Some(MoveReason::NodeLost);
-        assert_eq!(decode_message(&encode_message(&group)), Ok(group));
     }
 }

@@ -86,7 +86,7 @@ impl StateMachine for CatalogMachine {
 
     fn restore(&self, _: &Repository, manifest: &Manifest) -> raftvec_snapshot::Result<()> {
         let state = decode_message(&manifest.contents.state).map_err(|error| {
-            raftvec_snapshot::Error::Damaged {
+            raftvec_snapshot::Error::UnsupportedContent {
                 path: format!("catalog snapshot {}", manifest.last_applied_index).into(),
                 reason: error.to_string(),
             }

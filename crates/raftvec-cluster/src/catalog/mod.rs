@@ -1,9 +1,12 @@
 //! The replicated record of nodes, collections and placement.
 
 mod command;
+mod conversions;
 mod format;
 mod group;
+mod legacy;
 mod machine;
+mod messages;
 mod new_shards;
 mod retry_records;
 mod settings;
@@ -11,11 +14,12 @@ mod state;
 mod update;
 
 pub(crate) use command::Command;
-pub(crate) use format::CatalogExtension;
 pub(crate) use group::{Group, MoveReason, ReadReplica, ReplicaMove};
 pub(crate) use machine::CatalogMachine;
 pub(crate) use new_shards::ShardAddition;
 pub use retry_records::RequestId;
-pub(crate) use retry_records::{DeletedShard, KeyedCommand, RetryRecords};
-pub(crate) use state::{CATALOG_GROUP_ID, CatalogState, CollectionRecord, NodeRecord, Tombstone};
+pub(crate) use retry_records::{DeletedShard, KeyedCommand, RequestRecord, RetryRecords};
+pub(crate) use state::{
+    CATALOG_GROUP_ID, CatalogExtension, CatalogState, CollectionRecord, NodeRecord, Tombstone,
+};
 pub(crate) use update::CatalogUpdate;

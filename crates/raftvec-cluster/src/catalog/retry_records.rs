@@ -15,30 +15,30 @@ const MAX_REQUEST_COUNT: usize = 20_000;
 /// Identifies an administrative request in all its attempts.
 pub type RequestId = [u8; 16];
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct RetryRecords {
     pub requests: BTreeMap<RequestId, RequestRecord>,
     /// By collection name.
     pub deleted_shards: BTreeMap<String, Vec<DeletedShard>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct RequestRecord {
     /// The first catalog version with the record.
-    version: u64,
+    pub(super) version: u64,
     /// The collection that the request created, deleted or extended.
     pub collection_uuid: Option<Uuid>,
-    is_creation: bool,
+    pub(super) is_creation: bool,
 }
 
 /// A shard whose former voters keep the ids of its last writes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct DeletedShard {
     /// The first catalog version with the record.
-    version: u64,
+    pub(super) version: u64,
     pub group_id: GroupId,
     /// The voters before and after the move that was pending, if any.
-    voter_sets: [Vec<NodeId>; 2],
+    pub(super) voter_sets: [Vec<NodeId>; 2],
 }
 
 impl DeletedShard {

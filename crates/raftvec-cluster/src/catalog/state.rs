@@ -7,7 +7,7 @@ use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{CatalogExtension, Group};
+use super::{Group, legacy};
 use crate::encoding::Protobuf;
 
 pub(crate) const CATALOG_GROUP_ID: GroupId = 0;
@@ -19,15 +19,9 @@ const INITIAL_VERSION: u64 = 1;
 const OVERRIDE_GAP: u64 = 1_000_000;
 
 /// The whole catalog. Every node keeps a copy.
-///
-/// The serialized fields of this and the nested types are those of release 0.1.0, and must not
-/// change. [`super::format`] encodes the skipped ones.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct CatalogState {
-    #[serde(skip)]
     pub cluster_id: Uuid,
-    #[serde(skip)]
     pub extension: CatalogExtension,
     /// Increases with every change, so of two copies the one with the greater version is newer.
     pub version: u64,
@@ -41,9 +35,49 @@ pub(crate) struct CatalogState {
     pub tombstones: BTreeMap<String, Tombstone>,
 }
 
+/// The state that was added after release 0.1.0.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct CatalogExtension {
+    /// It decides the encoding of the state.
+    pub cluster_version: u32,
+    /// Stops the moves and read replicas that only balance load. Repairs and drains continue.
+    pub is_balancing_paused: bool,
+    /// By collection UUID. Counts of 0 are omitted.
+    pub min_read_replica_counts: BTreeMap<Uuid, u32>,
+    /// For each shard whose epoch is not 0, the epoch below which its demotions are revoked.
+    pub demotion_epochs: BTreeMap<GroupId, u64>,
+    /// The groups that are being added to each collection, by its UUID.
+    pub new_shards: BTreeMap<Uuid, Vec<Group>>,
+    /// Empty before cluster version 3.
+    pub retry_records: super::RetryRecords,
+    /// By shard and node, the last incarnation whose poll may have skipped a demoted voter. Empty
+    /// before cluster version 4.
+    pub incarnations: BTreeMap<GroupId, BTreeMap<NodeId, u64>>,
+}
+
+impl CatalogExtension {
+    pub fn new(cluster_version: u32) -> Self {
+        Self {
+            cluster_version,
+            is_balancing_paused: false,
+            min_read_replica_counts: BTreeMap::new(),
+            demotion_epochs: BTreeMap::new(),
+            new_shards: Default::default(),
+            retry_records: Default::default(),
+            incarnations: BTreeMap::new(),
+        }
+    }
+}
+
+impl Default for CatalogExtension {
+    fn default() -> Self {
+        Self::new(api::CLUSTER_VERSION_1)
+    }
+}
+
 /// A deleted collection whose groups may still have a majority on nodes that have not learned of
 /// the deletion. Those would answer for the name, so it cannot be used again yet.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Tombstone {
     pub uuid: Uuid,
     /// The first catalog version without the collection.
@@ -52,6 +86,7 @@ pub(crate) struct Tombstone {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "legacy::Node", into = "legacy::Node")]
 pub(crate) struct NodeRecord {
     pub name: String,
     pub rack: String,
@@ -61,7 +96,7 @@ pub(crate) struct NodeRecord {
     pub is_draining: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct CollectionRecord {
     pub uuid: Uuid,
     pub spec: Protobuf<api::CollectionSpec>,

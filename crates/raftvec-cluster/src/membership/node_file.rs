@@ -3,12 +3,16 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use raftvec_api::{CLUSTER_VERSION_3, Error, MAX_CLUSTER_VERSION, Result};
+use bytes::Bytes;
+use prost::Message;
+use raftvec_api::{
+    CLUSTER_VERSION_3, CLUSTER_VERSION_4, Error, MAX_CLUSTER_VERSION, Result, decode_stored_message,
+};
 use raftvec_replication::NodeId;
 use raftvec_snapshot::{FileSystem, read_record, write_record};
 use raftvec_transfer::BlockingExecutor;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogState;
 
@@ -16,11 +20,78 @@ use crate::catalog::CatalogState;
 /// They are written in this order, so the first readable one is the newest.
 const FILE_NAMES: [&str; 2] = ["node", "node.backup"];
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct StoredNode {
     pub name: String,
     pub node_id: NodeId,
     pub state: Arc<CatalogState>,
+}
+
+/// The file's content from cluster version 4. Before, it is these fields in postcard encoding.
+#[derive(Message)]
+struct NodeMessage {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(uint64, tag = "2")]
+    node_id: NodeId,
+    #[prost(bytes = "bytes", tag = "3")]
+    state: Bytes,
+}
+
+impl StoredNode {
+    fn read(
+        file_system: &dyn FileSystem,
+        path: &Path,
+        version: u32,
+    ) -> raftvec_snapshot::Result<Option<Self>> {
+        if version < CLUSTER_VERSION_4 {
+            let fields = read_record(file_system, path, version)?;
+            return Ok(fields.map(|(name, node_id, state)| Self {
+                name,
+                node_id,
+                state,
+            }));
+        }
+        let decode = |bytes: Bytes| {
+            let message: NodeMessage = decode_stored_message(&bytes)?;
+            Ok(Self {
+                name: message.name,
+                node_id: message.node_id,
+                state: Arc::new(CatalogState::decode_tagged(&message.state)?),
+            })
+        };
+        let stored = read_record(file_system, path, version)?.map(decode);
+        stored
+            .transpose()
+            .map_err(|reason| raftvec_snapshot::Error::UnsupportedContent {
+                path: path.to_owned(),
+                reason,
+            })
+    }
+
+    /// The file's format version is the cluster version, so an older release refuses the disk.
+    fn write(&self, file_system: &dyn FileSystem, path: &Path) -> raftvec_snapshot::Result<()> {
+        let version = self.state.extension.cluster_version;
+        if version < CLUSTER_VERSION_4 {
+            return write_record(
+                file_system,
+                path,
+                version,
+                &(&self.name, self.node_id, &self.state),
+            );
+        }
+        let message = NodeMessage {
+            name: self.name.clone(),
+            node_id: self.node_id,
+            state: self.state.encode_tagged(),
+        };
+        write_record(
+            file_system,
+            path,
+            version,
+            &Bytes::from(message.encode_to_vec()),
+        )
+    }
 }
 
 #[derive(Clone)]
@@ -79,13 +150,12 @@ impl NodeFile {
         Ok(None)
     }
 
-    /// The file's format version is the cluster version, so an older release refuses the disk.
     fn read_copy(&self, path: &Path) -> raftvec_snapshot::Result<Option<StoredNode>> {
-        match read_record(&*self.file_system, path, MAX_CLUSTER_VERSION) {
+        match StoredNode::read(&*self.file_system, path, MAX_CLUSTER_VERSION) {
             Err(raftvec_snapshot::Error::UnsupportedVersion { version, .. })
                 if version < MAX_CLUSTER_VERSION =>
             {
-                read_record(&*self.file_system, path, version)
+                StoredNode::read(&*self.file_system, path, version)
             }
             result => result,
         }
@@ -133,14 +203,7 @@ impl NodeFile {
             executor,
             directory,
         } = self.clone();
-        let write_copy = move |name| {
-            write_record(
-                &*file_system,
-                &directory.join(name),
-                stored.state.extension.cluster_version,
-                &stored,
-            )
-        };
+        let write_copy = move |name| stored.write(&*file_system, &directory.join(name));
         executor
             .run(move || FILE_NAMES.into_iter().try_for_each(write_copy))
             .await

@@ -1,6 +1,7 @@
 //! The public state machine, which publishes the views that the writer produces to readers.
 
 mod cache;
+mod digest;
 mod memory_estimate;
 mod moves;
 mod pipeline;
@@ -22,6 +23,7 @@ use raftvec_api::{ItemId, ReadRequest, ReadResponse, Result, SessionToken, Targe
 use raftvec_resources::Deadline;
 use raftvec_snapshot::{Manifest, Repository, confirm_loaded_files};
 
+use self::digest::DigestCalculator;
 pub use self::recorded_writes::RecordedWrites;
 pub use self::statistics::ShardStatistics;
 use crate::apply::State;
@@ -46,6 +48,7 @@ pub struct Shard {
     state: RwLock<State>,
     removal_queue: Mutex<RemovalQueue>,
     digests: Mutex<VecDeque<(u64, u64)>>,
+    digest_calculator: Mutex<DigestCalculator>,
     /// Equal to the view in `state` whenever that is not locked for writing. It is replaced only
     /// while `removal_queue` is locked.
     published_view: ArcSwap<View>,
@@ -63,6 +66,7 @@ impl Shard {
             state: RwLock::new(state),
             removal_queue: Mutex::default(),
             digests: Mutex::default(),
+            digest_calculator: Mutex::default(),
             client_count: AtomicUsize::new(0),
         }
     }
@@ -261,11 +265,15 @@ impl Shard {
     }
 
     fn replace_state(&self, new_state: State) {
+        // The first digest visits every tenant, which a heartbeat should not wait for.
+        let mut calculator = DigestCalculator::default();
+        calculator.compute_digest(&new_state.view);
         let mut state = self.state.write();
         let mut queue = self.removal_queue.lock();
         *state = new_state;
         *queue = RemovalQueue::default();
         self.digests.lock().clear();
+        *self.digest_calculator.lock() = calculator;
         self.publish_view(&state);
     }
 }

@@ -147,13 +147,16 @@ impl Shard {
     }
 
     /// Returns recent log indexes in ascending order, ending with the last applied one, each with
-    /// the digest of the rows that were live there. Replicas that differ at an index have diverged.
+    /// the digest of the state there. Replicas that differ at an index have diverged.
     pub fn get_digests(&self) -> Vec<(u64, u64)> {
         let view = self.published_view.load();
         let mut digests = Vec::from(self.digests.lock().clone());
         digests.retain(|&(log_index, _)| log_index < view.applied_index);
         if view.check_storage().is_ok() {
-            digests.push((view.applied_index, view.compute_digest()));
+            digests.push((
+                view.applied_index,
+                self.digest_calculator.lock().compute_digest(&view),
+            ));
         }
         digests
     }
@@ -166,6 +169,9 @@ impl Shard {
         if digests.len() == DIGEST_HISTORY_LENGTH {
             digests.pop_front();
         }
-        digests.push_back((view.applied_index, view.compute_digest()));
+        digests.push_back((
+            view.applied_index,
+            self.digest_calculator.lock().compute_digest(view),
+        ));
     }
 }

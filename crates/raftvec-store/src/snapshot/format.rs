@@ -1,7 +1,7 @@
 //! Chooses between the tagged format of [`messages`] and the positional ones of [`legacy`].
 
 use prost::Message;
-use raftvec_api::{CLUSTER_VERSION_4, MAX_CLUSTER_VERSION};
+use raftvec_api::{CLUSTER_VERSION_4, MAX_CLUSTER_VERSION, decode_stored_message};
 
 use super::{legacy, messages};
 use crate::rows::{ParseResult, ensure};
@@ -20,7 +20,7 @@ pub(super) fn encode_root(root: &messages::Root, cluster_version: u32) -> Vec<u8
 
 pub(super) fn decode_root(bytes: &[u8]) -> ParseResult<messages::Root> {
     match bytes {
-        [TAGGED_FORMAT_VERSION, body @ ..] => decode_tagged(body),
+        [TAGGED_FORMAT_VERSION, body @ ..] => decode_stored_message(body),
         _ => legacy::decode_root(bytes),
     }
 }
@@ -41,7 +41,7 @@ pub(super) fn decode_states(files: &[&[u8]]) -> Result<Vec<messages::State>, (us
     let mut states = legacy::decode_states(&files[..legacy_count])?;
     for (index, bytes) in files.iter().enumerate().skip(legacy_count) {
         let state = match bytes {
-            [TAGGED_FORMAT_VERSION, body @ ..] => decode_tagged(body),
+            [TAGGED_FORMAT_VERSION, body @ ..] => decode_stored_message(body),
             _ => Err("a positional delta follows a tagged state file".to_owned()),
         };
         states.push(state.map_err(|reason| (index, reason))?);
@@ -69,20 +69,6 @@ fn encode_for_version(
     // A vector grows, so this cannot fail.
     _ = message.encode(&mut bytes);
     bytes
-}
-
-/// prost skips unknown fields, and the next save would lose them. Its encoding is canonical, so a
-/// skipped field at any depth shows as a shorter encoding.
-fn decode_tagged<M: Message + Default>(body: &[u8]) -> ParseResult<M> {
-    let message =
-        M::decode(body).map_err(|error| format!("the shard state is malformed: {error}"))?;
-    let known_bytes = message.encoded_len();
-    ensure!(
-        known_bytes == body.len(),
-        "this build knows only {known_bytes} of the {} bytes of the shard state; a newer one wrote it",
-        body.len()
-    );
-    Ok(message)
 }
 
 fn check_cluster_version(version: u32) -> ParseResult<()> {

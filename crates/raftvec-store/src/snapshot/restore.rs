@@ -81,7 +81,7 @@ pub(crate) fn restore_state(
 
 pub(super) fn decode_root(manifest: &Manifest) -> Result<SnapshotRoot> {
     let index = manifest.last_applied_index;
-    SnapshotRoot::decode(&manifest.contents.state).map_err(|reason| Error::Damaged {
+    SnapshotRoot::decode(&manifest.contents.state).map_err(|reason| Error::UnsupportedContent {
         path: format!("manifest at last_applied_index={index}").into(),
         reason,
     })

@@ -1,9 +1,8 @@
 //! Stores a [`StoredState`] as a base file and a chain of deltas, one for each later snapshot.
 
 use raftvec_api::CLUSTER_VERSION_4;
-use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
+use raftvec_snapshot::{Error, FileHandle, FileRef, Repository, Result};
 
-use super::create_damage_error;
 use super::format::{decode_states, encode_state};
 use super::purged_files::PurgedFiles;
 use super::stored_state::StoredState;
@@ -42,8 +41,11 @@ impl SavedState {
     }
 
     pub(super) fn load(repository: &Repository, files: Vec<FileRef>) -> Result<Self> {
-        let create_error =
-            |(index, reason): (usize, _)| create_damage_error(repository, &files[index], reason);
+        // The files have passed their checksums.
+        let create_error = |(index, reason): (usize, _)| Error::UnsupportedContent {
+            path: repository.get_file_path(&files[index]),
+            reason,
+        };
         let loaded_files = repository.load_files(&files).into_iter();
         let loaded_files = loaded_files.collect::<Result<Vec<_>>>()?;
         let contents = Vec::from_iter(loaded_files.iter().map(|file| &file.bytes[..]));

@@ -6,7 +6,8 @@ use raftvec_api::write_request::Operation as Write;
 use raftvec_api::{ApplyErrorKind, ErrorCode, MAX_CLUSTER_VERSION};
 
 use crate::support::{
-    Replica, create_item, create_repository, encode_versioned_command, list_files, upsert_items,
+    Replica, create_item, create_repository, encode_versioned_command, list_files,
+    replace_in_manifest, upsert_items,
 };
 
 fn encode_noop(format_version: u32) -> Bytes {
@@ -102,5 +103,28 @@ fn long_fraction_is_in_a_datetime_range_from_format_version_3() {
         replica.select_tenant("t").write(upsert_items([item]));
         replica.write(Write::DeleteByFilter(filter.clone()));
         assert_eq!(replica.list_ids(), expected_ids);
+    }
+}
+
+#[test]
+fn state_with_an_unknown_field_is_refused_and_is_not_damaged() {
+    let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
+    replica.write(upsert_items([create_item(1, 1, &["a"])]));
+    let snapshot = replica.try_save(&repository).unwrap();
+    let add_field = |bytes: &[u8]| [bytes, &[0xf8, 0x07, 0x01]].concat();
+    let state_file = list_files(&snapshot, false).pop().unwrap();
+    let newer_state = add_field(&repository.load_file(&state_file).unwrap().bytes);
+    let newer_file = repository.write_file(&[&newer_state]).unwrap();
+    let mut with_newer_root = snapshot.manifest().clone();
+    with_newer_root.contents.state = add_field(&with_newer_root.contents.state).into();
+    for manifest in [
+        replace_in_manifest(snapshot.manifest(), state_file, newer_file.file_ref()),
+        with_newer_root,
+    ] {
+        let error = replica.try_restore(&repository, &manifest).err().unwrap();
+        assert!(
+            matches!(error, raftvec_snapshot::Error::UnsupportedContent { .. }),
+            "{error}"
+        );
     }
 }

@@ -9,6 +9,7 @@ mod crashes;
 mod datatypes;
 mod deadlines;
 mod deduplication;
+mod digests;
 mod filters;
 mod format_versions;
 mod fuzz;
