@@ -20,17 +20,6 @@ def create_collection(http, path, dimension):
     http.put(path, json=body).raise_for_status()
 
 
-def test_purge_status_covers_a_deleted_item(binary, tmp_path):
-    with run_cluster(binary, tmp_path) as cluster, cluster.nodes[0].connect() as http:
-        create_collection(http, "/collections/first", 1)
-        point = {"id": 1, "vector": [1], "payload": {"text": "confidential"}}
-        http.put("/collections/first/points", json={"points": [point]}).raise_for_status()
-        http.post("/collections/first/points/delete", json={"points": [1]}).raise_for_status()
-        wait_until(lambda: http.get("/raftvec/cluster").json()["result"]["purge"]["is_complete"])
-        paths = cluster.nodes[0].data_directory.rglob("*")
-        assert not any(path.is_file() and b"confidential" in path.read_bytes() for path in paths)
-
-
 def test_catalog_recovers_when_a_demoted_voter_restores_the_majority(binary, tmp_path):
     with run_cluster(binary, tmp_path) as cluster, cluster.nodes[0].connect() as http:
         create_collection(http, "/collections/first", 1)

@@ -1,6 +1,7 @@
 //! Decides from the nodes' reports whether any disk may hold data that must be purged.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use raftvec_api::{Collection, NodeStatus, PendingPurge, PurgeStatus, ReplicaStatus};
 
@@ -45,8 +46,19 @@ pub(crate) fn summarize_purges(nodes: &[NodeStatus], collections: &[Collection])
             }
         }
     }
+    // A replica that lags may lack a deletion, but the one that acknowledged it has it.
+    let replicas = nodes.iter().flat_map(|node| &node.replicas);
+    let target_times = replicas.map(|replica| replica.purge_target_time_s);
+    let time_s = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs();
     PurgeStatus {
         is_complete: pending.is_empty(),
+        items_purged_before_time_s: match pending.is_empty() {
+            true => target_times.fold(time_s, u64::min),
+            false => 0,
+        },
         pending,
     }
 }
@@ -78,6 +90,7 @@ mod tests {
                 collection: "passages".into(),
                 phase: "serving".into(),
                 purge_target_index,
+                purge_target_time_s: 100 + id,
                 purged_index,
                 ..ReplicaStatus::default()
             }],
@@ -93,6 +106,8 @@ mod tests {
         let list_pending_nodes = |second_node, collections: &[Collection]| {
             let status = summarize_purges(&[create_node(1, 9, 9), second_node], collections);
             assert_eq!(status.is_complete, status.pending.is_empty());
+            let expected_time_s = if status.is_complete { 101 } else { 0 };
+            assert_eq!(status.items_purged_before_time_s, expected_time_s);
             Vec::from_iter(status.pending.iter().map(|pending| pending.node_id))
         };
         let purged_node = create_node(2, 9, 9);

@@ -217,7 +217,14 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
 
     fn describe_contents(&self) -> ReplicaStatus {
         let statistics = self.shard.get_statistics();
+        let time_s = std::time::SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_secs();
+        // A purge may start meanwhile, so the index must be read after the time.
+        let purge_target_time_s = self.shard.get_purge_target_time_s(time_s);
         ReplicaStatus {
+            purge_target_time_s,
             item_count: statistics.item_count,
             unlinked_count: statistics.unlinked_count,
             measured_recall: statistics.measured_recall,

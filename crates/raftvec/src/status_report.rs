@@ -38,7 +38,16 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
     sections.extend(crate::resharding::format_tenant_moves(status));
     match &status.purge {
         Some(purge) if purge.is_complete => {
-            sections.push("Purge: complete; no node holds a deleted tenant or collection.".into());
+            let items = match jiff::Timestamp::from_second(purge.items_purged_before_time_s as i64)
+            {
+                Ok(time) if time.as_second() > 0 => {
+                    format!(", or an item that was deleted before {time}.")
+                }
+                _ => ". Deleted items await their first purge.".into(),
+            };
+            sections.push(format!(
+                "Purge: complete; no node holds a deleted tenant or collection{items}"
+            ));
         }
         Some(purge) => {
             let rows = purge.pending.iter().map(|pending| {

@@ -4,8 +4,9 @@ use super::field_checks::{check_batch, check_distinct, check_name, check_range, 
 use crate::limits::{MAX_BATCH_ITEM_COUNT, MAX_SHARD_COUNT};
 use crate::write_request::Operation;
 use crate::{
-    Filter, IdSlices, Item, ItemId, MoveStep, MoveTenant, PayloadEdit, Result, RowExport, Target,
-    check_min_cluster_version, move_step, payload_edit,
+    CLUSTER_VERSION_4, Filter, IdSlices, Item, ItemId, MoveStep, MoveTenant, PayloadEdit, Result,
+    RowExport, Target, UpsertMode, check_cluster_version, check_min_cluster_version, move_step,
+    payload_edit,
 };
 
 impl Operation {
@@ -14,6 +15,18 @@ impl Operation {
         check_min_cluster_version(cluster_version)?;
         match self {
             Self::MoveStep(step) => step.check_cluster_version(cluster_version),
+            Self::ConditionalUpsert(upsert)
+                if matches!(
+                    upsert.mode(),
+                    UpsertMode::MarkAbsent | UpsertMode::InsertMarked
+                ) =>
+            {
+                check_cluster_version(
+                    upsert.mode().as_str_name(),
+                    CLUSTER_VERSION_4,
+                    cluster_version,
+                )
+            }
             _ => self.check_model_version(cluster_version),
         }
     }

@@ -37,7 +37,8 @@ pub async fn run_purges(cluster: ClusterNode, interval: Duration) {
                 false => (interval, should_schedule),
             };
             let schedule = store.plan_purge_schedule(time_s).filter(|_| should_schedule);
-            if let Some(command) = store.plan_purge_step(time_s, interval).or(schedule)
+            let get_purged_index = || shard.replica.get_status().purged_index;
+            if let Some(command) = store.plan_purge_step(time_s, interval, get_purged_index).or(schedule)
                 && let Err(error) = propose_command(&shard, command).await
             {
                 tracing::debug!(group_id = shard.replica.get_group_id(), %error, "a purge is deferred");

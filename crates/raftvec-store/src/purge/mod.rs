@@ -13,9 +13,9 @@ use raftvec_api::shard_command::Kind;
 
 use crate::view::View;
 
-/// A shard starts a sweep at most once in the time that writing its rows takes at this rate. That
-/// bounds the cost of deleting many tenants in turn.
-const MAX_MEAN_BYTES_PER_SECOND: usize = 16 << 20;
+/// A requested sweep waits for the previous purge, which it would otherwise restart. A backup can
+/// delay that, so it waits at most for the time that writing the shard's rows takes at this rate.
+const WAIT_BYTES_PER_SECOND: usize = 16 << 20;
 
 /// The progress of a shard's purges. Times are Unix times in seconds, from the leader's clock.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -58,19 +58,33 @@ impl View {
         target_index.max(may_lack_request.into())
     }
 
+    /// A sweep has the time from before its proposal, so it follows every write acknowledged by then.
+    pub fn get_purge_target_time_s(&self, time_s: u64) -> u64 {
+        match self.count_deletions() == self.purge.started_deletion_count {
+            true => time_s,
+            false => self.purge.started_time_s.min(time_s),
+        }
+    }
+
     /// Makes the leader start a sweep that covers the current entry.
     pub fn request_purge(&mut self) {
         self.purge.requested_index = self.applied_index;
     }
 
     /// Returns the command that starts or continues a sweep, if one is due at `time_s`.
-    pub fn plan_purge_step(&self, time_s: u64, interval: Duration) -> Option<Kind> {
+    pub fn plan_purge_step(
+        &self,
+        time_s: u64,
+        interval: Duration,
+        get_purged_index: impl FnOnce() -> u64,
+    ) -> Option<Kind> {
         let purge = &self.purge;
         // A time in the future comes from a wrong clock, and must not delay a purge for long.
         let has_passed = |since_s: u64, duration_s| time_s.abs_diff(since_s) >= duration_s;
-        let pause_s = (self.get_row_bytes() / MAX_MEAN_BYTES_PER_SECOND) as u64;
+        let max_wait_s = (self.get_row_bytes() / WAIT_BYTES_PER_SECOND) as u64;
         let is_requested = purge.requested_index > purge.started_index
-            && has_passed(purge.started_time_s, pause_s);
+            && (has_passed(purge.started_time_s, max_wait_s)
+                || get_purged_index() >= purge.started_index);
         let is_scheduled =
             (purge.deletion_time_s).is_some_and(|since_s| has_passed(since_s, interval.as_secs()));
         (purge.cursor.is_some() || is_requested || is_scheduled)

@@ -23,9 +23,17 @@ impl Shard {
     }
 
     /// Returns the command that starts or continues a purge, if one is due at the Unix time
-    /// `time_s`. Deleted items wait for `interval`, and a deleted tenant does not wait.
-    pub fn plan_purge_step(&self, time_s: u64, interval: Duration) -> Option<Kind> {
-        self.published_view.load().plan_purge_step(time_s, interval)
+    /// `time_s`. Deleted items wait for `interval`, and a deleted tenant only for the previous purge.
+    /// `get_purged_index` returns the log index through which this replica's files are purged.
+    pub fn plan_purge_step(
+        &self,
+        time_s: u64,
+        interval: Duration,
+        get_purged_index: impl FnOnce() -> u64,
+    ) -> Option<Kind> {
+        self.published_view
+            .load()
+            .plan_purge_step(time_s, interval, get_purged_index)
     }
 
     /// Returns the command that starts that interval, if items were deleted since the last purge.
@@ -36,6 +44,12 @@ impl Shard {
     /// Returns the log index through which the started and the requested purges remove data.
     pub fn get_purge_target_index(&self) -> u64 {
         self.published_view.load().get_purge_target_index()
+    }
+
+    /// Returns the Unix time before which every applied deletion is covered by
+    /// [`Self::get_purge_target_index`]. `time_s` is the current time.
+    pub fn get_purge_target_time_s(&self, time_s: u64) -> u64 {
+        self.published_view.load().get_purge_target_time_s(time_s)
     }
 
     /// Returns a log index such that the segments hold no row that was dead at it.

@@ -32,7 +32,7 @@ pub fn assert_invalid_marker(replica: &mut Replica, marker_id: u64) {
 }
 
 fn run_purges(replica: &mut Replica, time_s: u64) {
-    while let Some(command) = (replica.shard.plan_purge_step(time_s, Duration::ZERO))
+    while let Some(command) = (replica.shard.plan_purge_step(time_s, Duration::ZERO, || 0))
         .or_else(|| replica.shard.plan_purge_schedule(time_s))
     {
         replica.apply_command(encode_command(command)).unwrap();
@@ -108,4 +108,16 @@ fn marker_ends_with_its_tenant_its_lifetime_or_eight_newer_ones() {
     write_marked(&mut replica, UpsertMode::MarkAbsent, 10, 0..2).unwrap();
     replica.write(Write::DeleteTenant(DeleteTenant::default()));
     assert_invalid_marker(&mut replica, 10);
+}
+
+#[test]
+fn markers_are_refused_before_cluster_version_4() {
+    for mode in [UpsertMode::MarkAbsent, UpsertMode::InsertMarked] {
+        let upsert = Write::ConditionalUpsert(ConditionalUpsert {
+            mode: mode.into(),
+            ..ConditionalUpsert::default()
+        });
+        assert!(upsert.check_cluster_version(CLUSTER_VERSION_3).is_err());
+        assert!(upsert.check_cluster_version(CLUSTER_VERSION_4).is_ok());
+    }
 }

@@ -106,6 +106,12 @@ fn altered_log_entries_apply_or_are_refused_without_effect() {
     for seed in 0..get_case_count() / 50 {
         println!("seed={seed}");
         let (mut replica, mut random) = (Replica::new(&["g0"]), Random::seed_from_u64(seed));
+        // Otherwise the first refused command would extend the digest.
+        replica
+            .apply_command(encode_command(
+                shard_command::Kind::ExpireClientsThroughIndex(0),
+            ))
+            .unwrap();
         for command in &commands {
             let digest = replica.get_digest();
             if replica

@@ -19,7 +19,8 @@ fn upsert_deleted_text(ids: std::ops::Range<u64>) -> Write {
 
 /// Returns whether a step was due at `time_s`.
 fn apply_step(replica: &mut Replica, time_s: u64) -> bool {
-    let command = replica.shard.plan_purge_step(time_s, INTERVAL);
+    let command =
+        (replica.shard).plan_purge_step(time_s, INTERVAL, || replica.shard.get_swept_index());
     command.is_some_and(|command| replica.apply_command(encode_command(command)).is_ok())
 }
 
@@ -99,7 +100,6 @@ fn sweep_under_writes_and_restores_removes_a_tenant_from_all_files() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue of the README")]
 fn purge_of_a_second_tenant_starts_at_once_on_a_large_shard() {
     let mut replica = Replica::new(&["a", "b"]);
     for id in 0..40 {
@@ -108,15 +108,23 @@ fn purge_of_a_second_tenant_starts_at_once_on_a_large_shard() {
             ..create_item(id, 0, &["a", "b"])
         }]));
     }
-    for (tenant, message) in [
-        ("first", "no step"),
-        ("second", "a known issue of the README"),
-    ] {
+    for tenant in ["first", "second"] {
         (replica.select_tenant(tenant)).write(upsert_deleted_text(0..2));
         replica.write(Write::DeleteTenant(DeleteTenant::default()));
-        assert!(apply_step(&mut replica, 1_000), "{message}");
+        assert!(apply_step(&mut replica, 1_000), "{tenant}");
         while apply_step(&mut replica, 1_000) {}
     }
+
+    // A purge that has yet to replace its files delays the next one, but not for long.
+    replica.write(upsert_deleted_text(0..2));
+    replica.write(Write::DeleteTenant(DeleteTenant::default()));
+    let is_due = |time_s| {
+        replica
+            .shard
+            .plan_purge_step(time_s, INTERVAL, || 0)
+            .is_some()
+    };
+    assert_eq!((is_due(1_000), is_due(1_001)), (false, true));
 }
 
 #[test]
@@ -134,7 +142,10 @@ fn deleted_item_is_swept_once_after_the_interval() {
     while apply_step(&mut replica, 1_100) {}
     assert!(replica.shard.get_statistics().row_bytes < row_bytes);
     assert!(replica.shard.plan_purge_schedule(9_000).is_none());
+    assert_eq!(replica.shard.get_purge_target_time_s(9_000), 9_000);
     assert_eq!(replica.list_ids().len(), 99);
+    replica.write(upsert_ids([8], &["a"]));
+    assert_eq!(replica.shard.get_purge_target_time_s(9_000), 1_100);
 }
 
 #[test]

@@ -117,10 +117,10 @@ impl Replica {
             .affected_count
     }
 
-    /// Asserts that a write is refused with `code` and changes no row.
+    /// Asserts that a write is refused with `code` and changes nothing that a digest covers.
     #[track_caller]
     pub fn assert_refused(&mut self, operation: Write, code: ErrorCode) -> Error {
-        let digest = self.get_digest();
+        let digest = self.get_digest_at_version(self.format_version);
         let error = self.try_write_with_id(operation, None).unwrap_err();
         assert_eq!((error.code(), self.get_digest()), (code, digest), "{error}");
         error
@@ -128,6 +128,20 @@ impl Replica {
 
     pub fn get_digest(&self) -> u64 {
         self.shard.get_digests().last().unwrap().1
+    }
+
+    /// Returns the digest after an empty command of `format_version`, which decides what it covers.
+    pub fn get_digest_at_version(&self, format_version: u32) -> u64 {
+        if self.shard.get_format_version() >= format_version {
+            return self.get_digest();
+        }
+        let (mut copy, noop) = (
+            self.save_and_restore(),
+            shard_command::Kind::ExpireClientsThroughIndex(0),
+        );
+        copy.apply_command(encode_versioned_command(format_version, noop))
+            .unwrap();
+        copy.get_digest()
     }
 
     pub fn finish_maintenance(&self) {
