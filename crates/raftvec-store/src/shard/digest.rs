@@ -25,10 +25,7 @@ pub(super) struct DigestCalculator {
 
 impl DigestCalculator {
     pub fn compute_digest(&mut self, view: &View) -> u64 {
-        let mut words = vec![view.items.live.checksum_sum];
-        for generation in &view.generations {
-            words.extend([generation.metadata.id, generation.vectors.live.checksum_sum]);
-        }
+        let mut words = list_row_words(view);
         if view.format_version >= CLUSTER_VERSION_4 {
             words.extend([
                 hash_schema(view),
@@ -38,6 +35,19 @@ impl DigestCalculator {
         }
         xxh3_64(bytemuck::cast_slice(&words))
     }
+}
+
+/// Returns the digest as it is before cluster version 4.
+pub(super) fn compute_row_digest(view: &View) -> u64 {
+    xxh3_64(bytemuck::cast_slice(&list_row_words(view)))
+}
+
+fn list_row_words(view: &View) -> Vec<u64> {
+    let mut words = vec![view.items.live.checksum_sum];
+    for generation in &view.generations {
+        words.extend([generation.metadata.id, generation.vectors.live.checksum_sum]);
+    }
+    words
 }
 
 /// The sum of the hashes of `records`.

@@ -161,6 +161,11 @@ impl Shard {
         digests
     }
 
+    /// Returns a digest of the live rows alone, which an upgrade does not change.
+    pub fn compute_row_digest(&self) -> u64 {
+        super::digest::compute_row_digest(&self.published_view.load())
+    }
+
     pub(super) fn record_digest_if_due(&self, view: &View) {
         if !view.applied_index.is_multiple_of(DIGEST_INTERVAL) {
             return;

@@ -128,3 +128,15 @@ fn state_with_an_unknown_field_is_refused_and_is_not_damaged() {
         );
     }
 }
+
+#[test]
+fn snapshot_before_the_first_command_keeps_a_field_that_positional_formats_lack() {
+    let mut config = crate::support::create_config(&["a"]);
+    config.spec.generations[0].model = "encoder".into();
+    let (replica, repository) = (Replica::from_config(config), create_repository());
+    let snapshot = replica.try_save(&repository).unwrap();
+    let state_file = list_files(&snapshot, false).pop().unwrap();
+    assert_eq!(repository.load_file(&state_file).unwrap().bytes[0], 7);
+    let restored = replica.save_and_restore();
+    assert_eq!(restored.compute_state_files(), [state_file]);
+}

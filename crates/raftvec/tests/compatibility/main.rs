@@ -94,7 +94,7 @@ async fn check_archive(path: &Path) -> Result<()> {
         assert!(!version_2::contains_purged_tenant(
             &cluster.nodes[0].data_directory
         ));
-        let digests = snapshots::compute_digests(&cluster, 0, &expected).await?;
+        let digests = snapshots::compute_row_digests(&cluster, 0, &expected).await?;
         assert_eq!(Some(digests), expected.digests);
     }
     Contents::read(&cluster).await?.assert_matches(&expected);

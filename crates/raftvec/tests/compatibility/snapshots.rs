@@ -37,13 +37,38 @@ pub fn check_snapshots(data_directory: &Path, expected: &Contents) -> Result<()>
 }
 
 /// Returns the digest of each of the node's shards, at or after the positions of `contents`.
-/// No API returns digests, so this makes the node save snapshots and loads a copy of them.
 pub async fn compute_digests(
     cluster: &LocalCluster,
     node_index: usize,
     contents: &Contents,
 ) -> Result<Vec<u64>> {
+    hash_shards(cluster, node_index, contents, |shard| {
+        Some(shard.get_digests().pop()?.1)
+    })
+    .await
+}
+
+/// Like [`compute_digests`], but equal at all cluster versions.
+pub async fn compute_row_digests(
+    cluster: &LocalCluster,
+    node_index: usize,
+    contents: &Contents,
+) -> Result<Vec<u64>> {
+    hash_shards(cluster, node_index, contents, |shard| {
+        Some(shard.compute_row_digest())
+    })
+    .await
+}
+
+/// No API returns digests, so this makes the node save snapshots and loads a copy of them.
+async fn hash_shards(
+    cluster: &LocalCluster,
+    node_index: usize,
+    contents: &Contents,
+    hash_shard: fn(&Shard) -> Option<u64>,
+) -> Result<Vec<u64>> {
     let (client, node) = (cluster.connect()?, &cluster.nodes[node_index]);
+    let cluster_version = client.refresh_topology().await?.get_cluster_version();
     // A copy fails if the node replaces a snapshot meanwhile.
     wait_until(TIMEOUT, || async {
         let address = node.grpc_address.to_string();
@@ -59,9 +84,10 @@ pub async fn compute_digests(
         let mut digests = Vec::new();
         for (shard_index, repository) in (0..).zip(repositories.values()) {
             let shard = load_shard(repository, contents, shard_index)?;
-            let (log_index, digest) = shard.get_digests().pop().context("no digest")?;
-            ensure!(log_index >= contents.positions[&shard_index]);
-            digests.push(digest);
+            ensure!(shard.get_applied_index() >= contents.positions[&shard_index]);
+            // An idle shard adopts the version late, which changes what its digest covers.
+            ensure!(shard.get_format_version() >= cluster_version);
+            digests.push(hash_shard(&shard).context("no digest")?);
         }
         Ok(digests)
     })

@@ -17,7 +17,7 @@ use crate::backups::write_backup;
 use crate::contents::{Contents, build_indexed_filter};
 use crate::log_archive::write_log_archive;
 use crate::releases::find_release_binary;
-use crate::snapshots::compute_digests;
+use crate::snapshots::compute_row_digests;
 use crate::version_2::{self, MOVED_TENANT, SPLIT_TENANT};
 use crate::versioned_writes::send_versioned_writes;
 use crate::{COLLECTION, TIMEOUT, check_archive, open_session};
@@ -53,7 +53,7 @@ async fn write_data_directory() -> Result<()> {
     cluster.start_nodes()?;
     cluster.wait_until_ready().await?;
     let mut expected = Contents::read(&cluster).await?;
-    expected.digests = Some(compute_digests(&cluster, 0, &expected).await?);
+    expected.digests = Some(compute_row_digests(&cluster, 0, &expected).await?);
     expected.positions = positions;
     write_backup(&cluster, &file_name).await?;
     cluster.nodes[0].kill()?;
