@@ -1,7 +1,7 @@
 //! The state of a replica that outlives each [`Instance`].
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
@@ -88,6 +88,8 @@ pub(crate) struct Group {
     pub are_disks_confirmed_not_restored: AtomicBool,
     /// Whether the group's creation or restore is unfinished.
     pub is_being_created: AtomicBool,
+    /// Set before the replica is deleted, when no quiescent peer depends on it any more.
+    pub is_being_removed: AtomicBool,
     /// The membership entry whose demotion an operator has revoked.
     pub overridden_membership: Mutex<Option<LogId>>,
     pub stall_detector: Mutex<StallDetector>,
@@ -134,6 +136,7 @@ impl Group {
             is_replaced: watch::Sender::new(false),
             are_disks_confirmed_not_restored: AtomicBool::new(false),
             is_being_created: AtomicBool::new(false),
+            is_being_removed: AtomicBool::new(false),
             overridden_membership: Mutex::new(None),
             stall_detector: Mutex::default(),
             needs_rebuild: watch::Sender::new(false),
@@ -234,6 +237,11 @@ impl Group {
     pub async fn stop(&self) {
         self.stop_token.cancel();
         self.supervisor.wait().await;
+    }
+
+    pub async fn stop_for_removal(&self) {
+        self.is_being_removed.store(true, Ordering::Relaxed);
+        self.stop().await;
     }
 }
 

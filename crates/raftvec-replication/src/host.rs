@@ -179,7 +179,7 @@ impl ReplicaHost {
     /// Stops the replica of `group_id` if it is open, and deletes its snapshots and its log.
     pub async fn remove_replica(&self, group_id: GroupId) -> Result<(), ReplicationError> {
         if let Some(group) = self.get_group(group_id) {
-            group.stop().await;
+            group.stop_for_removal().await;
         }
         // The stopped replica stays in the table meanwhile, so that its files cannot be reopened.
         let result = self.remove_files(group_id).await;

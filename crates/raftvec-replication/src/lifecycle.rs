@@ -138,7 +138,9 @@ impl Supervisor {
         let instance = group.instance.swap(None);
         group.leader_vote.send_replace(None);
         if let Some(instance) = instance {
-            group.services.node_watch.advance_generation();
+            if !group.is_being_removed.load(Ordering::Relaxed) {
+                group.services.node_watch.advance_generation();
+            }
             group.gate.set_contact_source(None);
             _ = instance.raft.shutdown().await;
         }

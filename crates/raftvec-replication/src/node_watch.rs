@@ -1,6 +1,6 @@
 //! One long poll for each peer node, in place of the heartbeats of all quiescent groups.
 //!
-//! A node's *generation* counts its Raft instances that have stopped, and its quiescent leaders
+//! A node's *generation* counts its Raft instances that have stopped, except for a deletion, and its quiescent leaders
 //! that have lost their majority. While a peer answers every
 //! poll with the same generation, each of its replicas is therefore still running.
 

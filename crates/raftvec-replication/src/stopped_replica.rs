@@ -22,7 +22,7 @@ impl ReplicaHost {
     ) -> Result<StoppedReplica, ReplicationError> {
         let mut repository = None;
         if let Some(group) = self.get_group(group_id) {
-            group.stop().await;
+            group.stop_for_removal().await;
             repository = group.repository.get().cloned();
         }
         let host = self.options.clone();

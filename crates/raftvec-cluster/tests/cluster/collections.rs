@@ -356,3 +356,24 @@ async fn creation_of_many_shards_keeps_few_groups_active() {
         assert!(cluster.try_write(&collection, shard_index).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletion_leaves_the_groups_of_other_collections_quiescent() {
+    let (mut cluster, _) = TestCluster::start_with_collection(3, 4).await;
+    cluster.create_collection("deleted", 2, 3).await;
+    let count_active_replicas = || {
+        let shards = cluster
+            .list_processes()
+            .flat_map(|process| process.list_replicas());
+        shards
+            .filter(|shard| !shard.replica.get_status().is_quiescent)
+            .count()
+    };
+    let is_idle = async || count_active_replicas() == 0;
+    cluster
+        .wait_until("all groups are quiescent", is_idle)
+        .await;
+    assert!(cluster.delete_collection("deleted").await.unwrap());
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(count_active_replicas(), 0);
+}
