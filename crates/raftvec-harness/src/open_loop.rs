@@ -28,6 +28,9 @@ pub struct LoadRates {
 pub struct LoadShape {
     /// Requests arrive as a Poisson process, instead of at equal intervals.
     pub is_poisson: bool,
+    /// Requests that are due within this time of a wake-up share the next one. The delay is part of
+    /// their latency.
+    pub min_wake_interval: Duration,
     /// A tenant, and the share of the queries that go to it regardless of its size.
     pub hot_tenant: Option<(u32, f64)>,
     /// A [`Database::reconnect_session`] of the workload's database, which sends the queries.
@@ -135,13 +138,15 @@ impl OpenLoop {
             return;
         }
         let (workload, stop) = (self.workload.clone(), self.stop.clone());
-        let is_poisson = self.shape.is_poisson;
+        let (is_poisson, min_delay) = (self.shape.is_poisson, self.shape.min_wake_interval);
         self.tasks.spawn_blocking(move || {
             let started_at = workload.get_time();
             let offsets = generate_offsets(ticks_per_s, is_poisson, rand::rng());
             for (tick, offset) in offsets.enumerate().take_while(|_| !stop.is_cancelled()) {
                 let scheduled_at = started_at + offset;
-                std::thread::sleep(scheduled_at.saturating_sub(workload.get_time()));
+                if let Some(delay) = scheduled_at.checked_sub(workload.get_time()) {
+                    std::thread::sleep(delay.max(min_delay));
+                }
                 send(tick, scheduled_at);
             }
         });

@@ -233,27 +233,30 @@ impl ShardedDatabase {
         .await
     }
 
-    async fn send_query(&self, mut request: QueryRequest) -> Result<Answer> {
+    async fn send_local_query(
+        &self,
+        request: QueryRequest,
+        replica_index: usize,
+    ) -> Result<Answer> {
         let (tenant, session) = (request.tenant, self.get_session(request.tenant));
-        if let Some(replica_index) = request.replica_index.take() {
-            let result = self
-                .follow_placement(|placement| {
-                    let response = session.find_neighbors(QueryRequest {
-                        replica_index: placement.find_tenant_node(tenant, replica_index),
-                        ..request.clone()
-                    });
-                    response.map(|result| match result {
-                        // The client has yet to learn that the tenant or the replica has moved there.
-                        Err(_) if !AttemptCounter::has_called_node() => Ok(None),
-                        result => result.map(Some),
-                    })
-                })
-                .await;
-            if let Some(answer) = result? {
-                return Ok(answer);
-            }
+        let send_query = |replica_index| {
+            session.find_neighbors(QueryRequest {
+                replica_index,
+                ..request.clone()
+            })
+        };
+        let result = self.follow_placement(|placement| {
+            let response = send_query(placement.find_tenant_node(tenant, replica_index));
+            response.map(|result| match result {
+                // The client has yet to learn that the tenant or the replica has moved there.
+                Err(_) if !AttemptCounter::has_called_node() => Ok(None),
+                result => result.map(Some),
+            })
+        });
+        match result.await? {
+            Some(answer) => Ok(answer),
+            None => send_query(None).await,
         }
-        session.find_neighbors(request).await
     }
 
     /// Returns the nodes that may hold a replica.
@@ -341,7 +344,12 @@ impl Database for ShardedDatabase {
     }
 
     async fn find_neighbors(&self, request: QueryRequest) -> Result<Answer> {
-        AttemptCounter::track_query(self.send_query(request)).await
+        // Boxed, so that an ordinary query does not allocate and copy the larger future.
+        let response = match request.replica_index {
+            Some(replica_index) => self.send_local_query(request, replica_index).boxed(),
+            None => self.get_session(request.tenant).find_neighbors(request),
+        };
+        AttemptCounter::track_query(response).await
     }
 
     async fn get_rows(&self, replica_index: usize, tenant: u32, ids: &[u64]) -> Result<Vec<Row>> {

@@ -333,6 +333,9 @@ impl Database for RaftvecDatabase {
         };
         let mut answer = Answer::default();
         answer.hits.reserve_exact(result.hits.len());
+        if parameters.returns_payloads {
+            answer.payload_hashes.reserve_exact(result.hits.len());
+        }
         for hit in result.hits {
             let item = hit.item.unwrap_or_default();
             answer.hits.push(Neighbor {
