@@ -85,3 +85,12 @@ def test_uuid_that_http_could_not_address_is_refused(api, stubs, collection):
     upsert = {"items": [{"id": {"text": 32 * "A"}, "vectors": [pack_vector(1, 0)]}]}
     with pytest.raises(grpc.RpcError, match="aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa"):
         stubs[0].Write(api.WriteRequest(target={"collection": collection}, upsert=upsert))
+
+
+def test_creation_with_one_replica_returns_a_warning(api, cluster, http, collection):
+    generation = api.GenerationSpec(name="v1", dimension=2, metric=api.METRIC_EUCLIDEAN)
+    spec = api.CollectionSpec(name=collection, replication_factor=1, generations=[generation])
+    with grpc.insecure_channel(cluster.nodes[0].grpc_address) as channel:
+        _, call = api.AdminStub(channel).CreateCollection.with_call(spec)
+    http.delete(f"/collections/{collection}").raise_for_status()
+    assert "replication_factor 1" in dict(call.initial_metadata())["x-raftvec-warning"]

@@ -103,6 +103,24 @@ impl GenerationSpec {
 }
 
 impl CollectionSpec {
+    /// The HTTP header and the gRPC metadata key with which a creation returns its warning.
+    pub const WARNING_HEADER: &str = "x-raftvec-warning";
+
+    /// Returns a warning if `replication_factor` is so low that a shard survives no failure.
+    pub fn get_redundancy_warning(&self) -> Option<&'static str> {
+        match self.replication_factor {
+            1 => Some(
+                "replication_factor 1 keeps no second copy, so a lost, restored or corrupt disk \
+                 loses acknowledged writes; use 3 or more",
+            ),
+            2 => Some(
+                "replication_factor 2 needs both replicas for a majority, so a shard stops while \
+                 either node is down; use 3 or more",
+            ),
+            _ => None,
+        }
+    }
+
     /// Like [`GenerationSpec::is_equivalent`].
     pub fn is_equivalent(&self, other: &Self) -> bool {
         let mut adjusted = self.clone();

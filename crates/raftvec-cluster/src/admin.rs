@@ -68,6 +68,7 @@ impl<S: ShardMachine> ClusterNode<S> {
             catalog_leader_node_id: leader.ok(),
             purge: Some(summarize_purges(&nodes, &topology.collections)),
             outages: list_outages(&state, &nodes),
+            warnings: crate::warnings::list_warnings(&state, &nodes),
             nodes,
             collections: topology.collections,
             moves: list_moves(&state),

@@ -29,6 +29,7 @@ mod reconciler;
 mod recover;
 mod retry;
 mod status;
+mod warnings;
 mod write_id_set;
 
 pub use catalog::RequestId;

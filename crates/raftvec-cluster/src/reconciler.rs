@@ -21,6 +21,7 @@ use crate::creation_pacer::{CreationPacer, PACING_INTERVAL};
 use crate::deleted_writes::list_deleted_groups;
 use crate::member::{CatalogReplica, HostedCollection, HostedShard, LocalView, Member};
 use crate::membership::{NodeFile, StoredNode};
+use crate::warnings::log_new_warnings;
 use crate::{ShardFactory, ShardMachine, ShardReplica};
 
 /// Pause before a failed save or deletion is tried again.
@@ -159,6 +160,7 @@ impl<S: ShardMachine> Reconciler<S> {
         state: &Arc<CatalogState>,
         verification_level: CatalogVerificationLevel,
     ) {
+        log_new_warnings(&member.view.load().state, state, self.node_id);
         let view = self.open_replicas(state, verification_level);
         member.view.store(Arc::new(view));
         member.context.contact_wakeup.notify_one();

@@ -580,10 +580,10 @@ paths:
     get:
       operationId: check_readiness
       parameters:
-        - {name: full, in: query, description: Also wait for stalled replicas, schema: {type: boolean}}
+        - {name: full, in: query, description: Also wait for stalled replicas that have not caught up since their start, schema: {type: boolean}}
       security: []
       responses:
-        "200": {description: "The node knows its placement, and each of its replicas serves or is stalled"}
+        "200": {description: "The node knows its placement, and each of its replicas serves, has lost its leader or is stalled"}
         "503": {description: The node is not ready}
   /metrics:
     get:

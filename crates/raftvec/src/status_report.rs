@@ -62,10 +62,7 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         }
         None => {}
     }
-    sections.extend(
-        (status.nodes.iter().flat_map(|node| &node.warnings))
-            .map(|warning| format!("WARNING: {warning}")),
-    );
+    sections.extend((status.warnings.iter()).map(|warning| format!("WARNING: {warning}")));
     sections.extend(crate::quarantine::format_quarantined_tenants(status));
     sections.extend(format_outages(&status.outages));
     sections.join("\n\n")

@@ -66,7 +66,7 @@ async fn single_node_grows_only_with_a_join_address_that_exposes_its_old_disk() 
         sleep(SETTLING_TIME).await;
         let status = cluster.get_process(0).get_cluster_status().await.unwrap();
         assert_eq!(status.nodes.len(), 1);
-        assert!(status.nodes[0].warnings[0].contains(MESSAGE), "{status:?}");
+        assert!(status.warnings[0].contains(MESSAGE), "{status:?}");
         let reason = cluster.get_process(1).get_node_status().waiting_for;
         assert!(reason.contains(MESSAGE), "{reason}");
 

@@ -20,3 +20,4 @@ mod scale;
 mod single_voters;
 mod test_cluster;
 mod test_node;
+mod warnings;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use axum::http::HeaderValue;
 use raftvec_api::{CollectionSpec, Describe, Description, Error, GenerationSpec, Result, Topology};
 use raftvec_auth::Action;
 use serde::Deserialize;
@@ -90,8 +91,13 @@ pub async fn create_collection(context: Context) -> HttpResult {
             Error::already_exists(format!("collection {:?} already exists", spec.name)).into(),
         );
     }
-    client.create_collection(spec).await?;
-    Ok(context.build_response(true))
+    let spec = client.create_collection(spec).await?.spec;
+    let mut response = context.build_response(true);
+    if let Some(warning) = spec.and_then(|spec| spec.get_redundancy_warning()) {
+        let value = HeaderValue::from_static(warning);
+        (response.headers_mut()).insert(CollectionSpec::WARNING_HEADER, value);
+    }
+    Ok(response)
 }
 
 pub async fn delete_collection(context: Context) -> HttpResult {

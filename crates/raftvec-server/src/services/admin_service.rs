@@ -124,7 +124,14 @@ impl Admin for AdminService {
         request: Request<api::CollectionSpec>,
     ) -> GrpcResult<api::Collection> {
         let (cluster, request) = self.authorize_change(request)?;
-        Ok(cluster.create_collection(request).await?.into())
+        let collection = cluster.create_collection(request).await?;
+        let warning = (collection.spec.as_ref()).and_then(|spec| spec.get_redundancy_warning());
+        let mut response = tonic::Response::new(collection);
+        if let Some(warning) = warning {
+            let value = tonic::metadata::MetadataValue::from_static(warning);
+            (response.metadata_mut()).insert(api::CollectionSpec::WARNING_HEADER, value);
+        }
+        Ok(response)
     }
 
     async fn add_shards(
