@@ -75,7 +75,8 @@ class LlamaIndexApplication:
 def connect_dual_client(cluster: Any, tmp_path: Path) -> Callable[..., QdrantClient]:
     """The constructor of the manual's `DualWriteClient`."""
     manual = (Path(__file__).parents[1] / "docs/re-embedding.md").read_text()
-    [source] = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+    blocks = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+    [source] = (block for block in blocks if "class DualWriteClient" in block)
     (tmp_path / "client.py").write_text(source)
     client_class = runpy.run_path(str(tmp_path / "client.py"))["DualWriteClient"]
     return functools.partial(client_class, cluster.nodes[2].url, timeout=TIMEOUT_S)
