@@ -68,3 +68,9 @@ One run each, with an unoptimized build on four shared cores:
   shard's schema; it now takes the one with the most generations, dropped ones included.
 
 By reading: a lost addition or rename of a generation that has been dropped since cannot be repeated, because shard 0 refuses the name.
+
+## Found by a tester
+
+After `keep` of an earlier copy, a keyed retry applied twice on an intact shard that the copy shared with a later layout, as after a move
+from shards 0 and 1 to 0 and 2. The kept layout listed only the earlier layouts as its predecessors, on the wrong guess that the copy
+contains no later write. It now lists all of them.

@@ -68,19 +68,22 @@ impl TenantShards<'_> {
         if copy.has_served && is_newest && !self.has_lost_declaration() {
             return (kept.version >= MIN_MOVED_LAYOUT_VERSION).then(|| kept.clone());
         }
-        // A keyed retry looks for its result in the layouts whose writes the copy may contain.
+        // A keyed retry looks for its result in later layouts too, which may share a shard with the copy.
         let own_layout = (copy.has_served || kept.version > 0).then_some(kept);
+        let later_layouts = layouts
+            .iter()
+            .filter(|layout| layout.version > kept.version);
         let earlier_layouts = layouts
-            .into_iter()
+            .iter()
             .filter(|layout| layout.version < kept.version);
-        let layouts = own_layout.into_iter().chain(earlier_layouts);
+        let layouts = later_layouts.chain(&own_layout).chain(earlier_layouts);
         let mut previous =
             Vec::from_iter(
                 layouts
                     .take(MAX_RECENT_MOVE_COUNT)
                     .map(|layout| TenantLayout {
                         previous: Vec::new(),
-                        ..layout.clone()
+                        ..(*layout).clone()
                     }),
             );
         previous.reverse();

@@ -80,8 +80,8 @@ async fn list_copies(fixture: &Fixture, collection: &str) -> Vec<(String, u64)> 
     }))
 }
 
-async fn move_tenant(fixture: &Fixture, tenant: &str, shard_index: u32) {
-    let command = format!("reshard move {COLLECTION} --tenant={tenant} --shards={shard_index}");
+async fn move_tenant(fixture: &Fixture, tenant: &str, shards: impl std::fmt::Display) {
+    let command = format!("reshard move {COLLECTION} --tenant={tenant} --shards={shards}");
     run_command(fixture, &command).await.unwrap();
 }
 
@@ -109,6 +109,17 @@ async fn roll_back_shard(
     override_shard(fixture, node_index).await;
     let session = fixture.open_new_session();
     retry_until_ok(|| session.describe(Describe { list_tenants: true })).await;
+}
+
+/// Upserts the ids below 60, with the same write id in each call.
+async fn write_with_key(session: &Session) -> Result<WriteResponse> {
+    let items = build_items(0..60, 0, &["v1"]);
+    let write_id = WriteId {
+        client_id: vec![1; 16].into(),
+        ..WriteId::default()
+    };
+    let operation = write_request::Operation::Upsert(Upsert { items });
+    session.write(operation, Some(write_id)).await
 }
 
 async fn check_quarantine(session: &Session) {
@@ -263,18 +274,6 @@ async fn lost_declaration_hides_no_item_and_lets_no_retry_apply_twice() {
         get_home_shard("acme", 3),
     );
     let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
-    let write_with_key = async |session: &Session| {
-        let items = build_items(0..60, 0, &["v1"]);
-        let write_id = WriteId {
-            client_id: vec![1; 16].into(),
-            ..WriteId::default()
-        };
-        (session.write(
-            write_request::Operation::Upsert(Upsert { items }),
-            Some(write_id),
-        ))
-        .await
-    };
     write_with_key(&session).await.unwrap();
     session.delete(build_ids(0..30)).await.unwrap();
     let home_node = find_node_index(&fixture, home_shard).await;
@@ -395,4 +394,29 @@ async fn leader_finishes_an_abandoned_comparison() {
         ErrorCode::Unavailable,
     );
     assert_eq!(retry_until_ok(|| session.count(None)).await, 3);
+}
+
+#[tokio::test]
+async fn retry_applies_once_on_a_shard_that_the_kept_copy_shares_with_a_later_layout() {
+    let mut fixture = start_fixture().await;
+    let name = list_tenant_names(0).next().unwrap();
+    let session = fixture.session.with_tenant(&name);
+    retry_until_ok(|| session.upsert(build_items(0..60, 1, &["v1"]))).await;
+    move_tenant(&fixture, &name, "0,1").await;
+    let disk = copy_disk(&mut fixture, 1).await;
+    move_tenant(&fixture, &name, "0,2").await;
+    write_with_key(&session).await.unwrap();
+    session.delete(build_ids(0..30)).await.unwrap();
+    roll_back_shard(&mut fixture, disk).await;
+
+    let (earlier_id, _) = &list_copies(&fixture, COLLECTION).await[1];
+    let keep = format!("quarantine keep {COLLECTION} --tenant={name} --copy={earlier_id}");
+    run_command(&fixture, &format!("{keep} --accept-data-loss"))
+        .await
+        .unwrap();
+    let session = fixture.open_new_session().with_tenant(&name);
+    let kept_items = list_items(&session).await.unwrap();
+    assert!(kept_items.len() < 60);
+    write_with_key(&session).await.unwrap();
+    assert_eq!(list_items(&session).await.unwrap(), kept_items);
 }
