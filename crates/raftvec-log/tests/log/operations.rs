@@ -84,7 +84,9 @@ async fn concurrent_appends_of_many_groups_share_fsync() {
     let store =
         LogStore::open_with_file_system(&machine.config, file_system.clone(), || ()).unwrap();
     let (sender, acknowledgements) = mpsc::channel();
-    let blocked_disk = file_system.lock_state();
+    let mut blocked_disk = file_system.lock_state();
+    // Opening the store has synced a file.
+    blocked_disk.sync_paths.clear();
     for group_id in 0..20 {
         let log = store.open_group(create_identity(group_id)).unwrap();
         let sender = sender.clone();
@@ -94,7 +96,9 @@ async fn concurrent_appends_of_many_groups_share_fsync() {
     assert!(acknowledgements.try_recv().is_err());
     drop(blocked_disk);
     assert_eq!(acknowledgements.iter().take(20).count(), 20);
-    assert!(file_system.lock_state().sync_paths.len() <= 2);
+    // One batch can be waiting for the disk, and the next has all other appends.
+    let sync_paths = file_system.lock_state().sync_paths.clone();
+    assert!(sync_paths.len() <= 2, "sync_paths={sync_paths:?}");
 }
 
 #[tokio::test]
