@@ -50,3 +50,9 @@ CI no longer builds examples, which clippy checks, line tables, or PyTorch's env
 
 The paired runs show fewer faults, but no clear gain in time. The large builds differ in more than the setting; the likely cause
 of the 1,983 s is memory that the VM touched for the first time, as it does in CI. CI sets it, for 25% more memory in each compiler.
+
+## A test that depended on scheduling
+
+In the second full run, `concurrent_appends_of_many_groups_share_fsync` counted three fsyncs where it allows two. The first guess,
+a periodic flush, was wrong. The count included the fsync of opening the log, so the test passed only if the writer woke after the
+last append. It now counts from the first append, and passed 300 runs with a delay between the appends.

@@ -13,8 +13,12 @@ def find_violations():
     with Cluster(node_count=1) as cluster:
         cluster.create_collection("items", replication_factor=1)
         cluster.upsert_points("items", range(100))
+        # A node admits another only if its join addresses include one besides its own.
+        cluster.nodes.append(1)
+        cluster.kill_node(0)
+        cluster.start_node(0)
         cluster.start_node(1)
-        cluster.wait_until_ready([1])
+        cluster.wait_until_ready(cluster.nodes)
         time.sleep(5)
         if not IS_CONTROL:
             cluster.kill_node(1)
