@@ -23,3 +23,7 @@ A deletion by filter needs no hook, because the item must first have been insert
 | Rolling upgrade | Refused before version 4; `--list` writes no marker | The refusal |
 
 The fault workload does not use markers.
+
+**Found by a tester.** "A deletion by filter needs no hook" was wrong. An erasure by filter during the review matches nothing,
+because the item is absent, and `--undelete` then revived it. A shard cannot test a filter on an item that it lacks, so any delete by
+filter now ends the tenant's markers. That is the first option above, for filters only; deletes by id still leave the list usable.

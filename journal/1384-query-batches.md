@@ -20,3 +20,7 @@ A round can still be too large if slow searches follow fast ones, so a search th
 runs once more alone. The batch therefore fails only where a single query would.
 
 Three batches of 20 scans of 80,000 payloads on two cores were all refused before, and all succeed now.
+
+**Found by a tester.** A search of over 0.25 s kept the rounds at one for good: 20 searches of 0.35 s took 10 to 12 s, where
+0.3.0 took 1.8 s. The wrong guess was that a round's whole duration is queueing. The target is now 0.5 s more than the lone first
+search, and rounds double until one has waited for threads. Searches of over 1.5 s still run one at a time.

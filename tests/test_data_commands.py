@@ -312,3 +312,13 @@ def test_import_checks_the_model_also_after_a_restore(create_collection, binary)
             assert collection.get_coverage("v2")[None] == (0, False)
     finally:
         httpx.delete(f"{restored.url}/collections/{restored.name}")
+
+
+def test_restore_items_refuses_the_vectors_of_another_model(create_collection):
+    source, target = create_collection(), create_collection()
+    for collection, model in [(source, "e5"), (target, "minilm")]:
+        collection.run_command("generation add", f"v2 --dimension 3 --metric dot --model {model}")
+    source.import_rows([json.loads(GOOD_LINE)])
+    error = target.get_error("restore-items", f"--from {source.name} --tenant acme --undelete")
+    assert 'model "e5" in --from, but "minilm"' in error
+    assert target.export_rows() == []

@@ -111,7 +111,7 @@ pub async fn restore_items(
     });
     let restore = ItemRestore {
         source,
-        generation_names: map_generation_names(&source_generations, &generations),
+        generation_names: map_generation_names(&source_generations, &generations)?,
         target,
         selection: selection.transpose()?,
         new_marker_id: can_mark.then(|| rand::random_range(1..MARKER_ID_LIMIT)),
@@ -134,19 +134,28 @@ pub async fn restore_items(
 }
 
 /// Returns the name in `target` of each generation of `source` that it has. The unnamed generation
-/// may have been renamed in either.
+/// may have been renamed in either. Fails if such a pair has two different models.
 fn map_generation_names(
     source: &[GenerationStatus],
     target: &[GenerationStatus],
-) -> HashMap<String, String> {
+) -> Result<HashMap<String, String>> {
     let find_target = |name: &str| target.iter().find(|status| status.has_name(name));
     let unnamed_target = find_target("").filter(|status| !status.has_unnamed_alias);
-    let map_name = |status: &GenerationStatus| {
-        let name = &status.spec.as_ref()?.name;
-        let found = find_target(name).or(unnamed_target.filter(|_| status.has_unnamed_alias))?;
-        Some((name.clone(), found.spec.as_ref()?.name.clone()))
-    };
-    source.iter().filter_map(map_name).collect()
+    let pairs = source.iter().filter_map(|status| {
+        let spec = status.spec.as_ref()?;
+        let found =
+            find_target(&spec.name).or(unnamed_target.filter(|_| status.has_unnamed_alias))?;
+        Some((spec, found.spec.as_ref()?))
+    });
+    let names = pairs.map(|(source, target)| {
+        ensure!(
+            source.model.is_empty() || target.model.is_empty() || source.model == target.model,
+            "generation {:?} has model {:?} in --from, but {:?} in the collection; nothing was changed",
+            source.name, source.model, target.model
+        );
+        Ok((source.name.clone(), target.name.clone()))
+    });
+    names.collect()
 }
 
 struct ItemRestore<'a> {

@@ -11,6 +11,11 @@ const MAX_ROUND_LENGTH: usize = 16;
 /// A quarter of the time that a node lets a read wait for a thread.
 const TARGET_ROUND_DURATION: Duration = Duration::from_millis(500);
 
+/// Doubling a round that fills the threads makes half of its jobs wait for as long as one takes.
+const MAX_DOUBLED_DURATION: Duration = Duration::from_millis(1_500);
+/// A round that takes this multiple of the first job's time has waited for threads.
+const QUEUEING_FACTOR: f64 = 1.5;
+
 /// One element of a batch.
 pub trait BatchJob {
     type Output;
@@ -20,12 +25,14 @@ pub trait BatchJob {
 }
 
 /// Passes the output of each job to `accept_output`, in order. The first job runs alone, and each
-/// later round has as many as should finish within [`TARGET_ROUND_DURATION`].
+/// later round has as many as should take at most [`TARGET_ROUND_DURATION`] longer than it. Until a
+/// round has waited for threads, the next has at least twice as many.
 pub async fn run_in_rounds<J: BatchJob>(
     jobs: Vec<J>,
     mut accept_output: impl FnMut(J::Output) -> Result<()>,
 ) -> Result<()> {
     let (mut jobs, mut round_length) = (jobs.into_iter(), 1);
+    let (mut first_duration, mut has_queued) = (None, false);
     while jobs.len() > 0 {
         let mut round = Vec::from_iter(jobs.by_ref().take(round_length));
         let start_time = Instant::now();
@@ -39,7 +46,16 @@ pub async fn run_in_rounds<J: BatchJob>(
                 result => result?,
             })?;
         }
-        let speedup = TARGET_ROUND_DURATION.div_duration_f64(start_time.elapsed());
+        let duration = start_time.elapsed();
+        let first_duration = *first_duration.get_or_insert(duration);
+        has_queued |= duration
+            > first_duration
+                .mul_f64(QUEUEING_FACTOR)
+                .min(MAX_DOUBLED_DURATION);
+        let min_speedup = if has_queued { 0.0 } else { 2.0 };
+        let speedup = (first_duration + TARGET_ROUND_DURATION)
+            .div_duration_f64(duration)
+            .max(min_speedup);
         round_length = ((round_length as f64 * speedup) as usize).clamp(1, MAX_ROUND_LENGTH);
     }
     Ok(())
@@ -102,6 +118,17 @@ mod tests {
         let slow_after_fast = Vec::from_iter([1].into_iter().chain(700..740));
         assert!(run_reads(1, &slow_after_fast).await.unwrap() < MAX_ROUND_LENGTH);
         assert!(run_reads(0, &[1; 40]).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_reads_use_the_idle_threads() {
+        for (thread_count, duration_ms, max_round_count) in
+            [(16, 350, 5), (4, 350, 8), (16, 1_000, 5)]
+        {
+            let start_time = Instant::now();
+            assert_eq!(run_reads(thread_count, &[duration_ms; 20]).await, Ok(0));
+            assert!(start_time.elapsed() <= Duration::from_millis(duration_ms) * max_round_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

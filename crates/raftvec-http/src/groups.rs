@@ -146,7 +146,9 @@ impl Grouping {
             }))
         };
         if self.groups.len() < self.group_count {
-            return Some(Filter::match_except(&self.key, list_ids(true)));
+            // On a UUID key, a list of only UUIDs would match only other UUIDs. A boolean is no id.
+            let ids = list_ids(true).into_iter().chain([MatchValue::from(true)]);
+            return Some(Filter::match_except(&self.key, ids));
         }
         let ids = Some(list_ids(false)).filter(|ids| !ids.is_empty())?;
         Some(Filter::match_any(&self.key, ids))

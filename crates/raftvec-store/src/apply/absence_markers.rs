@@ -150,8 +150,8 @@ impl View {
 
 fn create_invalid_marker_error(marker_id: u64, target: &Target) -> Error {
     Error::failed_precondition(format!(
-        "marker {marker_id} of tenant {:?} is unknown or has expired, or the tenant has since been \
-         moved, deleted or restored; list and mark its absent ids again",
+        "marker {marker_id} of tenant {:?} is unknown or has expired, or the tenant has since had a \
+         move, a restore, a deletion or a delete by filter; list and mark its absent ids again",
         target.tenant
     ))
 }

@@ -207,7 +207,13 @@ impl State {
         let operation = require_field("operation", request.operation.as_ref())?;
         let scope = Scope::from_write(operation);
         let result = self.apply_operation(request, plan, operation, scope);
-        if result.is_ok() && matches!(operation, Operation::DeleteTenant(_)) {
+        // No filter can be tested on an absent item, which it may have been meant to erase.
+        if result.is_ok()
+            && matches!(
+                operation,
+                Operation::DeleteTenant(_) | Operation::DeleteByFilter(_)
+            )
+        {
             (self.view.absence_markers).remove(get_tenant(&request.target));
         }
         result.map_err(|error| self.view.add_dependencies(error, &request.target, scope))

@@ -51,7 +51,7 @@ fn insertion_skips_each_id_that_was_written_or_deleted_since_its_marking() {
     let writes = [
         upsert_ids([1, 2], &["a"]),
         delete_ids([0, 1, 3]),
-        Write::DeleteByFilter(Filter::and([])),
+        delete_ids([2].into_iter().chain(100..400)),
     ];
     for write in writes {
         replica.write(write);
@@ -75,7 +75,7 @@ fn insertion_skips_each_id_that_was_written_or_deleted_since_its_marking() {
         Ok(4)
     );
     assert_eq!(replica.list_ids(), [4, 5, 6, 7]);
-    replica.write(Write::DeleteByFilter(Filter::and([])));
+    replica.write(delete_ids(4..8));
     assert_eq!(
         write_marked(&mut replica, UpsertMode::InsertMarked, 7, 0..9),
         Ok(0)
@@ -85,6 +85,8 @@ fn insertion_skips_each_id_that_was_written_or_deleted_since_its_marking() {
         Ok(4)
     );
     assert_eq!(replica.list_ids(), [0, 1, 2, 3]);
+    replica.write(Write::DeleteByFilter(Filter::or([])));
+    assert_invalid_marker(&mut replica, 8);
 }
 
 #[test]

@@ -238,3 +238,18 @@ async fn uuid_index_makes_all_spellings_match() {
         json!([5, 6])
     );
 }
+
+#[tokio::test]
+async fn uuid_index_hides_no_group_with_another_kind_of_id() {
+    let uuid = json!("550e8400-e29b-41d4-a716-446655440000");
+    let ids = [uuid.clone(), json!("anonymous"), json!(17)];
+    let users = std::iter::repeat_n(&uuid, 50).chain(&ids);
+    let api = start_with_payloads(users.map(|user| json!({"user": user})).collect()).await;
+    let index = json!({"field_name": "user", "field_schema": "uuid"});
+    api.call("PUT /collections/c/index", index).await;
+    let body = json!({"query": [-1, 0], "group_by": "user", "limit": 3, "group_size": 1});
+    let result = api
+        .call("POST /collections/c/points/query/groups", body)
+        .await;
+    assert_eq!(list_ids(&result["groups"]), json!(ids));
+}

@@ -274,9 +274,7 @@ async fn undelete_skips_the_items_that_are_deleted_after_the_list_is_made() -> R
     tenant.upsert(create_items(0..2)).await?;
     // Item 2 is absent already, and item 19 is not listed.
     tenant.delete(vec![0.into(), 2.into(), 19.into()]).await?;
-    tenant
-        .delete_by_filter(raftvec_api::Filter::match_any("number", [1_i64]))
-        .await?;
+    tenant.delete(vec![1.into()]).await?;
     let writer = tenant.clone();
     let concurrent_writes = async move {
         writer.upsert(create_items(3..4)).await.unwrap();
@@ -333,5 +331,17 @@ async fn undelete_refuses_a_list_whose_marker_is_missing_or_invalid() -> Result<
     fixture.run_client_command(&list).await?;
     fixture.run_client_command(&undelete).await?;
     assert_eq!(tenant.count(None).await?, 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undelete_refuses_a_list_after_a_delete_by_filter() -> Result<()> {
+    let (fixture, tenant, undelete) = start_with_list().await?;
+    let payloads = read_payloads(&tenant).await?;
+    let filter = raftvec_api::Filter::match_any("number", [1_i64]);
+    assert_eq!(tenant.delete_by_filter(filter).await?.affected_count, 0);
+    let error = fixture.run_client_command(&undelete).await.unwrap_err();
+    assert!(error.to_string().contains("delete by filter"), "{error}");
+    assert_eq!(read_payloads(&tenant).await?, payloads);
     Ok(())
 }
