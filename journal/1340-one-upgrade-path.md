@@ -39,6 +39,7 @@ all shards. A retry that adds or drops the tenant header has another id, as it d
 |---|---|
 | `backup` of 0.1.0 | `PinSnapshot`, which now only refuses. Deleting the call would have given `UNIMPLEMENTED` and no advice. |
 | `backup` of 0.2.0 | No `verifies_shard_count` |
+| `backup` of 0.3.0, at version 4 | No `max_cluster_version`. It cannot decode the tagged shard state, and reported the snapshot as damaged. |
 | `restore` of both | `max_item_version` is 0. The preceding `CreateCollection` has no evidence, so a hidden collection remains. The new command resumed it in the test. |
 
 ## Tests

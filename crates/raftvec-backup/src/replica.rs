@@ -169,6 +169,7 @@ impl CaptureCall {
             route: None,
             save,
             verifies_shard_count: true,
+            max_cluster_version: raftvec_api::MAX_CLUSTER_VERSION,
         });
         let response = self.responses.message().await.map_err(Error::from)?;
         response.context("the node ended the capture")

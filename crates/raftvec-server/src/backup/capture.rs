@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use raftvec_api::{
-    CaptureRequest, CaptureResponse, Error, Result, ShardSnapshot, create_old_program_error,
+    CLUSTER_VERSION_3, CaptureRequest, CaptureResponse, Error, Result, ShardSnapshot,
+    create_old_program_error,
 };
 use raftvec_backup::messages::encode_snapshot;
 use raftvec_replication::{ReadConsistency, SnapshotReservation};
@@ -50,11 +51,8 @@ impl BackupCapture {
             })?;
             Ok::<_, Status>(match request? {
                 None => None,
-                Some(request) if request.save && !request.verifies_shard_count => {
-                    let evidence = "verifies_shard_count is false";
-                    return Err(create_old_program_error("`raftvec backup`", evidence).into());
-                }
                 Some(request) if request.save => {
+                    capture.check_caller(&request)?;
                     let responses = capture.save().await?.map(|snapshot| CaptureResponse {
                         snapshot: Some(snapshot),
                         ..CaptureResponse::default()
@@ -71,6 +69,24 @@ impl BackupCapture {
             })
         });
         responses.map_ok(|part| part.map(Ok)).try_flatten().boxed()
+    }
+
+    /// Refuses a command that could omit shards, or that would report the snapshot as damaged.
+    fn check_caller(&self, request: &CaptureRequest) -> Result<()> {
+        if !request.verifies_shard_count {
+            let evidence = "verifies_shard_count is false";
+            return Err(create_old_program_error("`raftvec backup`", evidence));
+        }
+        let caller_version = request.max_cluster_version.max(CLUSTER_VERSION_3);
+        let shard_version = self.shard.machine.shard.get_format_version();
+        if caller_version < shard_version {
+            return Err(Error::failed_precondition(format!(
+                "the shard has cluster version {shard_version}, and this `raftvec backup` reads at \
+                 most version {caller_version}; use that of release {}",
+                env!("CARGO_PKG_VERSION")
+            )));
+        }
+        Ok(())
     }
 
     /// Captures a state that has every entry committed before the call, and returns its log index.

@@ -331,6 +331,10 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     upgrade.check_cluster().await?;
     check_equal_digests(&upgrade.cluster, &[0, 1, 2]).await?;
 
+    let arguments = ["backup", COLLECTION];
+    let result = run_directory_command(previous, &upgrade.cluster, &arguments, backup.path()).await;
+    let message = result.unwrap_err().to_string();
+    ensure!(message.contains("reads at most version 3"), "{message}");
     for binary in [previous, current] {
         upgrade
             .cluster

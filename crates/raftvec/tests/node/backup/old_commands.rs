@@ -42,7 +42,7 @@ async fn backup_commands_before_0_3_are_refused() -> Result<()> {
         let requests = [false, false, true].map(|save| CaptureRequest {
             route: Some(route.clone()),
             save,
-            verifies_shard_count: false,
+            ..CaptureRequest::default()
         });
         let requests = futures::stream::iter(requests);
         let response = service.clone().capture_snapshot(requests).await?;

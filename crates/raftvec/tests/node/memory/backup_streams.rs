@@ -33,6 +33,7 @@ async fn stalled_file_readers_are_refused_at_the_limit_and_a_paced_reader_waits(
         route: Some(route.clone()),
         save,
         verifies_shard_count: true,
+        max_cluster_version: raftvec_api::MAX_CLUSTER_VERSION,
     });
     let mut pin = (connect()?
         .capture_snapshot(stream::iter(capture_requests))
