@@ -74,3 +74,5 @@ By reading: a lost addition or rename of a generation that has been dropped sinc
 After `keep` of an earlier copy, a keyed retry applied twice on an intact shard that the copy shared with a later layout, as after a move
 from shards 0 and 1 to 0 and 2. The kept layout listed only the earlier layouts as its predecessors, on the wrong guess that the copy
 contains no later write. It now lists all of them.
+
+Journal 1480 replaces that fix, and resolves the open points about retries and generations.

@@ -292,7 +292,7 @@ impl<S: ShardMachine> ClusterNode<S> {
             .await
     }
 
-    async fn send_to_leader(
+    pub(crate) async fn send_to_leader(
         &self,
         request: LeaderRequest,
         retry_timeout: Duration,

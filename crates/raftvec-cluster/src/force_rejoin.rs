@@ -12,12 +12,14 @@ use raftvec_replication::{AddressResolver, GroupId, NodeId, OverridePlacement};
 
 use crate::catalog::{CatalogState, CollectionRecord, Group};
 use crate::member::Member;
-use crate::protocol::{PEER_TIMEOUT, Request};
+use crate::protocol::{LeaderRequest, PEER_TIMEOUT, Request};
 use crate::retry::retry_until;
 use crate::{ClusterNode, ShardMachine};
 
 /// How long the command waits for running nodes to open their read replicas.
 const OPEN_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the command waits for a catalog leader to raise the cluster version.
+const VERSION_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// For each group, the running nodes that have a replica of it.
 pub(crate) type ReplicaHolders = BTreeMap<GroupId, BTreeSet<NodeId>>;
@@ -42,6 +44,14 @@ impl<S: ShardMachine> ClusterNode<S> {
             find_replica_holders(&state, &request, &nodes)
         };
         let holders = retry_until(OPEN_RETRY_TIMEOUT, find_holders).await?;
+        // The comparison of the shards needs version 4, and the lost nodes would prevent it for good.
+        if (state.find_collection(&request.collection))
+            .is_ok_and(|collection| may_merge_moves(&state, collection))
+            && let Err(error) =
+                (self.send_to_leader(LeaderRequest::ForceVersionRaise, VERSION_RETRY_TIMEOUT)).await
+        {
+            tracing::warn!(%error, "the override has not raised the cluster version");
+        }
         let node_ids: BTreeSet<NodeId> = holders.values().flatten().copied().collect();
         let group_ids = holders.keys().copied().collect();
         let preparation = Request::PrepareOverride {

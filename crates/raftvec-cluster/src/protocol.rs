@@ -94,6 +94,8 @@ pub(crate) enum LeaderRequest {
     CreateCollectionOnce(Protobuf<CollectionSpec>, RequestId),
     /// Returns the group's demotion epoch and the recorded incarnation. Since cluster version 4.
     RecordIncarnation(IncarnationRecord),
+    /// Ignores the nodes that do not answer. Since release 0.4.0.
+    ForceVersionRaise,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

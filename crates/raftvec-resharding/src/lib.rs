@@ -12,4 +12,4 @@ mod quarantine;
 pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext, StoredPlacement};
 pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
-pub use quarantine::{CopyPart, TenantCopy, TenantShards, group_by_tenant};
+pub use quarantine::{CopyPart, TenantCopy, TenantShards, group_by_tenant, merge_schemas};

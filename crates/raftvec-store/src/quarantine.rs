@@ -68,7 +68,7 @@ impl View {
         });
         if has_caller_id && quarantines.keyed_write_refusals.contains_key(tenant_name) {
             return Err(Error::failed_precondition(format!(
-                "force-rejoin has lost the declaration of tenant {tenant_name:?}, so a retry could \
+                "force-rejoin has lost results of writes to tenant {tenant_name:?}, so a retry could \
                  apply twice; writes with an Idempotency-Key or write_id are refused until about \
                  16 minutes after the override"
             )));

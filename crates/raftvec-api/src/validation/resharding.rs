@@ -42,8 +42,8 @@ impl Operation {
 
     /// Returns whether the operation is part of the recovery after `force-rejoin`.
     pub fn is_recovery_step(&self) -> bool {
-        use move_step::Kind::{Quarantine, RaiseLayoutEpoch};
-        matches!(self, Self::MoveStep(step) if matches!(step.kind, Some(Quarantine(_) | RaiseLayoutEpoch(_))))
+        use move_step::Kind::{Quarantine, RaiseLayoutEpoch, RecoverSchema};
+        matches!(self, Self::MoveStep(step) if matches!(step.kind, Some(Quarantine(_) | RaiseLayoutEpoch(_) | RecoverSchema(_))))
     }
 
     /// Returns whether the operation applies to all tenants if it names none.
@@ -137,11 +137,13 @@ impl crate::PlacementQuery {
 impl MoveStep {
     fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
         match &self.kind {
-            Some(move_step::Kind::Quarantine(_)) => crate::check_cluster_version(
-                "a quarantine",
-                crate::CLUSTER_VERSION_4,
-                cluster_version,
-            ),
+            Some(move_step::Kind::Quarantine(_) | move_step::Kind::RecoverSchema(_)) => {
+                crate::check_cluster_version(
+                    "the recovery after force-rejoin",
+                    crate::CLUSTER_VERSION_4,
+                    cluster_version,
+                )
+            }
             Some(move_step::Kind::Recover(_)) => Err(create_merge_refusal()),
             Some(move_step::Kind::Import(import)) if import.is_recovery => {
                 Err(create_merge_refusal())
@@ -157,9 +159,9 @@ impl MoveStep {
                 check_batch("deleted_ids", &import.deleted_ids, ItemId::validate)?;
                 check_batch("items", &import.items, Item::validate)
             }
-            move_step::Kind::RaiseLayoutEpoch(_) | move_step::Kind::Quarantine(_) => {
-                check_shard_target(&Some(target.clone()))
-            }
+            move_step::Kind::RaiseLayoutEpoch(_)
+            | move_step::Kind::Quarantine(_)
+            | move_step::Kind::RecoverSchema(_) => check_shard_target(&Some(target.clone())),
             _ => Ok(()),
         }
     }

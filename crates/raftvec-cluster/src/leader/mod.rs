@@ -2,6 +2,7 @@
 
 mod collections;
 mod executor;
+mod forced_upgrade;
 mod move_log;
 mod record_expiry;
 mod tracker;
@@ -76,6 +77,7 @@ impl CatalogLeader {
             LeaderRequest::RecordIncarnation(record) => {
                 encode_result(self.record_incarnation(record).await)
             }
+            LeaderRequest::ForceVersionRaise => encode_result(self.force_version_raise().await),
             LeaderRequest::WaitForNodes => encode_result(self.wait_for_nodes().await),
             LeaderRequest::Register(registration) => {
                 encode_result(self.handle_registration(registration).await)

@@ -6,6 +6,7 @@ use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
 use raftvec_api::sharding::MIN_MOVED_LAYOUT_VERSION;
 use raftvec_api::{CopyAdoption, Cutover, PartitionKind, TenantLayout};
 
+use super::schema_merge::count_generation_changes;
 use super::{TenantCopy, TenantShards, is_same_layout};
 
 impl TenantShards<'_> {
@@ -33,14 +34,10 @@ impl TenantShards<'_> {
             max_item_version: versions.max().unwrap_or(0),
             ..self.select_tenant_state(copy)
         };
-        // Any shard may have lost changes, and each addition of a generation raises this count for good.
+        // Any shard may have lost changes.
         let schemas = self.shards.iter().flat_map(|shard| &shard.schema);
-        let schema = schemas.max_by_key(|schema| {
-            let dropped_count = schema.dropped_generations.len();
-            (schema.generations.len() + dropped_count, dropped_count)
-        });
-        // Write ids are scoped to the lost declaration's version, so no shard would recognize a retry.
-        let refuses_keyed_writes = self.has_lost_declaration()
+        let schema = schemas.max_by_key(|schema| count_generation_changes(schema));
+        let refuses_keyed_writes = !self.has_all_results(copy)
             || (self.shards.iter().flat_map(|shard| &shard.quarantines))
                 .any(|known| known.keyed_write_refusals.contains_key(self.tenant));
         let plan_shard = |index: u32| {
@@ -60,6 +57,22 @@ impl TenantShards<'_> {
         shard_indexes.into_iter().map(plan_shard).collect()
     }
 
+    /// Returns whether a retry finds the result of every write whose effect `copy` has. A shard logs
+    /// a result together with the effect, but a move copies only the effect.
+    fn has_all_results(&self, copy: &TenantCopy) -> bool {
+        let layouts = self.list_layouts();
+        let has_results = |successor: &TenantLayout, layout: &TenantLayout| {
+            layout.shard_indexes.iter().all(|&index| {
+                self.get_layout(index).version > layout.version
+                    || self.is_frozen_for(index, successor)
+            })
+        };
+        // Write ids are scoped to a declaration's version, so they are lost with it.
+        !self.has_lost_declaration()
+            && is_same_layout(&copy.layout, layouts[0])
+            && (layouts.windows(2)).all(|pair| has_results(pair[0], pair[1]))
+    }
+
     /// Returns `None` if the tenant keeps its initial or declared layout.
     fn select_layout(&self, copy: &TenantCopy, next_version: u64) -> Option<TenantLayout> {
         let (kept, layouts) = (&copy.layout, self.list_layouts());
@@ -68,22 +81,19 @@ impl TenantShards<'_> {
         if copy.has_served && is_newest && !self.has_lost_declaration() {
             return (kept.version >= MIN_MOVED_LAYOUT_VERSION).then(|| kept.clone());
         }
-        // A keyed retry looks for its result in later layouts too, which may share a shard with the copy.
+        // A keyed retry looks for its result in the layouts whose writes the copy may contain.
         let own_layout = (copy.has_served || kept.version > 0).then_some(kept);
-        let later_layouts = layouts
-            .iter()
-            .filter(|layout| layout.version > kept.version);
         let earlier_layouts = layouts
-            .iter()
+            .into_iter()
             .filter(|layout| layout.version < kept.version);
-        let layouts = later_layouts.chain(&own_layout).chain(earlier_layouts);
+        let layouts = own_layout.into_iter().chain(earlier_layouts);
         let mut previous =
             Vec::from_iter(
                 layouts
                     .take(MAX_RECENT_MOVE_COUNT)
                     .map(|layout| TenantLayout {
                         previous: Vec::new(),
-                        ..(*layout).clone()
+                        ..layout.clone()
                     }),
             );
         previous.reverse();

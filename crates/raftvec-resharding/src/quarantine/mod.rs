@@ -12,6 +12,7 @@
 mod adoption;
 mod copies;
 mod layout_inference;
+mod schema_merge;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +24,7 @@ use raftvec_api::{
 use raftvec_mutation::{Mutation, is_enabled};
 
 pub use self::copies::{CopyPart, TenantCopy};
+pub use self::schema_merge::merge_schemas;
 
 /// What all shards of a collection know about one tenant.
 pub struct TenantShards<'a> {

@@ -1,8 +1,9 @@
 //! Recovers a shard whose log `force-rejoin` may have shortened.
 //!
 //! The shard refuses requests until its leader has invalidated the routers' cached layouts, has
-//! released or [quarantined](super::quarantine) each tenant whose shards may disagree, and has
-//! committed an entry that skips the item versions of the lost entries.
+//! repeated the changes to all tenants that it has lost, has released or
+//! [quarantined](super::quarantine) each tenant whose shards may disagree, and has committed an entry
+//! that skips the item versions of the lost entries.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -41,8 +42,8 @@ pub async fn wait_for_override_recovery(shard: &ShardReplica) -> Result<()> {
         if is_pending() {
             let advice = match get_format_version(shard) {
                 ..CLUSTER_VERSION_4 => {
-                    "; if they differ it needs cluster version 4, so finish the upgrade and remove \
-                     the nodes that are lost"
+                    "; if they differ it needs cluster version 4, so upgrade or stop the older \
+                     nodes, and repeat force-rejoin"
                 }
                 _ => "",
             };
@@ -147,6 +148,7 @@ async fn recover_shards(
         if let Some(epoch) = overrides.iter().map(|&(_, epoch)| epoch).max() {
             // A round that cannot finish then adds no log entry.
             list_suspect_tenants().await?;
+            quarantine.recover_schemas().await?;
             // Until the epoch rises, routers can write under a lost declaration.
             quarantine.raise_layout_epoch(epoch).await?;
         }

@@ -13,11 +13,11 @@ use futures::{StreamExt, TryStreamExt};
 use raftvec_api::quarantine_action::Kind;
 use raftvec_api::{
     Collection, CollectionSpec, Error, MAX_CLUSTER_VERSION, MoveStep, PlacementQuery,
-    QuarantineAction, QuarantineStep, Result, SessionToken, ShardPlacements, ShardPositions,
-    move_step, read_request, read_response, require_field, write_request,
+    QuarantineAction, QuarantineStep, Result, SchemaRecovery, SessionToken, ShardPlacements,
+    ShardPositions, move_step, read_request, read_response, require_field, write_request,
 };
 use raftvec_client::{Client, ShardCaller};
-use raftvec_resharding::{TenantCopy, TenantShards, group_by_tenant};
+use raftvec_resharding::{TenantCopy, TenantShards, group_by_tenant, merge_schemas};
 
 /// It covers a read that hashes the ids of whole tenants, and a step that deletes their rows.
 const SCAN_TIMEOUT: Duration = Duration::from_mins(1);
@@ -189,6 +189,29 @@ impl Quarantine<'_> {
             self.release_copies(fence_id, &kept_copies).await?;
         }
         Ok(())
+    }
+
+    /// Repeats the lost changes to all tenants on each overridden shard, whoever leads it, so that
+    /// no comparison sees them on only some.
+    pub(super) async fn recover_schemas(&self) -> Result<()> {
+        let shards = &self.read_placements(&[]).await?;
+        let Some(schema) = &merge_schemas(shards) else {
+            return Ok(());
+        };
+        let recover_schema = |index: u32| async move {
+            let shard = &shards[index as usize];
+            if !shard.is_overridden || shard.schema.is_none() {
+                return Ok(0);
+            }
+            let step = move_step::Kind::RecoverSchema(SchemaRecovery {
+                override_epoch: shard.override_epoch,
+                schema: Some(schema.clone()),
+            });
+            self.shards.apply_step(index, step).await
+        };
+        call_shards(0..self.shard_count, recover_schema)
+            .await
+            .map(drop)
     }
 
     /// Makes every shard refuse the layouts that routers learned before the override with `epoch`.

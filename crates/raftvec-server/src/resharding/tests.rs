@@ -39,6 +39,8 @@ struct TestCollection {
     layout_version: u64,
     /// Those that have yet to recover from an override.
     overridden_shards: std::collections::BTreeSet<u32>,
+    /// The items that the lost entries had upserted.
+    lost_upserts: Vec<Item>,
     call_count: usize,
     scheduled_writes: Vec<ScheduledWrite>,
 }
@@ -136,6 +138,7 @@ impl TestShards {
             entries: Mutex::default(),
             layout_version: 0,
             overridden_shards: Default::default(),
+            lost_upserts: Vec::new(),
             call_count: 0,
             scheduled_writes: Vec::new(),
         }))

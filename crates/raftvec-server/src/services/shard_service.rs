@@ -159,7 +159,7 @@ impl ShardService {
             SessionToken::new(&shard.collection.uuid, shard.shard_index, permit.read_index)
         });
         // The recovery may end after this, but then the placements are from after its steps.
-        let is_overridden = find_pending_override(&shard).is_some();
+        let override_epoch = find_pending_override(&shard);
         let read = ReadyRead {
             shard,
             request,
@@ -173,7 +173,8 @@ impl ShardService {
             ..
         }) = &mut result
         {
-            placements.is_overridden = is_overridden;
+            placements.is_overridden = override_epoch.is_some();
+            placements.override_epoch = override_epoch.unwrap_or(0);
         }
         // The replica may not have applied other tenants' entries up to the read index yet.
         if let Some(read_token) = &read_token {

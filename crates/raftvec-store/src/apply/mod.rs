@@ -13,6 +13,7 @@ mod moves;
 mod payload_indexes;
 mod quarantine;
 mod schema;
+mod schema_recovery;
 mod tenants;
 mod vectors;
 
@@ -234,6 +235,7 @@ impl State {
                     self.view.raise_layout_epoch(epoch)
                 }
                 Some(move_step::Kind::Quarantine(step)) => self.apply_quarantine_step(step)?,
+                Some(move_step::Kind::RecoverSchema(step)) => self.view.recover_schema(step)?,
                 _ => {}
             }
             return Ok(self.create_response());

@@ -97,13 +97,17 @@ impl View {
             }
         }
         self.dropped_generations = schema.dropped_generations.iter().cloned().collect();
+        self.replace_payload_indexes(schema);
+        self.has_explicit_tenants = schema.has_explicit_tenants;
+        Ok(())
+    }
+
+    pub(super) fn replace_payload_indexes(&mut self, schema: &ShardSchema) {
         let indexes = schema.payload_indexes.iter();
         self.indexed_keys = Arc::new(
             indexes
                 .map(|spec| (spec.key.clone(), spec.field_type))
                 .collect(),
         );
-        self.has_explicit_tenants = schema.has_explicit_tenants;
-        Ok(())
     }
 }

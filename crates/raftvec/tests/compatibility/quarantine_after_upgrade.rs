@@ -36,9 +36,8 @@ async fn restart_node(node: &mut LocalNode, binary: impl AsRef<Path>) -> Result<
     node.wait_until_ready().await
 }
 
-#[tokio::test]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
-async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result<()> {
+/// Without a catalog leader, the override cannot raise the cluster version.
+async fn check_override(has_catalog_leader: bool) -> Result<()> {
     let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
     let mut cluster = LocalCluster::start(ClusterOptions::new(&previous_binary, 3)).await?;
     let spec = CollectionSpec {
@@ -94,6 +93,9 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
     };
     wait_until(TIMEOUT, check_refusal).await?;
     cluster.nodes[other].terminate().await?;
+    if !has_catalog_leader {
+        cluster.nodes[target].terminate().await?;
+    }
     let override_shard = || async {
         force_rejoin().await?;
         let replicas = cluster.nodes[home].get_status().await?.replicas;
@@ -101,19 +103,21 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
         Ok(())
     };
     wait_until(TIMEOUT, override_shard).await?;
-    cluster.start_nodes()?;
-    for binary in [Path::new(BINARY), &previous_binary] {
-        restart_node(&mut cluster.nodes[home], binary).await?;
-        let session = open_session(&cluster)?
-            .with_tenant(TENANT)
-            .with_timeout(REFUSAL_TIMEOUT);
-        let result = session.upsert(build_items(20..21, 0, &["v1"])).await;
-        assert_eq!(result.unwrap_err().code(), ErrorCode::Unavailable);
+    if !has_catalog_leader {
+        cluster.start_nodes()?;
+        for binary in [Path::new(BINARY), &previous_binary] {
+            restart_node(&mut cluster.nodes[home], binary).await?;
+            let session = open_session(&cluster)?
+                .with_tenant(TENANT)
+                .with_timeout(REFUSAL_TIMEOUT);
+            let result = session.upsert(build_items(20..21, 0, &["v1"])).await;
+            assert_eq!(result.unwrap_err().code(), ErrorCode::Unavailable);
+        }
+        for index in [home, other] {
+            restart_node(&mut cluster.nodes[index], BINARY).await?;
+        }
     }
 
-    for index in [home, other] {
-        restart_node(&mut cluster.nodes[index], BINARY).await?;
-    }
     let quarantine = Quarantine::open(&cluster.connect()?, &collection).await?;
     let find_tenant = || async {
         let tenant = quarantine.list_tenants(None).await?.pop();
@@ -130,5 +134,32 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
     })
     .await?;
     assert_eq!(session.count(None).await?, 15);
+
+    if has_catalog_leader {
+        let node = &mut cluster.nodes[other];
+        node.start()?;
+        let get_exit_status = || {
+            std::future::ready(
+                node.try_wait()
+                    .and_then(|status| status.context("the old node is running")),
+            )
+        };
+        ensure!(!wait_until(TIMEOUT, get_exit_status).await?.success());
+        node.binary = BINARY.into();
+        node.start()?;
+        node.wait_until_ready().await?;
+    }
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result<()> {
+    check_override(false).await
+}
+
+#[tokio::test]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn override_ends_an_upgrade_without_the_lost_node() -> Result<()> {
+    check_override(true).await
 }

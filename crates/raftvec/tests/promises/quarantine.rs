@@ -122,6 +122,11 @@ async fn write_with_key(session: &Session) -> Result<WriteResponse> {
     session.write(operation, Some(write_id)).await
 }
 
+async fn check_retry_is_refused(session: &Session) {
+    let error = write_with_key(session).await.unwrap_err();
+    assert!(error.message.contains("could apply twice"), "{error}");
+}
+
 async fn check_quarantine(session: &Session) {
     let read = list_items(session).await.map(drop);
     let write = session
@@ -289,7 +294,7 @@ async fn lost_declaration_hides_no_item_and_lets_no_retry_apply_twice() {
     run_command(&fixture, &keep).await.unwrap();
     // The first router has cached the lost declaration.
     for session in [&session, &new_session] {
-        _ = write_with_key(session).await.unwrap_err();
+        check_retry_is_refused(session).await;
     }
     let is_intact = |&id: &u64| get_item_shard(&id.into(), &layout.shard_indexes) != home_shard;
     let new_session = new_session.with_linearizable_reads();
@@ -417,6 +422,50 @@ async fn retry_applies_once_on_a_shard_that_the_kept_copy_shares_with_a_later_la
     let session = fixture.open_new_session().with_tenant(&name);
     let kept_items = list_items(&session).await.unwrap();
     assert!(kept_items.len() < 60);
-    write_with_key(&session).await.unwrap();
+    check_retry_is_refused(&session).await;
     assert_eq!(list_items(&session).await.unwrap(), kept_items);
+}
+
+#[tokio::test]
+async fn retry_does_not_apply_on_an_intact_shard_after_an_earlier_one_lost_its_result() {
+    let mut fixture = start_fixture().await;
+    let name = list_tenant_names(0).next().unwrap();
+    let session = fixture.session.with_tenant(&name);
+    retry_until_ok(|| write_with_key(&session)).await;
+    session.delete(build_ids(0..30)).await.unwrap();
+    move_tenant(&fixture, &name, 1).await;
+    let node_index = find_node_index(&fixture, 0).await;
+    roll_back_shard(&mut fixture, (node_index, None)).await;
+
+    for shard_index in [1, 2] {
+        move_tenant(&fixture, &name, shard_index).await;
+        let session = fixture.open_new_session().with_tenant(&name);
+        check_retry_is_refused(&session).await;
+        let items = list_items(&session).await.unwrap();
+        assert_eq!(list_ids(&items), Vec::from_iter(30..60));
+    }
+}
+
+#[tokio::test]
+async fn wiped_shard_regains_the_generations_and_accepts_a_move() {
+    let mut fixture = start_fixture().await;
+    let name = list_tenant_names(1).next().unwrap();
+    for (old_name, new_name) in [("v1", "v2"), ("v2", "v3")] {
+        for change in [
+            Add(build_generation(new_name)),
+            Activate(new_name.into()),
+            Deactivate(old_name.into()),
+            Drop(old_name.into()),
+        ] {
+            retry_until_ok(|| fixture.session.change_generation(change.clone())).await;
+        }
+    }
+    let session = fixture.session.with_tenant(&name);
+    session.upsert(build_items(0..9, 0, &["v3"])).await.unwrap();
+    let expected_items = list_items(&session).await.unwrap();
+    let node_index = find_node_index(&fixture, 2).await;
+    roll_back_shard(&mut fixture, (node_index, None)).await;
+
+    move_tenant(&fixture, &name, 2).await;
+    assert_eq!(list_items(&session).await.unwrap(), expected_items);
 }

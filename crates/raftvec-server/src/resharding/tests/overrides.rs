@@ -1,6 +1,7 @@
 //! Rolls back the logs of real shards as `force-rejoin` can, and runs the quarantine on them.
 
 mod interruptions;
+mod schemas;
 mod sequences;
 mod tenant_state;
 
@@ -13,6 +14,7 @@ use super::*;
 use crate::resharding::quarantine::{CollectionShards, Quarantine, call_shards};
 
 const ITEM_COUNT: u64 = 24;
+const OVERRIDE_EPOCH: u64 = 1;
 
 type Items = BTreeMap<ItemId, Item>;
 
@@ -40,6 +42,7 @@ impl CollectionShards for &TestShards {
         )? {
             read_response::Result::Placements(placements) => Ok(ShardPlacements {
                 is_overridden: collection.overridden_shards.contains(&shard_index),
+                override_epoch: OVERRIDE_EPOCH,
                 applied_index: collection.shards[shard_index as usize].get_applied_index(),
                 ..placements
             }),
@@ -98,6 +101,7 @@ impl TestShards {
         let quarantine = open_quarantine(self);
         let overridden_shards = self.0.lock().overridden_shards.clone();
         for index in overridden_shards {
+            quarantine.recover_schemas().await.unwrap();
             let names = quarantine.list_suspect_tenants(&[index].into()).await;
             quarantine.compare_tenants(&names.unwrap()).await.unwrap();
             self.0.lock().overridden_shards.remove(&index);
@@ -238,6 +242,18 @@ impl TestShards {
         }
     }
 
+    /// Checks that keyed writes are refused if `items` has the effect of a write whose result is lost.
+    fn check_retries_are_refused(&self, items: &Items) {
+        let lost_upserts = self.0.lock().lost_upserts.clone();
+        if items.values().any(|item| lost_upserts.contains(item)) {
+            for index in self.refresh_layout().shard_indexes {
+                let quarantines = self.describe_placements(index).quarantines.unwrap();
+                let is_refused = quarantines.keyed_write_refusals.contains_key(TENANT);
+                assert!(is_refused, "a retry applies twice on shard {index}");
+            }
+        }
+    }
+
     /// Checks that no shard has a fence or a lost position, that each shard of an earlier layout
     /// corrects a router, and that the tenant takes writes and moves.
     async fn check_tenant_serves(&self) {
@@ -261,6 +277,7 @@ impl TestShards {
             }
         }
         let earlier_items = self.list_routed_items();
+        self.check_retries_are_refused(&earlier_items);
         self.upsert_items(6..12);
         let expected_items = self.list_routed_items();
         for id in (6..12).map(ItemId::from) {
@@ -289,6 +306,7 @@ impl TestShards {
         }
         for (copy, expected_items) in std::iter::zip(copies, exports) {
             let shards = Self::from_entries(&entries);
+            shards.0.lock().lost_upserts = self.0.lock().lost_upserts.clone();
             shards.keep_copy(&copy).await;
             assert_eq!(shards.list_routed_items(), expected_items);
             shards.check_tenant_serves().await;

@@ -275,3 +275,39 @@ async fn unfinished_merge_of_release_0_3_0_ends_in_a_quarantine() {
     assert_eq!(shards.export_partition(home, false), Items::new());
     assert_eq!(shards.recover_and_check_copies().await, None);
 }
+
+/// A recovery that a move could make fail would never end while enough tenants move.
+#[tokio::test]
+async fn first_comparison_succeeds_whatever_steps_a_move_takes_before_any_call() {
+    let [home, first, earlier_shard] = list_shard_indexes();
+    let intact = TestShards::new();
+    intact.upsert_items(0..ITEM_COUNT);
+    intact.move_tenant(&[earlier_shard]).await;
+    intact.move_tenant(&[first]).await;
+    let first_count = intact.count_entries();
+    intact.move_tenant(&[home]).await;
+    let (entries, expected_items) = (&intact.list_entries(), intact.list_routed_items());
+    for early_count in first_count..entries.len() {
+        let early_shards = TestShards::from_entries(&entries[..early_count]);
+        for late_count in early_count + 1..=entries.len() {
+            // The reads that find the suspects, the fences, and the first read after them.
+            for call_index in 0..=2 * SHARD_COUNT as usize {
+                let shards = &early_shards.roll_back_shards(&[(earlier_shard, 0)]);
+                let run_steps = async move {
+                    _ = (entries[early_count..late_count].iter()).try_for_each(
+                        |(index, command)| shards.0.lock().apply_command(*index, command).map(drop),
+                    );
+                };
+                let quarantine = InterruptedShards::open(shards, call_index..call_index, run_steps);
+                let names = quarantine
+                    .list_suspect_tenants(&[earlier_shard].into())
+                    .await;
+                quarantine.compare_tenants(&names.unwrap()).await.unwrap();
+                let context = format!("{early_count}, {late_count}, {call_index}");
+                assert_eq!(shards.list_copies().await, [], "{context}");
+                assert_eq!(shards.list_routed_items(), expected_items, "{context}");
+                shards.check_tenant_serves().await;
+            }
+        }
+    }
+}

@@ -126,9 +126,27 @@ impl History {
         if !has_overrides {
             return false;
         }
+        let (mut has_lost_step, mut max_layout_version) = (false, 0);
+        for (count, (index, command)) in self.entries.iter().enumerate() {
+            let step = find_step(command);
+            if count >= rollback[*index as usize].0 {
+                has_lost_step |= step.is_some();
+                let items = self.states[count + 1].iter();
+                let upserts = items.filter(|&(id, item)| self.states[count].get(id) != Some(item));
+                (shards.0.lock().lost_upserts).extend(upserts.map(|(_, item)| item.clone()));
+            } else if let Some(move_step::Kind::Switch(cutover)) = step {
+                max_layout_version = cutover.layout.as_ref().unwrap().version;
+            }
+        }
         shards.recover_shards_or_finish_move().await;
         let Some(items) = shards.recover_and_check_copies().await else {
             assert_eq!(shards.export_partitions(), partitions, "{rollback:?}");
+            assert!(has_lost_step, "needless quarantine; rollback={rollback:?}");
+            let first_copy = shards.list_copies().await.remove(0);
+            assert_eq!(
+                first_copy.layout.version, max_layout_version,
+                "{rollback:?}"
+            );
             return true;
         };
         // No item is older than on a remaining log or in any partition, or in a state that it never had.
@@ -243,4 +261,18 @@ async fn override_of_an_empty_earlier_shard_quarantines_no_moving_tenant() {
         rollback[earlier_shard as usize] = (0, true);
         assert!(!history.check_rollback(rollback).await, "{rollback:?}");
     }
+}
+
+#[tokio::test]
+async fn recovery_keeps_the_writes_since_an_override_of_an_earlier_release() {
+    let [home, first, _] = list_shard_indexes();
+    let shards = TestShards::new();
+    shards.upsert_items(0..ITEM_COUNT);
+    shards.move_tenant(&[first]).await;
+    let shards = shards.roll_back_shards(&[(home, 4)]);
+    shards.upsert_items(50..54);
+    let expected_items = shards.export_partition(home, false);
+    let shards = shards.roll_back_shards(&[(first, usize::MAX)]);
+    assert_eq!(shards.recover_and_check_copies().await, None);
+    assert_eq!(shards.export_partition(home, false), expected_items);
 }

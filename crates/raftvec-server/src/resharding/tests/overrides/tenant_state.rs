@@ -3,13 +3,13 @@
 use super::*;
 
 impl TestShards {
-    fn write_to_all_shards(&self, operation: Operation) {
+    pub(super) fn write_to_all_shards(&self, operation: Operation) {
         for index in 0..SHARD_COUNT {
             self.0.lock().write(index, "", operation.clone()).unwrap();
         }
     }
 
-    fn change_all_tenants(&self, changes: impl IntoIterator<Item = Change>) {
+    pub(super) fn change_all_tenants(&self, changes: impl IntoIterator<Item = Change>) {
         for change in changes {
             self.write_to_all_shards(change_generation(change));
         }
@@ -21,7 +21,7 @@ impl TestShards {
         }
     }
 
-    fn upsert_vectors(&self, vectors: &[Vector]) {
+    pub(super) fn upsert_vectors(&self, vectors: &[Vector]) {
         self.write_items(0..ITEM_COUNT, |id| {
             let items = vec![Item {
                 id: Some(id.into()),
@@ -47,7 +47,7 @@ impl TestShards {
         }
     }
 
-    fn list_activations(&self, shard_index: u32) -> Vec<String> {
+    pub(super) fn list_activations(&self, shard_index: u32) -> Vec<String> {
         let generations = self
             .describe_tenant(shard_index)
             .unwrap()
@@ -139,16 +139,16 @@ async fn tenant_whose_shards_disagree_about_its_deletion_is_quarantined() {
 async fn tenant_whose_shards_disagree_about_generations_is_quarantined() {
     let [home, first, _] = list_shard_indexes();
     let shards = declare_tenant(&[home, first], 0);
-    let mut losses = vec![(shards.count_entries(), "its generations")];
+    shards.change_all_tenants([Change::Rename("v1".into())]);
+    let first_count = shards.count_entries();
     shards.upsert_with_two_generations();
-    losses.push((shards.count_entries(), "its active generations"));
+    let second_count = shards.count_entries();
     shards.write_to_members(change_generation(Change::Activate("v2".into())));
-    for (count, reason) in losses {
+    for count in [first_count, second_count] {
         let shards = shards.override_shards(&[(first, count)]).await;
-        shards.check_reason(reason);
+        shards.check_reason("its active generations");
         let expected_partitions = shards.export_partitions();
         shards.keep_largest_copy().await;
-        shards.change_all_tenants([Change::Rename("v1".into()), Change::Add(create_spec("v2"))]);
         assert_eq!(shards.export_partitions(), expected_partitions);
         shards.write_to_members(change_generation(Change::Activate("v2".into())));
         assert_eq!(
@@ -156,6 +156,19 @@ async fn tenant_whose_shards_disagree_about_generations_is_quarantined() {
             shards.list_activations(first)
         );
     }
+    // The disk is from a history in which the name had another dimension.
+    let shards = shards.roll_back_shards(&[(first, first_count)]);
+    let addition = Change::Add(GenerationSpec {
+        dimension: 2,
+        ..create_spec("v2")
+    });
+    (shards
+        .0
+        .lock()
+        .write(first, "", change_generation(addition)))
+    .unwrap();
+    shards.recover_shards().await;
+    shards.check_reason("its generations");
 }
 
 #[tokio::test]

@@ -1,0 +1,79 @@
+//! Repeats the changes to all tenants that `force-rejoin` has lost, without deleting a vector.
+
+use raftvec_api::limits::MAX_GENERATION_COUNT;
+use raftvec_api::{Result, SchemaRecovery, ShardSchema, TenantPolicy, require_field};
+
+use crate::generation::check_generation_spec;
+use crate::view::View;
+
+impl View {
+    /// Has no effect once the shard has recovered, since it may have applied later changes.
+    pub(super) fn recover_schema(&mut self, recovery: &SchemaRecovery) -> Result<()> {
+        let schema = require_field("schema", recovery.schema.as_ref())?;
+        require_field("generations", schema.generations.first())?;
+        (schema.generations.iter()).try_for_each(check_generation_spec)?;
+        if recovery.override_epoch <= self.last_override.epoch || !self.has_schema() {
+            return Ok(());
+        }
+        if self.has_explicit_tenants != schema.has_explicit_tenants {
+            let is_explicit = schema.has_explicit_tenants;
+            self.set_tenant_policy(&TenantPolicy { is_explicit })?;
+        }
+        self.replace_payload_indexes(schema);
+        self.recover_generations(schema);
+        self.recover_activations(schema);
+        Ok(())
+    }
+
+    /// A dropped generation stays while it has vectors, which may be the only ones of their items.
+    fn recover_generations(&mut self, schema: &ShardSchema) {
+        if let (Ok(index), Some(name)) = (self.find_generation(""), &schema.first_generation) {
+            name.clone_into(&mut self.generations[index].metadata.spec.name);
+        }
+        for name in &schema.dropped_generations {
+            match self.find_generation(name) {
+                Ok(index) if self.generations[index].vectors.live.row_count > 0 => {}
+                Ok(index) => self.remove_generation(index),
+                Err(_) => _ = self.dropped_generations.insert(name.clone()),
+            }
+        }
+        for spec in &schema.generations {
+            if self.find_generation(&spec.name).is_err()
+                && !self.dropped_generations.contains(&spec.name)
+                && self.generations.len() < MAX_GENERATION_COUNT
+            {
+                self.push_generation(spec.clone(), false);
+            }
+        }
+    }
+
+    /// Repeats an activation for the tenants that the generation covers, and a deactivation for
+    /// those that keep another active generation.
+    fn recover_activations(&mut self, schema: &ShardSchema) {
+        let (mut activated, mut deactivated) = (Vec::new(), Vec::new());
+        for (index, generation) in self.generations.iter_mut().enumerate() {
+            let metadata = &mut generation.metadata;
+            let is_active = (schema.default_active_generations).contains(&metadata.spec.name);
+            match (metadata.is_active_by_default, is_active) {
+                (false, true) => activated.push(index),
+                (true, false) => deactivated.push(index),
+                _ => {}
+            }
+            metadata.is_active_by_default = is_active;
+        }
+        if activated.is_empty() && deactivated.is_empty() {
+            return;
+        }
+        self.tenants.update_all(|tenant| {
+            for &index in &activated {
+                tenant.coverages[index].is_active |= tenant.get_missing_count(index) == 0;
+            }
+            let mut coverages = tenant.coverages.iter().enumerate();
+            if coverages.any(|(index, known)| known.is_active && !deactivated.contains(&index)) {
+                for &index in &deactivated {
+                    tenant.coverages[index].is_active = false;
+                }
+            }
+        });
+    }
+}
