@@ -7,12 +7,20 @@ use raftvec_replication::NodeId;
 
 use crate::catalog::CatalogState;
 
-/// Lists the warnings of `nodes`, then one for each unsafe `replication_factor`, with its collections.
+const MISSING_VOTER_WARNING: &str = "a shard has fewer voters than replication_factor, and \
+    tolerates fewer failures until a node can take the missing replica";
+
+/// Lists the warnings of `nodes`, then each one about redundancy, with its collections.
 pub(crate) fn list_warnings(state: &CatalogState, nodes: &[NodeStatus]) -> Vec<String> {
     let mut names_by_warning = BTreeMap::<_, Vec<_>>::new();
     for (name, record) in &state.collections {
         if let Some(warning) = record.spec.0.get_redundancy_warning() {
             names_by_warning.entry(warning).or_default().push(name);
+        }
+        let replication_factor = record.spec.0.replication_factor as usize;
+        if (record.shards.iter()).any(|group| group.voters.len() < replication_factor) {
+            let names = names_by_warning.entry(MISSING_VOTER_WARNING).or_default();
+            names.push(name);
         }
     }
     let collection_warnings = names_by_warning

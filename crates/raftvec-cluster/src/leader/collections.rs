@@ -274,8 +274,8 @@ impl CatalogLeader {
     }
 }
 
-/// Returns the initial number of voters of a shard. An odd `replication_factor` has the same quorum
-/// with one voter less, which the planner adds once a node can take it.
+/// Returns the initial number of voters of a shard. With one voter less, an odd `replication_factor`
+/// acknowledges on as many disks, and tolerates one failure less until the planner adds that voter.
 fn select_voter_count(replication_factor: u32, live_node_count: usize) -> Result<u32> {
     let min_voter_count = (replication_factor / 2 * 2).max(1);
     let voter_count = replication_factor.min(live_node_count as u32);

@@ -305,6 +305,10 @@ async fn creation_with_one_of_three_nodes_down_gets_its_third_voters_at_the_retu
                 .all(|process| process.is_fully_ready())
         );
 
+        let status = cluster.get_any_process().get_cluster_status().await;
+        let warnings = status.unwrap().warnings;
+        assert!(warnings.concat().contains("fewer voters"), "{warnings:?}");
+
         // A rolling restart continues as soon as the node reports that it is ready.
         cluster.start_nodes();
         let is_ready = async || cluster.get_process(stopped_index).is_fully_ready();
