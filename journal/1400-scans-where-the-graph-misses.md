@@ -25,3 +25,15 @@ one thread has read all edges. With 150,000 rows the node was ready 0.6 to 1.2 s
 
 **Verification.** On a node, both scripts had at least 0.999 with seeds 1, 21, 22 and 23. Seed 22 restarted from a snapshot, and seeds 21 and 23
 from one of release 0.3.0. The four tests in `tests/graph_limits.rs` fail with the two limits disabled.
+They pass with seeds 1001 to 1003 too, at 0.99 or more.
+
+**Cost.** The recall suite's deployment mix on 200,000 rows, in µs of thread CPU per query. The builds alternated with seeds 1001 to 1003, on a busy machine and without LTO.
+
+| Data | Before | After |
+|---|---|---|
+| `shard`, cosine | 151, 139, 140 | 212, 169, 217 |
+| `topic_sums`, cosine | 466, 365, 327 | 523, 420, 435 |
+| `matrix_factors`, dot with varied norms | 789, 791, 741 | 866, 946, 786 |
+
+Isolated rows thus add 30 to 110 µs, which should not grow beyond 131,072 rows. That dot data was about as dear as a scan before. Dot data that suited
+the graph loses more, in proportion to its rows. An import's CPU did not change measurably: 327 to 355 µs per row before, and 328 to 347 after.

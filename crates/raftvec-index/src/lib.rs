@@ -8,6 +8,7 @@
 mod block_bitmap;
 mod bulk;
 mod calibration;
+pub mod cells;
 mod chunk_pool;
 mod collector;
 mod column;

@@ -134,6 +134,16 @@ impl<'a> ExactSearch<'a> {
         }
     }
 
+    /// Returns the sort key of the k-th nearest row so far, if there is one. `k` is positive.
+    pub(crate) fn find_kth_sort_key(&mut self) -> Option<f64> {
+        (self.nearest.len() >= self.k).then(|| {
+            self.nearest
+                .select_nth_unstable_by(self.k - 1, compare_keys)
+                .1
+                .0
+        })
+    }
+
     /// Returns the nearest rows: nearest first, ties by ascending row.
     pub fn into_neighbors(mut self) -> Vec<Neighbor> {
         self.nearest.sort_unstable_by(compare_keys);

@@ -12,6 +12,8 @@ pub struct Filter<'a> {
     replica: &'a Replica,
     /// By table id.
     tables: BTreeMap<u64, Matches>,
+    /// The matching slots of the cells, if the filter has a payload index.
+    pub cell_slots: Option<Vec<u64>>,
 }
 
 #[derive(Default)]
@@ -26,10 +28,16 @@ impl<'a> Filter<'a> {
             selection,
             replica,
             tables: BTreeMap::new(),
+            cell_slots: None,
         };
         if matches!(selection, Selection::All | Selection::Unindexed(_)) {
             return filter;
         }
+        filter.cell_slots = replica.cells.as_ref().map(|cells| {
+            let words = cells.slot_rows.chunks(u64::BITS as usize);
+            let add_bit = |word, &row| word << 1 | u64::from(filter.matches_row(row));
+            words.map(|rows| rows.iter().rfold(0, add_bit)).collect()
+        });
         for block in replica.index.list_slot_blocks(TENANT) {
             let is_match = |&offset: &u16| {
                 block

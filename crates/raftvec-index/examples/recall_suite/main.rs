@@ -3,11 +3,13 @@
 //! It prints a tab-separated line for each mean, and fails if one is under 0.95. Lines that start with
 //! `#` describe the index. `docs/index.md` has the commands.
 
+mod cell_table;
 mod data;
 mod filter;
 mod measurement;
 mod queries;
 mod replica;
+mod rows;
 
 use std::path::Path;
 
@@ -21,7 +23,7 @@ use crate::data::{Distribution, SYNTHETIC_NAMES, Vector};
 use crate::filter::Filter;
 use crate::measurement::{Measurement, find_exact_neighbors};
 use crate::queries::{QueryKind, Request};
-use crate::replica::Replica;
+use crate::replica::{IndexKind, Replica};
 
 const MIN_RECALL: f64 = 0.95;
 
@@ -31,7 +33,7 @@ enum Phase {
     Import,
     /// When maintenance has nothing left to do.
     Fresh,
-    /// Right after as many replacements as there are rows.
+    /// Right after the replacements of `--churn-share`.
     Churn,
     /// After that, as soon as status counts all rows as indexed.
     Settled,
@@ -46,6 +48,9 @@ struct Arguments {
     /// Kinds of synthetic data, or directories from `scripts/embed_text.py`.
     #[arg(long, value_delimiter = ',', default_value = SYNTHETIC_NAMES)]
     data: Vec<String>,
+    /// The indexes, which get the same writes and run each request in turn.
+    #[arg(long, value_delimiter = ',', default_value = "graph")]
+    indexes: Vec<IndexKind>,
     /// Tune only with seeds under 1,000. The others are reserved for final figures.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -63,13 +68,16 @@ struct Arguments {
     phases: Vec<Phase>,
     #[arg(long, default_value_t = 2)]
     import_part_count: usize,
+    /// The number of replacements, as a share of the rows.
+    #[arg(long, default_value_t = 1.0)]
+    churn_share: f64,
     /// Sends the requests that the busiest shard of the `scale` scenario gets.
     #[arg(long)]
     deployment_mix: bool,
     /// By default, one for each core. Queries that run at once share the memory bandwidth.
     #[arg(long, default_value_t = 0)]
     query_thread_count: usize,
-    /// Multiplies the search effort, to measure recall against speed.
+    /// Multiplies the graph's search effort, to measure recall against speed.
     #[arg(long, value_delimiter = ',', default_value = "1")]
     effort_factors: Vec<f32>,
 }
@@ -112,9 +120,10 @@ impl Run<'_> {
         self.print_index("import", row_count);
         self.measure_phase(Phase::Fresh)?;
         if self.includes_phase(Phase::Churn) || self.includes_phase(Phase::Settled) {
-            let vectors = self.sample_rows(row_count);
+            let write_count = (self.arguments.churn_share * row_count as f64) as usize;
+            let vectors = self.sample_rows(write_count);
             self.replica.write_vectors(vectors, Some(&mut self.rng));
-            self.print_index("churn", row_count);
+            self.print_index("churn", write_count);
             self.measure_phase(Phase::Churn)?;
             self.replica
                 .run_maintenance(|index| index.get_unindexed_count() > 0);
@@ -122,15 +131,18 @@ impl Run<'_> {
         }
         if self.includes_phase(Phase::Recovery) {
             // The second save is incremental.
-            self.replica.restart()?;
+            for &kind in &self.arguments.indexes {
+                self.replica.restart(kind)?;
+            }
             let vectors = self.sample_rows(row_count / 100);
             self.replica.write_vectors(vectors, Some(&mut self.rng));
-            let file_bytes = self.replica.restart()?;
-            println!(
-                "# {} recovery: file_bytes_per_row={}",
-                self.name,
-                file_bytes / row_count as u64
-            );
+            for &kind in &self.arguments.indexes {
+                let file_bytes = self.replica.restart(kind)? / row_count as u64;
+                println!(
+                    "# {} {kind:?} recovery: file_bytes_per_row={file_bytes}",
+                    self.name
+                );
+            }
             self.measure_phase(Phase::Recovery)?;
         }
         if self.includes_phase(Phase::NewTopic) {
@@ -146,14 +158,20 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn print_index(&mut self, operation: &str, row_count: usize) {
-        let write_time = std::mem::take(&mut self.replica.write_time);
-        println!(
-            "# {} {operation}: cpu_us_per_row={:.1} memory_bytes_per_row={}",
-            self.name,
-            write_time.as_secs_f64() * 1e6 / row_count as f64,
-            self.replica.index.get_statistics().memory_bytes / row_count as u64
-        );
+    fn print_index(&mut self, operation: &str, write_count: usize) {
+        for &kind in &self.arguments.indexes {
+            let write_time = self.replica.write_times.insert(kind, Default::default());
+            let cells = (self.replica.cells.as_ref()).filter(|_| kind == IndexKind::Cells);
+            println!(
+                "# {} {kind:?} {operation}: cpu_us_per_row={:.1} memory_bytes_per_row={}{}",
+                self.name,
+                write_time.unwrap_or_default().as_secs_f64() * 1e6 / write_count as f64,
+                self.replica.get_memory_bytes(kind) / self.replica.live_rows.len() as u64,
+                cells.map_or(String::new(), |cells| {
+                    format!(" cell_count={}", cells.index.get_statistics().cell_count)
+                })
+            );
+        }
     }
 
     fn measure_phase(&mut self, phase: Phase) -> Result<()> {
@@ -182,18 +200,25 @@ impl Run<'_> {
                     .map(|request| (request, 0.0)),
             ),
         };
-        // For each effort, the CPU time of each query with its share of the mix.
-        let mut mixes = vec![Vec::new(); arguments.effort_factors.len()];
+        let variants = Vec::from_iter(arguments.indexes.iter().flat_map(|&index_kind| {
+            let factors = match index_kind {
+                IndexKind::Graph => &arguments.effort_factors[..],
+                IndexKind::Cells => &[1.0],
+            };
+            factors.iter().map(move |&factor| (index_kind, factor))
+        }));
+        // For each variant, the CPU time of each query with its share of the mix.
+        let mut mixes = vec![Vec::new(); variants.len()];
         for requests in requests.chunk_by(|(left, _), (right, _)| left.selection == right.selection)
         {
             let filter = Filter::new(requests[0].0.selection, replica);
             let expected = find_exact_neighbors(replica, &filter, &queries);
             for &(request, share) in requests {
-                for (&effort_factor, mix) in arguments.effort_factors.iter().zip(&mut mixes) {
+                for (&(index_kind, effort_factor), mix) in variants.iter().zip(&mut mixes) {
                     replica.index.set_effort_factor(effort_factor);
                     let result = Measurement::run_queries(
                         self.query_pool,
-                        replica,
+                        (replica, index_kind),
                         request,
                         &filter,
                         &queries,
@@ -205,7 +230,7 @@ impl Run<'_> {
                         shard_count,
                     } = request;
                     println!(
-                        "{}\t{phase:?}\t{kind:?}\t{selection:?}\t{k}\t{shard_count}\t{effort_factor}\t{result}",
+                        "{}\t{index_kind:?}\t{phase:?}\t{kind:?}\t{selection:?}\t{k}\t{shard_count}\t{effort_factor}\t{result}",
                         self.name
                     );
                     self.recalls.push(result.recall);
@@ -214,9 +239,10 @@ impl Run<'_> {
                 }
             }
         }
-        for mix in mixes.iter_mut().filter(|_| arguments.deployment_mix) {
+        let mixes = variants.iter().zip(&mut mixes);
+        for ((index_kind, _), mix) in mixes.filter(|_| arguments.deployment_mix) {
             println!(
-                "# {} {phase:?} {kind:?} mix: {}",
+                "# {} {index_kind:?} {phase:?} {kind:?} mix: {}",
                 self.name,
                 describe_mix(mix)
             );
@@ -245,7 +271,7 @@ fn main() -> Result<()> {
         "query_count must be positive, and import_part_count from 1 to row_count"
     );
     println!(
-        "data\tphase\tkind\tfilter\tk\tshards\teffort\t{}",
+        "data\tindex\tphase\tkind\tfilter\tk\tshards\teffort\t{}",
         Measurement::HEADER
     );
     let query_pool = &ThreadPoolBuilder::new()
@@ -260,7 +286,7 @@ fn main() -> Result<()> {
             arguments,
             query_pool,
             name,
-            replica: Replica::new(data.config),
+            replica: Replica::new(data.config, &arguments.indexes),
             data,
             rng: SmallRng::seed_from_u64(arguments.seed.reverse_bits()),
             recalls: Vec::new(),

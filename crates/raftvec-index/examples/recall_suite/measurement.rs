@@ -1,10 +1,11 @@
 //! Compares searches with brute force.
 
 use std::fmt;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
 use ndarray::{Array1, Array2, ArrayView1, Axis};
+use raftvec_index::cells::CellQuery;
 use raftvec_index::{
     Metric, Neighbor, ResultCount, RowFilter, RowSource, SearchFilter, search_exact,
 };
@@ -15,7 +16,7 @@ use rayon::prelude::*;
 use crate::data::Vector;
 use crate::filter::Filter;
 use crate::queries::{Request, Selection};
-use crate::replica::{Replica, TENANT};
+use crate::replica::{IndexKind, Replica, TENANT};
 
 const MAX_K: usize = 100;
 /// This many of the nearest rows by f32 matrix products get exact scores.
@@ -87,6 +88,7 @@ pub struct Measurement {
     standard_error: f64,
     /// The CPU time of each query, in ascending order.
     pub microseconds: Vec<f64>,
+    /// For the graph, the share of the queries that scanned. For cells, the mean share of the rows.
     scan_share: f64,
     /// The mean number of original vectors that a query read.
     rerank_count: f64,
@@ -103,7 +105,7 @@ impl Measurement {
     /// Fails if a result is short, or has a row that is dead or does not match.
     pub fn run_queries(
         pool: &ThreadPool,
-        replica: &Replica,
+        (replica, index_kind): (&Replica, IndexKind),
         request: Request,
         filter: &Filter,
         queries: &[Vector],
@@ -111,12 +113,30 @@ impl Measurement {
     ) -> Result<Self> {
         let (k, effective_k) = request.get_shard_counts();
         let (count, weights) = (ResultCount { k, effective_k }, request.list_rank_weights());
+        let sketch_count = AtomicUsize::new(0);
         let run_query = |(query, expected): (&Vector, &Vec<Neighbor>)| {
             let row_filter = (request.selection != Selection::All).then_some(filter as RowFilter);
             let start = get_thread_cpu_time();
-            let actual = replica
-                .index
-                .search(TENANT, query, count, &replica.rows, row_filter)?;
+            let actual = match (index_kind, &replica.cells) {
+                (IndexKind::Cells, Some(cells)) => {
+                    let candidate_slots = filter.cell_slots.as_deref();
+                    let row_filter = row_filter.filter(|_| candidate_slots.is_none());
+                    let is_accepted = |&row: &u64| {
+                        replica.rows.is_live(row)
+                            && row_filter.is_none_or(|filter| filter.matches_row(row))
+                    };
+                    let query = CellQuery {
+                        vector: query,
+                        count,
+                        candidate_slots,
+                        find_row: &|slot| Some(cells.slot_rows[slot as usize]).filter(is_accepted),
+                    };
+                    let results = cells.index.search(&query, &replica.rows)?;
+                    sketch_count.fetch_add(results.cost.sketch_count, Ordering::Relaxed);
+                    results.neighbors
+                }
+                _ => (replica.index).search(TENANT, query, count, &replica.rows, row_filter)?,
+            };
             let microseconds = (get_thread_cpu_time() - start).as_secs_f64() * 1e6;
             let is_valid =
                 |hit: &Neighbor| replica.rows.is_live(hit.row) && filter.matches_row(hit.row);
@@ -149,18 +169,20 @@ impl Measurement {
         pool.install(|| warm_up.map(run_query).collect::<Result<Vec<_>>>())?;
         let scan_count = replica.index.get_statistics().scan_count;
         replica.rows.read_count.store(0, Ordering::Relaxed);
+        sketch_count.store(0, Ordering::Relaxed);
         let pairs = queries.par_iter().zip(expected);
         let results: Vec<_> = pool.install(|| pairs.map(run_query).collect::<Result<_>>())?;
         let (recalls, mut microseconds): (Vec<f64>, Vec<f64>) = results.into_iter().unzip();
         microseconds.sort_unstable_by(f64::total_cmp);
         let (recall, query_count) = (compute_mean(recalls.iter().copied()), queries.len() as f64);
         let variance = compute_mean(recalls.iter().map(|value| (value - recall).powi(2)));
+        let scan_count = (replica.index.get_statistics().scan_count - scan_count) as f64
+            + sketch_count.into_inner() as f64 / replica.live_rows.len() as f64;
         Ok(Self {
             recall,
             standard_error: (variance / query_count).sqrt(),
             microseconds,
-            scan_share: (replica.index.get_statistics().scan_count - scan_count) as f64
-                / query_count,
+            scan_share: scan_count / query_count,
             rerank_count: replica.rows.read_count.load(Ordering::Relaxed) as f64 / query_count,
         })
     }

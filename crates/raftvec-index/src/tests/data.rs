@@ -3,6 +3,8 @@
 use rand::prelude::*;
 use rand_distr::StandardNormal;
 
+use crate::metric::normalize_vector;
+
 const CLUSTER_COUNT: usize = 20;
 
 pub struct Generator {
@@ -77,4 +79,46 @@ pub fn map_components(
         *value = transform(axis, *value);
     }
     vectors
+}
+
+/// `RECALL_SEEDS=1,2,3` runs the callers with other inputs.
+pub fn list_seeds(default_seed: u64) -> Vec<u64> {
+    let parse_seeds = |text: String| text.split(',').map(|seed| seed.parse().unwrap()).collect();
+    std::env::var("RECALL_SEEDS").map_or(vec![default_seed], parse_seeds)
+}
+
+/// Rows whose content has 200 clusters, plus an offset for each topic.
+pub struct DistantTopics {
+    generator: Generator,
+    offsets: Vec<Vec<f32>>,
+}
+
+impl DistantTopics {
+    pub const SIZES: [usize; 8] = [15, 15, 15, 15, 50, 50, 50, 150];
+
+    pub fn new(seed: u64) -> Self {
+        let mut generator = Generator::with_cluster_count(128, seed, 200);
+        let mut offsets = generator.sample_gaussian(Self::SIZES.len() + 1);
+        offsets
+            .iter_mut()
+            .for_each(|offset| normalize_vector(offset));
+        Self { generator, offsets }
+    }
+
+    /// Topic 0 is the common one.
+    pub fn sample_topic(&mut self, topic: usize, count: usize) -> Vec<Vec<f32>> {
+        let mut vectors = self.generator.sample_clustered(count);
+        vectors
+            .iter_mut()
+            .for_each(|vector| normalize_vector(vector));
+        map_components(vectors, |axis, value| value + self.offsets[topic][axis])
+    }
+
+    pub fn sample_shuffled_import(&mut self, common_count: usize) -> Vec<Vec<f32>> {
+        let sizes = [common_count].into_iter().chain(Self::SIZES).enumerate();
+        let mut vectors =
+            Vec::from_iter(sizes.flat_map(|(topic, size)| self.sample_topic(topic, size)));
+        vectors.shuffle(&mut self.generator.rng);
+        vectors
+    }
 }

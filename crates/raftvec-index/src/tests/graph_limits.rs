@@ -2,18 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
-use rand::prelude::*;
-
-use super::data::{Generator, map_components};
+use super::data::{DistantTopics, Generator, list_seeds, map_components};
 use super::fixture::{Fixture, MIN_RECALL, POSITION, create_context};
 use crate::context::Context;
 use crate::{GenerationIndex, IndexConfig, Metric, Neighbor, normalize_vector};
-
-/// `RECALL_SEEDS=1,2,3` runs these tests with other inputs.
-fn list_seeds(default_seed: u64) -> Vec<u64> {
-    let parse_seeds = |text: String| text.split(',').map(|seed| seed.parse().unwrap()).collect();
-    std::env::var("RECALL_SEEDS").map_or(vec![default_seed], parse_seeds)
-}
 
 /// Returns an index with the tests' cost model, which prefers the graph, and the product's other settings.
 fn create_index(config: IndexConfig) -> GenerationIndex {
@@ -83,42 +75,6 @@ fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]
     upgraded.finish_maintenance();
     assert!(!upgraded.index.has_unchecked_graph());
     assert_recall(&upgraded, "upgraded");
-}
-
-/// Rows whose content has 200 clusters, plus an offset for each topic.
-struct DistantTopics {
-    generator: Generator,
-    offsets: Vec<Vec<f32>>,
-}
-
-impl DistantTopics {
-    const SIZES: [usize; 8] = [15, 15, 15, 15, 50, 50, 50, 150];
-
-    fn new(seed: u64) -> Self {
-        let mut generator = Generator::with_cluster_count(128, seed, 200);
-        let mut offsets = generator.sample_gaussian(Self::SIZES.len() + 1);
-        offsets
-            .iter_mut()
-            .for_each(|offset| normalize_vector(offset));
-        Self { generator, offsets }
-    }
-
-    /// Topic 0 is the common one.
-    fn sample_topic(&mut self, topic: usize, count: usize) -> Vec<Vec<f32>> {
-        let mut vectors = self.generator.sample_clustered(count);
-        vectors
-            .iter_mut()
-            .for_each(|vector| normalize_vector(vector));
-        map_components(vectors, |axis, value| value + self.offsets[topic][axis])
-    }
-
-    fn sample_shuffled_import(&mut self, common_count: usize) -> Vec<Vec<f32>> {
-        let sizes = [common_count].into_iter().chain(Self::SIZES).enumerate();
-        let mut vectors =
-            Vec::from_iter(sizes.flat_map(|(topic, size)| self.sample_topic(topic, size)));
-        vectors.shuffle(&mut self.generator.rng);
-        vectors
-    }
 }
 
 fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize) {

@@ -8,7 +8,7 @@ mod calibration_scheduling;
 mod churn;
 mod concurrency;
 mod coverage;
-mod data;
+pub(crate) mod data;
 mod dot_norms;
 mod file;
 pub(crate) mod fixture;

@@ -1,0 +1,70 @@
+//! Immutable aligned bytes with an identity, by which a save recognizes what it has already written.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytemuck::{Pod, Zeroable};
+
+use super::layout::LINE_BYTES;
+use crate::kernels::prefetch_line;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(super) struct AlignedLine(pub [u8; LINE_BYTES]);
+
+/// Clones share the bytes.
+#[derive(Clone)]
+pub(super) struct Blob {
+    /// Unique in this process.
+    id: u64,
+    lines: Arc<[AlignedLine]>,
+}
+
+impl Blob {
+    /// Passes `line_count` zeroed lines to `fill`.
+    pub fn new(line_count: usize, fill: impl FnOnce(&mut [AlignedLine])) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let mut lines = Arc::from_iter(std::iter::repeat_n(AlignedLine::zeroed(), line_count));
+        fill(Arc::get_mut(&mut lines).expect("the lines are not shared yet"));
+        Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            lines,
+        }
+    }
+
+    /// The length of `bytes` is a multiple of `LINE_BYTES`.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self::new(bytes.len() / LINE_BYTES, |lines| {
+            bytemuck::must_cast_slice_mut(lines).copy_from_slice(bytes);
+        })
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    #[inline(always)]
+    pub fn get_lines(&self) -> &[AlignedLine] {
+        &self.lines
+    }
+
+    #[inline(always)]
+    pub fn get_bytes(&self) -> &[u8] {
+        bytemuck::must_cast_slice(&self.lines)
+    }
+
+    /// Includes the line of the reference counts.
+    pub fn get_memory_bytes(&self) -> usize {
+        (self.lines.len() + 1) * LINE_BYTES
+    }
+}
+
+/// Starts loading every cache line of `values`.
+#[inline(always)]
+pub(super) fn prefetch_values<T>(values: &[T]) {
+    let start = values.as_ptr().cast::<u8>();
+    let padding = start.addr() % LINE_BYTES;
+    for offset in (0..padding + size_of_val(values)).step_by(LINE_BYTES) {
+        prefetch_line(start.wrapping_add(offset).cast());
+    }
+}

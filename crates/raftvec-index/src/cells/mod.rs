@@ -1,0 +1,40 @@
+//! An index that partitions one table's rows into *cells* of about 256 rows around centroids.
+//!
+//! [`GenerationIndex`](crate::GenerationIndex) does not use it yet. Journal 1402 has the plan for that.
+//!
+//! A row is addressed by a *slot*, a dense number that the caller assigns and that never changes while
+//! the row moves between cells. Its cell stores its residual twice: as a *sketch* of signs, which scans
+//! read, and as a *code* of two or four bits per dimension, which refines the best estimates. A search
+//! scans cells in the order of their chance to hold a result, until a statistical rule stops it. Nothing
+//! is calibrated.
+//!
+//! All that a search reads is immutable. A write copies what it changes and publishes a new
+//! *directory*, so searches take no lock, and a capture for a snapshot is one reference.
+//!
+//! A *score* is higher for nearer rows. It is the inner product with `Dot`, and otherwise minus half the
+//! squared distance.
+
+mod blob;
+mod block;
+mod cell;
+mod clustering;
+mod directory;
+mod encoding;
+mod file;
+mod frame;
+mod index;
+mod kernels;
+mod lanes;
+mod layout;
+mod locations;
+mod rebuild;
+mod search;
+mod strays;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use file::{CellFiles, LoadedCells, SavedCells};
+pub use frame::Frame;
+pub use index::{CellCapture, CellIndex, CellStatistics, Placement};
+pub use search::{CellQuery, CellResults, SearchCost};

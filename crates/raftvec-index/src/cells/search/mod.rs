@@ -1,0 +1,201 @@
+//! One search. It ranks the cells, scans them in rounds, and passes rows through three stages: sketch, code
+//! and original. A row reaches the next stage if its error bound does not exclude it from the results.
+
+mod query;
+mod ranking;
+mod routing;
+mod scan;
+mod selection;
+mod stopping;
+mod visit;
+
+use query::EncodedQuery;
+use ranking::Ranking;
+use routing::CellEstimates;
+use scan::Scan;
+use selection::Selection;
+use stopping::StoppingRule;
+
+use super::cell::{Cell, CellKind, iter_positions};
+use super::directory::Directory;
+use super::frame::Frame;
+use super::layout::Layout;
+use super::locations::Locations;
+use crate::config::ResultCount;
+use crate::metric::{ExactSearch, Neighbor};
+use crate::row_source::{RowSource, SearchError};
+
+/// A scan checks for a cancellation after this many cells.
+const CELLS_PER_STEP: usize = 64;
+
+/// The arguments of a search.
+#[derive(Clone, Copy)]
+pub struct CellQuery<'a> {
+    /// It has the configured dimension, and with `Cosine` is normalized.
+    pub vector: &'a [f32],
+    /// The number of results.
+    pub count: ResultCount,
+    /// If set, a bit for each slot that may be a result, lowest first. Slots beyond it are none.
+    pub candidate_slots: Option<&'a [u64]>,
+    /// Returns the row of a slot if that is live and matches the whole filter. It is called only for rows
+    /// that could be results.
+    pub find_row: &'a dyn Fn(u32) -> Option<u64>,
+}
+
+/// What a search has read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SearchCost {
+    /// Scanned cells.
+    pub cell_count: usize,
+    /// Sketches, including the unused lanes of their batches.
+    pub sketch_count: usize,
+    /// Codes.
+    pub code_count: usize,
+    /// Original vectors.
+    pub original_count: usize,
+}
+
+/// The result of a search.
+#[derive(Clone, Debug, Default)]
+pub struct CellResults {
+    /// Nearest first, with exact scores.
+    pub neighbors: Vec<Neighbor>,
+    /// For measurements, and for the choice between cells and a graph.
+    pub cost: SearchCost,
+}
+
+/// What a search reads of an index.
+#[derive(Clone, Copy)]
+pub(super) struct SearchedTable<'a> {
+    pub layout: Layout,
+    pub frame: &'a Frame,
+    pub directory: &'a Directory,
+    pub locations: &'a Locations,
+}
+
+/// Compares original vectors.
+struct Reranker<'a, R> {
+    search: ExactSearch<'a>,
+    rows: &'a R,
+    read_count: usize,
+}
+
+impl<R: RowSource> Reranker<'_, R> {
+    fn read_rows(&mut self, mut rows: Vec<u64>) -> Result<(), SearchError> {
+        check_cancellation(self.rows)?;
+        if !rows.is_empty() {
+            rows.sort_unstable();
+            self.read_count += rows.len();
+            let visit = &mut |row, vector: &[f32]| self.search.offer_vector(row, vector);
+            self.rows.read_vectors(&rows, visit)?;
+        }
+        Ok(())
+    }
+}
+
+fn check_cancellation(rows: &impl RowSource) -> Result<(), SearchError> {
+    match rows.is_cancelled() {
+        true => Err(SearchError::Cancelled),
+        false => Ok(()),
+    }
+}
+
+impl SearchedTable<'_> {
+    pub fn search(
+        self,
+        request: &CellQuery,
+        rows: &impl RowSource,
+    ) -> Result<CellResults, SearchError> {
+        let (metric, row_count) = (self.layout.metric, self.directory.totals.row_count);
+        let k = request.count.k.min(row_count);
+        if k == 0 {
+            return Ok(CellResults::default());
+        }
+        let selection = Selection::new(self, request.candidate_slots);
+        let mut reranker = Reranker {
+            search: ExactSearch::new(metric, request.vector, k),
+            rows,
+            read_count: 0,
+        };
+        let list_rows = |(index, cell): (usize, &Cell)| {
+            let positions = selection.select_positions(self.layout, index, cell);
+            let slots = iter_positions(&positions).map(|at| *cell.get_slot(self.layout, at));
+            Vec::from_iter(slots.filter_map(request.find_row))
+        };
+        let mut cost = SearchCost::default();
+        if metric.has_constant_score(request.vector) {
+            let cells = self.directory.iter_cells();
+            let cells = cells.take_while(|_| !rows.is_cancelled());
+            reranker.read_rows(cells.flat_map(list_rows).take(k).collect())?;
+        } else if let Some(query) = EncodedQuery::new(self.layout, self.frame, request.vector, k) {
+            for cell in self.iter_unrouted_cells(CellKind::Exact) {
+                reranker.read_rows(list_rows(cell))?;
+            }
+            let mut ranking = Ranking::new(&query, k, request.find_row);
+            let effective_k = request.count.effective_k.clamp(1, k);
+            cost = self.scan_cells(&query, &selection, effective_k, &mut ranking, rows)?;
+            // The exact scores of the best rows exclude more of the others than their estimates.
+            let (best_rows, median_estimate) = ranking.take_best_rows();
+            reranker.read_rows(best_rows)?;
+            let kth_key = reranker.search.find_kth_sort_key();
+            let limit = kth_key.map_or(f32::MIN, |key| query.conversion.convert_sort_key(key));
+            // The other rows may share an error by which those were underestimated.
+            reranker.read_rows(ranking.list_rows_above(limit.min(median_estimate)))?;
+        } else {
+            for cell in self.directory.iter_cells() {
+                reranker.read_rows(list_rows(cell))?;
+            }
+        }
+        cost.original_count = reranker.read_count;
+        Ok(CellResults {
+            neighbors: reranker.search.into_neighbors(),
+            cost,
+        })
+    }
+
+    fn iter_unrouted_cells(&self, kind: CellKind) -> impl Iterator<Item = (usize, &Cell)> {
+        let indexes = self.directory.unrouted_indexes.iter();
+        let cells = indexes.map(|&index| (index, self.directory.get_cell(index)));
+        cells.filter(move |(_, cell)| cell.header.kind == kind)
+    }
+
+    fn scan_cells(
+        self,
+        query: &EncodedQuery,
+        selection: &Selection,
+        effective_k: usize,
+        ranking: &mut Ranking,
+        rows: &impl RowSource,
+    ) -> Result<SearchCost, SearchError> {
+        let mut estimates = CellEstimates::new(self.directory, query, selection);
+        let mut rule = StoppingRule::new(effective_k, selection.get_selectivity());
+        let mut scan = Scan::new(
+            self.directory,
+            query,
+            selection,
+            estimates.min_squared_radius,
+        );
+        let overflow_cells = self.iter_unrouted_cells(CellKind::Overflow);
+        let mut overflow_indexes = Vec::from_iter(overflow_cells.map(|(index, _)| index));
+        loop {
+            let mut round = rule.plan_round(&mut estimates, &scan.visits, ranking);
+            // After the nearest cells, whose rows exclude most of these.
+            round.extend(overflow_indexes.drain(..).map(|index| (index, 0.0)));
+            if round.is_empty() {
+                break;
+            }
+            for cells in round.chunks(CELLS_PER_STEP) {
+                check_cancellation(rows)?;
+                scan.visit_cells(cells, ranking);
+            }
+            ranking.refine_promising_rows(&scan.visits);
+        }
+        ranking.refine_deferred_rows(&scan.visits);
+        Ok(SearchCost {
+            cell_count: scan.visits.len(),
+            sketch_count: scan.sketch_count,
+            code_count: ranking.code_count,
+            original_count: 0,
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! A query in the forms that are compared with centroids, sketches and codes, and their error bounds.
+
+use crate::cells::encoding::{ByteVector, SignTables};
+use crate::cells::frame::{Frame, ScoreConversion};
+
+use crate::cells::lanes::{TINY, select_max};
+use crate::cells::layout::Layout;
+use crate::metric::Metric;
+
+/// The error bounds are this many standard deviations wide, plus `EXTRA_BOUND_WIDTH / sqrt(k)`. With a
+/// small k, most results are close to the k-th score.
+const BOUND_WIDTH: f32 = 2.3;
+const EXTRA_BOUND_WIDTH: f32 = 0.6;
+/// With fewer dimensions, the rotated components repeat a few values, whose errors add up. The bounds are
+/// then up to `MAX_BOUND_FACTOR` times as wide.
+const MIN_REGULAR_DIMENSION: f32 = 64.0;
+const MAX_BOUND_FACTOR: f32 = 3.0;
+/// The rounding of the query and of a sketch's bias acts like this share of its squared norm.
+const QUERY_ROUNDING_SHARE: f32 = 0.005;
+/// The f32 error of a score, relative to the magnitude of its terms.
+const FLOAT_ERROR: f32 = 5e-7;
+/// The squared norm of a shorter residual underflows, so its scale is 0.
+const MIN_RESIDUAL_NORM: f32 = 1e-15;
+/// The squared mean of the magnitude of a unit Gaussian.
+const SIGN_GAIN: f32 = std::f32::consts::FRAC_2_PI;
+
+pub(super) struct EncodedQuery {
+    pub layout: Layout,
+    /// In the table's frame. With `Dot`, it has unit length and is not centered.
+    pub values: Vec<f32>,
+    pub conversion: ScoreConversion,
+    pub tables: SignTables,
+    pub bytes: ByteVector,
+    /// The bound of a sketch's estimate, per unit of its scale and of the vector that it is multiplied with.
+    sketch_error: f32,
+    /// Likewise for a code.
+    code_error: f32,
+}
+
+/// The bound of an estimate is its error times the row's scale, plus `constant`.
+#[derive(Clone, Copy)]
+pub(super) struct CellErrors {
+    pub sketch: f32,
+    pub code: f32,
+    pub constant: f32,
+}
+
+impl EncodedQuery {
+    /// Returns `None` if estimates could overflow.
+    pub fn new(layout: Layout, frame: &Frame, vector: &[f32], k: usize) -> Option<Self> {
+        let (values, conversion) = frame.transform_query(layout, vector)?;
+        // The variance is that of the signs' error, plus that of the dimensions without a sign.
+        let share = layout.get_sign_count() as f32 / layout.dimension as f32;
+        let sketch_variance = share * (1.0 - SIGN_GAIN * share);
+        let factor = (MIN_REGULAR_DIMENSION / layout.unpadded_dimension as f32).sqrt();
+        let bound_width = (BOUND_WIDTH + EXTRA_BOUND_WIDTH / (k as f32).sqrt())
+            * factor.clamp(1.0, MAX_BOUND_FACTOR);
+        Some(Self {
+            layout,
+            tables: SignTables::new(&values),
+            bytes: ByteVector::new(layout, &values),
+            values,
+            conversion,
+            sketch_error: bound_width * sketch_variance.sqrt(),
+            code_error: bound_width * layout.row_quantizer.get_product_error(),
+        })
+    }
+
+    /// `centroid_score` is exact, and the other arguments are those of the same cell.
+    #[inline(always)]
+    pub fn compute_errors(
+        &self,
+        centroid_score: f32,
+        squared_centroid_norm: f32,
+        squared_radius: f32,
+    ) -> CellErrors {
+        let squared_norm = self.tables.squared_norm;
+        let (squared_factor, magnitude) = match self.layout.metric {
+            Metric::Dot => (squared_norm, squared_centroid_norm.sqrt()),
+            metric => (
+                -2.0 * centroid_score + QUERY_ROUNDING_SHARE * squared_norm,
+                // Normalized vectors have unit length only within f32 precision.
+                (squared_norm + squared_centroid_norm + squared_radius)
+                    .max(f32::from(metric == Metric::Cosine)),
+            ),
+        };
+        let factor = squared_factor.sqrt();
+        CellErrors {
+            sketch: self.sketch_error * factor,
+            code: self.code_error * factor,
+            constant: FLOAT_ERROR * magnitude + MIN_RESIDUAL_NORM * factor + TINY,
+        }
+    }
+}
+
+/// Returns the squared norm of the query's component in the directions in which a cell's rows vary.
+/// `mean` is the cell's mean score. Multiplied by `squared_radius`, the result is the squared *spread*
+/// of the cell's scores.
+#[inline(always)]
+pub(super) fn compute_spread_weight(metric: Metric, mean: f32, squared_radius: f32) -> f32 {
+    let squared_distance = select_max(-2.0 * mean - squared_radius, 0.0);
+    match metric {
+        Metric::Dot => 1.0,
+        Metric::Euclidean => squared_distance,
+        Metric::Cosine => {
+            // Rows vary at right angles to the centroid, whose squared norm is 1 - `squared_radius`.
+            let inverse_norm =
+                1.0 + squared_radius * (1.0 + squared_radius * (1.0 + squared_radius));
+            select_max(
+                1.0 - (1.0 + mean) * (1.0 + mean).abs() * inverse_norm,
+                0.5 * squared_distance,
+            )
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Refines the rows that sketches do not exclude with their codes, and keeps the best.
+
+use super::query::EncodedQuery;
+use super::visit::Visit;
+use crate::cells::blob::prefetch_values;
+use crate::cells::encoding::split_code;
+use crate::cells::kernels::{CellSimd, run_kernel};
+use crate::kernels::Kernel;
+
+/// The first refinement of promising rows takes this many more than `k`.
+const EXTRA_REFINED_COUNT: usize = 12;
+/// Promising rows are refined once there are this many more than twice `k`.
+const EXTRA_PROMISING_COUNT: usize = 32;
+/// A query with more deferred rows than this is one for which sketches exclude little. They are then
+/// refined in the order of the scan, which reads the codes sequentially while their cells are cached.
+const MAX_DEFERRED_COUNT: usize = 4096;
+const MAX_DEFERRED_COUNT_PER_RESULT: usize = 32;
+const PREFETCH_DISTANCE: usize = 12;
+
+/// A row with the estimate from its sketch.
+#[derive(Clone, Copy)]
+pub(super) struct Candidate {
+    pub estimate: f32,
+    pub upper_bound: f32,
+    pub visit_index: u32,
+    pub position: u32,
+}
+
+/// A row with the estimate from its code.
+struct RefinedRow {
+    slot: u32,
+    /// `None` until the row is known to be accepted.
+    row: Option<u64>,
+    /// The estimate less half its bound. Otherwise rows with wide bounds would displace precise ones.
+    score: f32,
+    estimate: f32,
+    upper_bound: f32,
+}
+
+/// The greatest scores so far, in descending order, and the minimum where there is none yet.
+pub(super) struct TopScores(pub Vec<f32>);
+
+impl TopScores {
+    /// `length` is positive.
+    pub fn new(length: usize) -> Self {
+        Self(vec![f32::MIN; length])
+    }
+
+    #[inline(always)]
+    fn get_lowest(&self) -> f32 {
+        self.0[self.0.len() - 1]
+    }
+
+    #[inline(always)]
+    pub fn insert_score(&mut self, score: f32) {
+        if score > self.get_lowest() {
+            let (rank, last) = (
+                self.0.partition_point(|&other| other >= score),
+                self.0.len() - 1,
+            );
+            self.0.copy_within(rank..last, rank + 1);
+            self.0[rank] = score;
+        }
+    }
+}
+
+pub(super) struct Ranking<'a> {
+    query: &'a EncodedQuery,
+    find_row: &'a dyn Fn(u32) -> Option<u64>,
+    /// The `k` greatest scores of accepted refined rows.
+    best_scores: TopScores,
+    /// Likewise for the estimates from their sketches.
+    pub best_estimates: TopScores,
+    /// The lowest of `best_scores`.
+    kth_score: f32,
+    /// Candidates whose estimate exceeded the k-th score.
+    promising: Vec<Candidate>,
+    /// Candidates for which only the bound did. The k-th score will exclude most of them.
+    deferred: Vec<Candidate>,
+    refined: Vec<RefinedRow>,
+    /// The calls of `find_row`, and those that returned a row.
+    tested_count: usize,
+    accepted_count: usize,
+    pub code_count: usize,
+}
+
+impl<'a> Ranking<'a> {
+    /// `k` is positive.
+    pub fn new(
+        query: &'a EncodedQuery,
+        k: usize,
+        find_row: &'a dyn Fn(u32) -> Option<u64>,
+    ) -> Self {
+        Self {
+            query,
+            find_row,
+            best_scores: TopScores::new(k),
+            best_estimates: TopScores::new(k),
+            kth_score: f32::MIN,
+            promising: Vec::with_capacity(512),
+            deferred: Vec::with_capacity(512),
+            refined: Vec::with_capacity(128),
+            tested_count: 0,
+            accepted_count: 0,
+            code_count: 0,
+        }
+    }
+
+    pub fn get_k(&self) -> usize {
+        self.best_scores.0.len()
+    }
+
+    /// Returns the minimum until `k` rows are accepted.
+    #[inline(always)]
+    pub fn get_kth_score(&self) -> f32 {
+        self.kth_score
+    }
+
+    /// Returns the score that the bound from a sketch must exceed. The rows of a tight cluster share their
+    /// error, so it is at most the k-th estimate.
+    #[inline(always)]
+    pub fn get_sketch_limit(&self) -> f32 {
+        self.kth_score.min(self.best_estimates.get_lowest())
+    }
+
+    /// Returns the share of the best rows that `find_row` has accepted.
+    pub fn get_accepted_share(&self) -> f32 {
+        self.accepted_count as f32 / self.tested_count.max(1) as f32
+    }
+
+    #[inline(always)]
+    pub fn add_candidate(&mut self, candidate: Candidate) {
+        if candidate.estimate > self.kth_score {
+            self.promising.push(candidate);
+        } else {
+            self.deferred.push(candidate);
+        }
+    }
+
+    /// Refines candidates if there are many. Call it after each cell.
+    pub fn limit_candidates(&mut self, visits: &[Visit]) {
+        if self.promising.len() > 2 * self.get_k() + EXTRA_PROMISING_COUNT {
+            self.refine_promising_rows(visits);
+        }
+        if self.deferred.len() > MAX_DEFERRED_COUNT + MAX_DEFERRED_COUNT_PER_RESULT * self.get_k() {
+            self.refine_deferred_rows(visits);
+        }
+    }
+
+    /// Refines the candidates whose estimates exceed the k-th score, best first, and defers the others.
+    pub fn refine_promising_rows(&mut self, visits: &[Visit]) {
+        let mut candidates = std::mem::take(&mut self.promising);
+        let mut step_length = self.get_k() + EXTRA_REFINED_COUNT;
+        while !candidates.is_empty() {
+            let rest_count = candidates.len().saturating_sub(step_length);
+            if rest_count > 0 {
+                candidates
+                    .select_nth_unstable_by(rest_count, |a, b| a.estimate.total_cmp(&b.estimate));
+            }
+            self.refine_rows(visits, &candidates[rest_count..]);
+            candidates.truncate(rest_count);
+            candidates.retain(|candidate| {
+                let is_promising = candidate.estimate > self.kth_score;
+                if !is_promising && candidate.upper_bound > self.get_sketch_limit() {
+                    self.deferred.push(*candidate);
+                }
+                is_promising
+            });
+            step_length *= 2;
+        }
+        self.promising = candidates;
+    }
+
+    pub fn refine_deferred_rows(&mut self, visits: &[Visit]) {
+        let mut candidates = std::mem::take(&mut self.deferred);
+        candidates.retain(|candidate| candidate.upper_bound > self.get_sketch_limit());
+        self.refine_rows(visits, &candidates);
+        candidates.clear();
+        self.deferred = candidates;
+    }
+
+    fn refine_rows(&mut self, visits: &[Visit], candidates: &[Candidate]) {
+        self.code_count += candidates.len();
+        run_kernel!(Kernel::get_fastest(), |simd| self
+            .read_codes(simd, visits, candidates));
+    }
+
+    #[inline(always)]
+    fn read_codes(&mut self, simd: impl CellSimd, visits: &[Visit], candidates: &[Candidate]) {
+        let (query, layout) = (self.query, self.query.layout);
+        let find_code = |candidate: &Candidate| {
+            let cell = visits[candidate.visit_index as usize].cell;
+            let (block, offset) = cell.locate_position(candidate.position as usize);
+            block.get_code(layout, offset)
+        };
+        for candidate in candidates.iter().take(PREFETCH_DISTANCE) {
+            prefetch_values(find_code(candidate));
+        }
+        for (index, candidate) in candidates.iter().enumerate() {
+            if let Some(later) = candidates.get(index + PREFETCH_DISTANCE) {
+                prefetch_values(find_code(later));
+            }
+            let visit = &visits[candidate.visit_index as usize];
+            let (scale, bias, levels) = split_code(find_code(candidate));
+            let estimate =
+                visit.centroid_score + bias + scale * query.bytes.multiply_levels(simd, levels);
+            let error = scale * visit.errors.code + visit.errors.constant;
+            if estimate + error > self.kth_score
+                || candidate.estimate > self.best_estimates.get_lowest()
+            {
+                let row = RefinedRow {
+                    slot: *visit.cell.get_slot(layout, candidate.position as usize),
+                    row: None,
+                    score: estimate - 0.5 * error,
+                    estimate,
+                    upper_bound: estimate + error,
+                };
+                self.add_refined_row(row, candidate.estimate);
+            }
+        }
+    }
+
+    fn add_refined_row(&mut self, mut refined: RefinedRow, sketch_estimate: f32) {
+        if refined.score > self.kth_score || sketch_estimate > self.best_estimates.get_lowest() {
+            self.tested_count += 1;
+            refined.row = (self.find_row)(refined.slot);
+            if refined.row.is_none() {
+                return;
+            }
+            self.accepted_count += 1;
+            self.best_scores.insert_score(refined.score);
+            self.best_estimates.insert_score(sketch_estimate);
+            self.kth_score = self.best_scores.get_lowest();
+        }
+        self.refined.push(refined);
+    }
+
+    /// Removes and returns the accepted rows with the best `k` scores, and any that tie with them. Also
+    /// returns their median estimate.
+    pub fn take_best_rows(&mut self) -> (Vec<u64>, f32) {
+        let is_best = |row: &mut RefinedRow| row.row.is_some() && row.score >= self.kth_score;
+        let mut best = Vec::from_iter(self.refined.extract_if(.., is_best));
+        best.sort_unstable_by(|a, b| a.estimate.total_cmp(&b.estimate));
+        let median = best
+            .get(best.len() / 2)
+            .map_or(f32::MIN, |row| row.estimate);
+        (
+            best.iter().filter_map(|refined| refined.row).collect(),
+            median,
+        )
+    }
+
+    /// Lists the remaining accepted rows whose score may exceed `limit`.
+    pub fn list_rows_above(&self, limit: f32) -> Vec<u64> {
+        let rows = self.refined.iter().filter(|row| row.upper_bound > limit);
+        (rows.filter_map(|refined| refined.row.or_else(|| (self.find_row)(refined.slot)))).collect()
+    }
+}

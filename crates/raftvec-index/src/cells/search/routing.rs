@@ -1,0 +1,100 @@
+//! Estimates the distribution of the scores in every routed cell, from the routing codes.
+
+use super::query::{EncodedQuery, compute_spread_weight};
+use super::selection::Selection;
+use crate::cells::directory::Directory;
+use crate::cells::kernels::{CellSimd, run_kernel};
+use crate::cells::lanes::{Lanes, TINY, map_lanes, reduce_max, reduce_sum, select_max};
+use crate::cells::layout::LANE_COUNT;
+use crate::kernels::Kernel;
+use crate::metric::Metric;
+
+/// Converts the standard deviation of a centroid's estimated product into a spread.
+const ROUTING_ERROR_WEIGHT: f32 = 10.0;
+/// The first round assumes that the results are this many spreads above the mean of the best cell.
+const FIRST_THRESHOLD: f32 = 0.3;
+/// A cell holds near duplicates if its squared radius is under this share of the mean.
+const MIN_SQUARED_RADIUS_SHARE: f32 = 1.0 / 16.0;
+
+/// For the cells of one group.
+pub(super) struct GroupEstimates {
+    pub means: Lanes,
+    pub inverse_spreads: Lanes,
+    /// The expected number of selected rows, or 0 once the cell has been scanned.
+    pub pending_counts: Lanes,
+}
+
+pub(super) struct CellEstimates {
+    pub groups: Vec<GroupEstimates>,
+    /// Stands for the k-th score until there is one.
+    pub first_target: f32,
+    /// A cell with a lower squared radius holds near duplicates.
+    pub min_squared_radius: f32,
+}
+
+impl CellEstimates {
+    pub fn new(directory: &Directory, query: &EncodedQuery, selection: &Selection) -> Self {
+        // A constant metric lets the compiler vectorize each arm.
+        run_kernel!(Kernel::get_fastest(), |simd| match query.layout.metric {
+            Metric::Cosine => Self::estimate(simd, Metric::Cosine, directory, query, selection),
+            Metric::Dot => Self::estimate(simd, Metric::Dot, directory, query, selection),
+            Metric::Euclidean =>
+                Self::estimate(simd, Metric::Euclidean, directory, query, selection),
+        })
+    }
+
+    #[inline(always)]
+    fn estimate(
+        simd: impl CellSimd,
+        metric: Metric,
+        directory: &Directory,
+        query: &EncodedQuery,
+        selection: &Selection,
+    ) -> Self {
+        let squared_norm = query.tables.squared_norm;
+        let routing_error = ROUTING_ERROR_WEIGHT
+            * query.layout.routing_quantizer.get_product_error()
+            * squared_norm.sqrt();
+        let mut groups = Vec::with_capacity(directory.groups.len());
+        let mut targets = [f32::MIN; LANE_COUNT];
+        let (mut radius_sums, mut row_sums) = (Lanes::default(), Lanes::default());
+        for index in 0..directory.groups.len() {
+            let group = directory.read_group(index);
+            let (radii, row_counts) = (&group.squared_radii, &group.row_counts);
+            let products = group.estimate_products(simd, &query.tables);
+            let means = map_lanes(|lane| match metric {
+                Metric::Dot => products[lane],
+                _ => {
+                    products[lane] - 0.5 * (squared_norm + group.squared_norms[lane] + radii[lane])
+                }
+            });
+            let spreads = map_lanes(|lane| {
+                let error = routing_error * group.code_scales[lane];
+                let weight = compute_spread_weight(metric, means[lane], radii[lane]);
+                (weight * radii[lane] + error * error + TINY).sqrt()
+            });
+            targets = map_lanes(|lane| {
+                let score = means[lane] + FIRST_THRESHOLD * spreads[lane];
+                let score = if row_counts[lane] > 0.0 {
+                    score
+                } else {
+                    f32::MIN
+                };
+                select_max(score, targets[lane])
+            });
+            radius_sums = map_lanes(|lane| radius_sums[lane] + row_counts[lane] * radii[lane]);
+            row_sums = map_lanes(|lane| row_sums[lane] + row_counts[lane]);
+            groups.push(GroupEstimates {
+                means,
+                inverse_spreads: map_lanes(|lane| spreads[lane].recip()),
+                pending_counts: selection.estimate_counts(index, row_counts),
+            });
+        }
+        let mean_squared_radius = reduce_sum(radius_sums) / reduce_sum(row_sums).max(1.0);
+        Self {
+            groups,
+            first_target: reduce_max(targets),
+            min_squared_radius: MIN_SQUARED_RADIUS_SHARE * mean_squared_radius,
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the cell index against brute force.
+
+mod concurrency;
+mod file;
+mod fixture;
+mod maintenance;
+mod recall;
+mod search;
