@@ -207,7 +207,11 @@ impl<S: ShardMachine> ClusterNode<S> {
             catalog_traffic_bytes: context.traffic_bytes.load(Relaxed),
             replica_refusal_counts: raftvec_api::REPLICA_REFUSALS.to_map(),
             http_refusal_counts: raftvec_api::HTTP_REFUSALS.to_map(),
-            warnings: Vec::from_iter(context.get_join_address_warning()),
+            warnings: Vec::from_iter(
+                context
+                    .get_join_address_warning()
+                    .or_else(|| context.get_unanswered_join_warning()),
+            ),
             ..NodeStatus::default()
         };
         let Some(member) = self.shared.member.get() else {

@@ -72,6 +72,7 @@ impl<S: ShardMachine> Member<S> {
                 core_count: self.context.config.core_count,
                 is_memory_full: memory.is_full,
                 lacks_join_address: self.context.lacks_join_address(),
+                may_lack_join_address: self.context.may_lack_join_address(),
                 available_replica_count: Some(count_available_replicas(&memory)),
                 replicas: view
                     .list_shards()

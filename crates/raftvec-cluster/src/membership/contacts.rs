@@ -76,6 +76,8 @@ pub(crate) struct Contacts {
     pub(super) first_member_address: OnceLock<String>,
     /// Addresses at which this process itself has answered.
     own_addresses: Mutex<BTreeSet<String>>,
+    /// Join addresses at which another process has answered.
+    pub(super) answered_join_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Contacts {

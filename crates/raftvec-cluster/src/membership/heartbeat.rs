@@ -39,6 +39,7 @@ impl<S: ShardMachine> Member<S> {
             biased;
             result = self.run_probes(&probe_trigger) => result,
             result = self.run_heartbeats(&probe_trigger) => result,
+            result = self.context.watch_join_addresses() => result,
         }
     }
 
@@ -109,8 +110,7 @@ impl<S: ShardMachine> Member<S> {
         Ok(report)
     }
 
-    /// Fails if the node was removed, if another process has registered under its name, or if it
-    /// lacks a join address.
+    /// Fails if the node was removed, or if another process has registered under its name.
     fn check_own_record(&self) -> Result<()> {
         let config = &self.context.config;
         let is_registered =
@@ -125,7 +125,7 @@ impl<S: ShardMachine> Member<S> {
             Some(node) if is_registered && node.peer_address != config.peer_address => {
                 Err(create_duplicate_name_error(node))
             }
-            Some(_) => self.context.check_join_addresses(&state),
+            Some(_) => Ok(()),
         }
     }
 

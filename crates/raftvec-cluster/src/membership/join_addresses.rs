@@ -3,9 +3,14 @@
 //! Otherwise a disk from when it was the only node looks current, and an empty disk looks like that
 //! of a new cluster. Neither the disk nor the peers, which may be down, can show the difference.
 
+use std::convert::Infallible;
+
+use futures::future::join_all;
 use raftvec_api::{CLUSTER_VERSION_4, Error, Result};
+use tokio::time::sleep;
 
 use super::contacts::ContactKind;
+use super::heartbeat::HEARTBEAT_INTERVAL;
 use crate::catalog::CatalogState;
 use crate::context::NodeContext;
 use crate::planner::Observations;
@@ -22,8 +27,65 @@ impl NodeContext {
     /// An address that does not answer counts as another node's, since a single voter and
     /// `cluster init` both wait for it.
     pub fn lacks_join_address(&self) -> bool {
-        self.config.join_addresses.iter().all(|address| {
-            *address == self.config.peer_address || self.contacts.is_own_address(address)
+        self.iter_other_join_addresses().next().is_none()
+    }
+
+    /// Returns whether each join address may yet answer as this process.
+    pub fn may_lack_join_address(&self) -> bool {
+        let answered_addresses = self.contacts.answered_join_addresses.lock().clone();
+        let state = self.get_state().ok();
+        let peers = (state.iter().flat_map(|state| state.nodes.values()))
+            .filter(|node| node.name != self.config.name);
+        !self.iter_other_join_addresses().any(|address| {
+            answered_addresses.contains(address)
+                || peers.clone().any(|node| node.peer_address == *address)
+        })
+    }
+
+    /// Omits the addresses that are known to be this node's.
+    fn iter_other_join_addresses(&self) -> impl Iterator<Item = &String> {
+        self.config.join_addresses.iter().filter(|&address| {
+            *address != self.config.peer_address && !self.contacts.is_own_address(address)
+        })
+    }
+
+    /// Runs until the node must exit, which only the join addresses that answer at its start decide.
+    /// A later exit could coincide with the failure of another node.
+    pub(super) async fn watch_join_addresses(&self) -> Result<Infallible> {
+        let probe_addresses = || {
+            let addresses = Vec::from_iter(self.iter_other_join_addresses());
+            join_all(
+                addresses
+                    .into_iter()
+                    .map(|address| self.send_probe(address)),
+            )
+        };
+        if self.may_lack_join_address() {
+            probe_addresses().await;
+        }
+        if self.lacks_join_address() {
+            loop {
+                self.check_join_addresses(&*self.get_state()?)?;
+                sleep(HEARTBEAT_INTERVAL).await;
+            }
+        }
+        while self.may_lack_join_address() && !self.lacks_join_address() {
+            sleep(HEARTBEAT_INTERVAL).await;
+            probe_addresses().await;
+        }
+        std::future::pending().await
+    }
+
+    /// Returns the warning of a node that holds the cluster version until a join address answers.
+    pub fn get_unanswered_join_warning(&self) -> Option<String> {
+        let state = self.get_state().ok()?;
+        let is_upgrading = state.extension.cluster_version < CLUSTER_VERSION_4;
+        (is_upgrading && state.nodes.len() > 1 && self.may_lack_join_address()).then(|| {
+            format!(
+                "no other node has answered at the --join addresses {:?} of node {:?}; until one \
+                 does, the cluster version does not rise above 3",
+                self.config.join_addresses, self.config.name
+            )
         })
     }
 
@@ -37,8 +99,12 @@ impl NodeContext {
             state.nodes.len() > 1 || waiting_addresses.iter().any(is_peer)
         };
         (self.lacks_join_address() && has_peer()).then(|| {
+            let effect = match state.extension.cluster_version {
+                CLUSTER_VERSION_4.. if state.nodes.len() > 1 => "it can exit at its next start",
+                _ => "the cluster version does not rise above 3",
+            };
             format!(
-                "{}; until then no node can join, and the cluster version does not rise above 3",
+                "{}; until then no node can join, and {effect}",
                 describe_missing_join_address(&self.config.name)
             )
         })

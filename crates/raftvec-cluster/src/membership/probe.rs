@@ -178,6 +178,13 @@ impl NodeContext {
             .ok()?;
         if response.responder.process_id == self.process_id {
             self.contacts.add_own_address(address);
+        } else if self
+            .config
+            .join_addresses
+            .iter()
+            .any(|known| known == address)
+        {
+            (self.contacts.answered_join_addresses.lock()).insert(address.to_owned());
         }
         if let (Ok(own_state), Some(member)) = (self.get_state(), response.responder.member)
             && member.cluster_id == own_state.cluster_id

@@ -153,12 +153,12 @@ impl Planner<'_> {
     }
 
     /// An unreachable node may return with an older release, so it prevents the change. One of several
-    /// nodes that lacks a join address limits it to version 3, because that node would exit at 4.
+    /// nodes that may lack a join address limits it to version 3, because that node would exit at 4.
     fn plan_version_raise(self) -> Option<Command> {
         let node_ids: Vec<NodeId> = self.state.nodes.keys().copied().collect();
         let get_version = |&node_id| {
             let report = &self.observations.get_report(node_id)?.extension;
-            Some(match report.lacks_join_address && node_ids.len() > 1 {
+            Some(match report.may_lack_join_address && node_ids.len() > 1 {
                 true => report
                     .max_cluster_version
                     .min(raftvec_api::CLUSTER_VERSION_3),

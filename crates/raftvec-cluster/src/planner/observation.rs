@@ -59,6 +59,9 @@ pub(crate) struct ReportExtension {
     /// Whether the node's `--join` lists no other node.
     #[prost(bool, tag = "20")]
     pub lacks_join_address: bool,
+    /// Whether no address in the node's `--join` is known to be another node's.
+    #[prost(bool, tag = "21")]
+    pub may_lack_join_address: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -100,3 +100,22 @@ async fn member_that_lists_no_other_node_exits() {
     restart_first_node(&mut cluster, &["host2:1"]).await;
     cluster.wait_until_healthy().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_whose_alias_answers_late_warns_and_survives_the_failure_of_another() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(3, 1).await;
+    restart_first_node(&mut cluster, &["late-alias:1"]).await;
+    sleep(SETTLING_TIME).await;
+    let handler = cluster.get_process(0).get_handler(Service::Cluster);
+    (cluster.network).register_handler("late-alias:1", Service::Cluster, handler);
+    sleep(SETTLING_TIME).await;
+    let warnings = cluster.get_process(0).get_node_status().warnings;
+    assert!(warnings[0].contains(MESSAGE), "{warnings:?}");
+    for index in [1, 2] {
+        cluster.nodes[index].kill().await;
+        sleep(SETTLING_TIME).await;
+        cluster.write_to_all_shards(&collection).await;
+        cluster.start_nodes();
+        cluster.wait_until_healthy().await;
+    }
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use raftvec_api::MAX_CLUSTER_VERSION;
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::full_stop_upgrade::wait_for_catalog_replica;
@@ -99,4 +100,43 @@ async fn cluster_with_one_join_address_warns_and_keeps_its_version() -> Result<(
     first_node.join_addresses.push(join_address);
     first_node.restart()?;
     wait_until(TIMEOUT, || check_topology((MAX_CLUSTER_VERSION, 4))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn version_stays_while_the_only_join_address_may_be_an_alias() -> Result<()> {
+    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
+    let alias = TcpListener::bind((cluster.nodes[0].peer_address.ip(), 0)).await?;
+    cluster.nodes[0].join_addresses = vec![alias.local_addr()?];
+    for node in cluster.nodes.iter_mut().rev() {
+        node.binary = BINARY.into();
+        node.restart()?;
+        wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
+    }
+    let (client, node) = (cluster.connect()?, &cluster.nodes[0]);
+    let check_warning = async |expected_text| {
+        sleep(OBSERVATION_TIME).await;
+        let version = client.refresh_topology().await?.get_cluster_version();
+        assert_eq!(version, PREVIOUS_CLUSTER_VERSION);
+        let warnings = node.get_status().await?.warnings;
+        ensure!(
+            warnings
+                .iter()
+                .any(|warning| warning.contains(expected_text)),
+            "{warnings:?}"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, || check_warning("no other node has answered")).await?;
+    let peer_address = node.peer_address;
+    tokio::spawn(async move {
+        while let Ok((mut source, _)) = alias.accept().await {
+            tokio::spawn(async move {
+                let mut target = TcpStream::connect(peer_address).await?;
+                tokio::io::copy_bidirectional(&mut source, &mut target).await
+            });
+        }
+    });
+    wait_until(TIMEOUT, || check_warning("lists no other node")).await
 }
