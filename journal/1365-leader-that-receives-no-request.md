@@ -19,7 +19,8 @@ A quiescent group needs nothing new: its followers watch the leader's node.
 
 ## Limits
 
-The leader sees only its peer port. If that works and only its gRPC port is blocked, forwarded writes still fail.
+The leader sees only its peer port. If that works and only its gRPC port is blocked, the writes of proxies and Rust clients still fail
+(`tests/known_issues/leader_with_blocked_grpc_port_keeps_leading.py`). Writes through nodes succeed, since those forward to the peer port. No fix was tried.
 
 ## Tests
 
