@@ -52,7 +52,8 @@ re-embeddings can be the wrong one. All other shards refuse that name, and the o
 With three nodes and three replicas, a lost node cannot be removed, so the version stayed 3 and the whole collection refused requests.
 A quarantine that version 3 can store was rejected in journal 1300. The operator has already given up the missing nodes, and a node of
 0.3.0 must not return to merge moves, so the override now raises the version without them. It does not fail without a catalog leader,
-since overrides worked without one before.
+since overrides worked without one before. My first version raised it before the override. A tester showed that a command which overrode
+nothing then made a paused node of 0.3.0 exit. It now needs an overridden replica, or a shard that has yet to recover.
 
 ## A committed move whose target loses its data
 

@@ -96,6 +96,11 @@ pub trait ShardMachine: StateMachine {
         false
     }
 
+    /// Returns whether the state has yet to recover from the override with `epoch`.
+    fn is_override_pending(&self, _epoch: u64) -> bool {
+        false
+    }
+
     /// Returns the size of the data that must be in memory, which excludes caches.
     fn measure_resident_bytes(&self) -> u64;
 

@@ -44,14 +44,6 @@ impl<S: ShardMachine> ClusterNode<S> {
             find_replica_holders(&state, &request, &nodes)
         };
         let holders = retry_until(OPEN_RETRY_TIMEOUT, find_holders).await?;
-        // The comparison of the shards needs version 4, and the lost nodes would prevent it for good.
-        if (state.find_collection(&request.collection))
-            .is_ok_and(|collection| may_merge_moves(&state, collection))
-            && let Err(error) =
-                (self.send_to_leader(LeaderRequest::ForceVersionRaise, VERSION_RETRY_TIMEOUT)).await
-        {
-            tracing::warn!(%error, "the override has not raised the cluster version");
-        }
         let node_ids: BTreeSet<NodeId> = holders.values().flatten().copied().collect();
         let group_ids = holders.keys().copied().collect();
         let preparation = Request::PrepareOverride {
@@ -72,13 +64,33 @@ impl<S: ShardMachine> ClusterNode<S> {
                 )));
             }
         }
+        let collection = state.find_collection(&request.collection).ok();
         let request = Request::ForceRejoin {
             group_ids,
             state: state.clone(),
         };
         let node_ids = Vec::from_iter(node_ids);
-        Ok(ForceRejoinResponse {
-            replica_count: self.send_override(&state, node_ids, request).await,
+        let replica_count = self.send_override(&state, node_ids.clone(), request).await;
+        // The comparison of the shards needs version 4, and the lost nodes would prevent it for good.
+        if let Some(collection) = collection.filter(|known| may_merge_moves(&state, known))
+            && (replica_count > 0
+                || (self
+                    .call_nodes(&node_ids, Request::HasPendingOverride(collection.uuid))
+                    .await)
+                    .any(|is_pending: bool| is_pending))
+            && let Err(error) =
+                (self.send_to_leader(LeaderRequest::ForceVersionRaise, VERSION_RETRY_TIMEOUT)).await
+        {
+            tracing::warn!(%error, "the override has not raised the cluster version");
+        }
+        Ok(ForceRejoinResponse { replica_count })
+    }
+
+    pub(crate) fn has_pending_override(&self, collection_uuid: uuid::Uuid) -> bool {
+        let uuid = collection_uuid.to_string();
+        self.list_replicas().iter().any(|shard| {
+            shard.collection.uuid == uuid
+                && (shard.machine).is_override_pending(shard.replica.get_override_epoch())
         })
     }
 }

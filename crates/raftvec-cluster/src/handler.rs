@@ -84,6 +84,9 @@ impl<S: ShardMachine> PeerHandler<S> {
                 let member = self.node.get_member()?;
                 encode_result(member.force_rejoin(&group_ids, &state, sender_version))
             }
+            Request::HasPendingOverride(uuid) => {
+                encode_result(Ok(self.node.has_pending_override(uuid)))
+            }
             Request::PrepareOverride { holders, state } => {
                 self.node.get_member()?.prepare_override(holders, &state);
                 encode_result(Ok(()))

@@ -45,7 +45,7 @@ impl<S: ShardMachine> ClusterNode<S> {
     }
 
     /// Returns the responses of the calls that succeed.
-    async fn call_nodes<T: serde::de::DeserializeOwned>(
+    pub(crate) async fn call_nodes<T: serde::de::DeserializeOwned>(
         &self,
         node_ids: &[NodeId],
         request: Request,

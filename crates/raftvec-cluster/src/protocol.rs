@@ -68,6 +68,9 @@ pub(crate) enum Request {
     KeyedOverride(RequestId, Box<Request>),
     /// Records an override's number of replicas. Returns `()`.
     RecordOverride(RequestId, u32),
+    /// Returns whether a shard of the collection with this UUID has yet to recover from an override.
+    /// Since release 0.4.0.
+    HasPendingOverride(Uuid),
 }
 
 /// A request for the catalog leader. Unless stated otherwise, it returns the resulting

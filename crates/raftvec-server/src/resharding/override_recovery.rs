@@ -14,6 +14,7 @@ use raftvec_api::{
     CLUSTER_VERSION_3, CLUSTER_VERSION_4, Error, Result, require_field, shard_command,
 };
 use raftvec_client::Client;
+use raftvec_cluster::ShardMachine as _;
 
 use super::quarantine::Quarantine;
 use super::{POLL_INTERVAL, wait_for_move};
@@ -21,8 +22,6 @@ use crate::services::shard_service::{get_format_version, propose_command};
 use crate::tasks::leader_tasks::list_led_shards;
 use crate::{ClusterNode, ShardReplica};
 
-/// Releases before 0.3.0 count epochs from 1, and their shards have served since those overrides.
-const MIN_CLOCK_EPOCH: u64 = 1 << 16;
 /// Delays are random up to a limit that doubles to this, since concurrent comparisons fail each other.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// A leader takes over a comparison whose fence it has seen for this long.
@@ -31,7 +30,7 @@ const ABANDONED_FENCE_INTERVAL: Duration = Duration::from_secs(10);
 /// Returns the epoch of an override from which the shard has yet to recover.
 pub fn find_pending_override(shard: &ShardReplica) -> Option<u64> {
     let epoch = shard.replica.get_override_epoch();
-    (epoch >= MIN_CLOCK_EPOCH && epoch > shard.machine.shard.get_override_epoch()).then_some(epoch)
+    shard.machine.is_override_pending(epoch).then_some(epoch)
 }
 
 /// Waits briefly for a pending override to end, and fails with `UNAVAILABLE` if it does not.

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use raftvec_api::sharding::get_home_shard;
-use raftvec_api::{CollectionSpec, ErrorCode, TenantMoveState};
+use raftvec_api::{CollectionSpec, ErrorCode, ForceRejoinRequest, TenantMoveState};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use raftvec_server::Quarantine;
 
-use crate::releases::{PREVIOUS_RELEASE, find_release_binary};
+use crate::releases::{PREVIOUS_CLUSTER_VERSION, PREVIOUS_RELEASE, find_release_binary};
 use crate::writer::{build_items, build_spec};
 use crate::{BINARY, COLLECTION, TIMEOUT, open_session};
 
@@ -36,7 +36,7 @@ async fn restart_node(node: &mut LocalNode, binary: impl AsRef<Path>) -> Result<
     node.wait_until_ready().await
 }
 
-/// Without a catalog leader, the override cannot raise the cluster version.
+/// Without a catalog leader, the override cannot raise the cluster version, and must be repeated.
 async fn check_override(has_catalog_leader: bool) -> Result<()> {
     let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
     let mut cluster = LocalCluster::start(ClusterOptions::new(&previous_binary, 3)).await?;
@@ -93,7 +93,22 @@ async fn check_override(has_catalog_leader: bool) -> Result<()> {
     };
     wait_until(TIMEOUT, check_refusal).await?;
     cluster.nodes[other].terminate().await?;
-    if !has_catalog_leader {
+    if has_catalog_leader {
+        // An override of a shard that serves has no effect.
+        let client = cluster.connect()?;
+        wait_until(TIMEOUT, || async {
+            Ok(client.fetch_collection(COLLECTION).await?)
+        })
+        .await?;
+        let request = ForceRejoinRequest {
+            collection: COLLECTION.into(),
+            shard_index: Some(1 - home_shard),
+            accept_data_loss: true,
+        };
+        assert_eq!(client.force_rejoin(request).await?.replica_count, 0);
+        let version = client.refresh_topology().await?.get_cluster_version();
+        assert_eq!(version, PREVIOUS_CLUSTER_VERSION);
+    } else {
         cluster.nodes[target].terminate().await?;
     }
     let override_shard = || async {
@@ -113,13 +128,15 @@ async fn check_override(has_catalog_leader: bool) -> Result<()> {
             let result = session.upsert(build_items(20..21, 0, &["v1"])).await;
             assert_eq!(result.unwrap_err().code(), ErrorCode::Unavailable);
         }
-        for index in [home, other] {
-            restart_node(&mut cluster.nodes[index], BINARY).await?;
-        }
+        restart_node(&mut cluster.nodes[home], BINARY).await?;
+        cluster.nodes[other].terminate().await?;
     }
 
     let quarantine = Quarantine::open(&cluster.connect()?, &collection).await?;
     let find_tenant = || async {
+        if !has_catalog_leader {
+            force_rejoin().await?;
+        }
         let tenant = quarantine.list_tenants(None).await?.pop();
         (tenant.filter(|tenant| !tenant.reason.is_empty())).context("no tenant is quarantined")
     };
@@ -135,21 +152,18 @@ async fn check_override(has_catalog_leader: bool) -> Result<()> {
     .await?;
     assert_eq!(session.count(None).await?, 15);
 
-    if has_catalog_leader {
-        let node = &mut cluster.nodes[other];
-        node.start()?;
-        let get_exit_status = || {
-            std::future::ready(
-                node.try_wait()
-                    .and_then(|status| status.context("the old node is running")),
-            )
-        };
-        ensure!(!wait_until(TIMEOUT, get_exit_status).await?.success());
-        node.binary = BINARY.into();
-        node.start()?;
-        node.wait_until_ready().await?;
-    }
-    Ok(())
+    let node = &mut cluster.nodes[other];
+    node.start()?;
+    let get_exit_status = || {
+        std::future::ready(
+            node.try_wait()
+                .and_then(|status| status.context("the old node is running")),
+        )
+    };
+    ensure!(!wait_until(TIMEOUT, get_exit_status).await?.success());
+    node.binary = BINARY.into();
+    node.start()?;
+    node.wait_until_ready().await
 }
 
 #[tokio::test]
