@@ -55,7 +55,7 @@ fn variants_with_an_old_disk_or_cluster_version_1_keep_every_promise() {
 
 #[test]
 fn seeds_that_have_found_bugs_keep_every_promise() {
-    for seed in [327, 3201, 5870, 6678, 15378, 16639, 18311] {
+    for seed in [327, 3201, 5870, 6678, 14029, 15378, 16639, 18311] {
         let report = run_plan(&Plan::generate(seed));
         assert_eq!(report.violation, None, "seed={seed}");
     }
