@@ -94,12 +94,39 @@ groups:
 
       - alert: RaftvecOverloaded
         expr: >
-          rate(raftvec_request_errors_total{code="OVERLOADED"}[5m])
-          > ignoring (code) 0.01 * rate(raftvec_request_duration_seconds_count[5m])
+          sum by (instance) (rate(raftvec_refusals_total{origin="replica",cause="OVERLOADED"}[5m]))
+          > 0.01 * sum by (instance) (rate(raftvec_request_duration_seconds_count[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses over 1% of its {{ $labels.kind }}s"
+          summary: "{{ $labels.instance }} refuses over 1% of its requests for overload"
+
+      # A router retries a replica's other errors, so those count only once a client receives them.
+      - alert: RaftvecRequestsFail
+        expr: >
+          sum by (cause) (
+            rate(raftvec_refusals_total{origin!="replica",cause!~"RATE_LIMITED|INVALID_ARGUMENT|PERMISSION_DENIED|UNAUTHENTICATED"}[2m])
+            or rate(raftvec_refusals_total{origin="replica",cause=~"GENERATION_.*|MEMORY_FULL|DISK_FULL|INTERNAL"}[2m])
+          ) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests keep failing with {{ $labels.cause }}"
+          description: &refused_tenants >-
+            Most affected:{{ range printf "topk(5, sum by (collection, tenant)
+            (rate(raftvec_tenant_refusals_total{cause=%q}[2m])) > 0)" $labels.cause | query }}
+            collection {{ printf "%q" .Labels.collection }} tenant {{ printf "%q" .Labels.tenant }};{{ end }}
+
+      - alert: RaftvecCallersRejected
+        expr: >
+          sum by (cause) (
+            rate(raftvec_refusals_total{cause=~"RATE_LIMITED|INVALID_ARGUMENT|PERMISSION_DENIED|UNAUTHENTICATED"}[2m])
+          ) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Callers keep getting {{ $labels.cause }} for their requests or API keys"
+          description: *refused_tenants
 
       - alert: RaftvecRecallLow
         expr: raftvec_replica_recall < 0.95

@@ -21,6 +21,7 @@ def nodes(binary, tmp_path_factory):
     key_path.write_text(
         'admin {"role": "admin"}\nviewer {"role": "read-only"}\n'
         'limited {"role": "read-only", "max_requests_per_s": 1}\n'
+        'tenant {"role": "read-only", "tenants": ["acme"]}\n'
     )
     # The limit makes a transfer last for several refreshes of the page.
     arguments = [f"--api-key-file={key_path}", "--max-transfer-mbit-s=8", "--recovery-budget-ms=1"]
@@ -97,37 +98,86 @@ def test_refresh_adds_no_load_and_keeps_the_selection(page):
     assert "no recent requests" in page.get_by_label("Read p99").inner_text()
 
 
-def test_overload_is_shown_as_refusals(page, nodes):
+def find_row(page, table, cause):
+    return page.get_by_label(table).get_by_role("row").filter(has_text=cause)
+
+
+def wait_for_refusal_rate(page, cause, send_request):
+    """Repeats a request until the page has a rate for `cause`, and returns that row's cells."""
+    row = find_row(page, "Refusals by cause", cause)
+
+    def send_and_find_row():
+        for _ in range(5):
+            send_request()
+        return row.get_by_role("cell").all_inner_texts()
+
+    return wait_until(send_and_find_row)
+
+
+@pytest.mark.parametrize("uses_proxy", [False, True])
+def test_rate_limit_is_not_shown_as_an_overloaded_node(page, nodes, proxy, uses_proxy):
     enter_key(page, "viewer")
-    tile = page.get_by_label("Refusals", exact=True)
-    with nodes[1].connect("limited") as client:
-
-        def overload_and_find_refusals():
-            for _ in range(20):
-                client.post(f"{PATH}/points/count", json={})
-            return tile.locator(".failed").count() == 1
-
-        wait_until(overload_and_find_refusals)
-    expect(page.get_by_label("Refusals by code")).to_contain_text("OVERLOADEDn2")
+    with (proxy if uses_proxy else nodes[1]).connect("limited") as client:
+        cells = wait_for_refusal_rate(
+            page, "RATE_LIMITED", lambda: client.post(f"{PATH}/points/count", json={})
+        )
+    assert cells[1] == "\N{EN DASH}"
+    expect(find_row(page, "Refusals by tenant", "RATE_LIMITED").first).to_contain_text(MARKUP)
+    assert page.get_by_label("Refusals", exact=True).locator(".degraded").is_visible()
+    assert "OVERLOADED" not in page.get_by_role("main").inner_text()
     line = page.get_by_label("Requests chart").locator("path.failed")
     expect(line).to_have_attribute("d", re.compile(r"L[\d.]+ 0\.0"))
 
 
 @pytest.mark.parametrize(
-    ("key", "generation", "expected_code"),
-    [("limited", "v1", "OVERLOADED"), ("viewer", MARKUP, "GENERATION_INCOMPLETE")],
+    ("generation", "cause"), [(MARKUP, "GENERATION_INCOMPLETE"), ("v0", "GENERATION_NOT_FOUND")]
 )
-def test_refused_queries_of_a_proxy_are_shown(page, proxy, key, generation, expected_code):
+def test_refused_queries_of_a_proxy_are_shown(page, proxy, generation, cause):
     enter_key(page, "viewer")
-    tile = page.get_by_label("Refusals", exact=True)
     query = {"query": [0] * DIMENSION, "using": generation}
-    with proxy.connect(key) as client:
+    with proxy.connect("viewer") as client:
 
-        def query_and_find_refusal():
-            client.post(f"{PATH}/points/query", json=query)
-            return expected_code in tile.inner_text()
+        def query_and_find_proxy_rate():
+            cells = wait_for_refusal_rate(
+                page, cause, lambda: client.post(f"{PATH}/points/query", json=query)
+            )
+            return cells[4] != "0"
 
-        wait_until(query_and_find_refusal)
+        wait_until(query_and_find_proxy_rate)
+        assert f'cause="{cause}",collection=' in client.get("/metrics").text
+    tile = page.get_by_label("Refusals", exact=True)
+    expect(tile).to_contain_text(cause)
+    expect(tile.locator(".failed")).to_be_visible()
+
+
+def test_queries_of_a_deactivated_generation_are_shown_with_their_tenant(page, nodes, admin):
+    enter_key(page, "viewer")
+    path, parameters = "/collections/migrated", {"size": 1, "distance": "Dot"}
+    admin.put(path, json={"vectors": parameters, "sharding_method": "custom"}).raise_for_status()
+    admin.put(f"{path}/shards", json={"shard_key": MARKUP}).raise_for_status()
+    admin.post(f"/raftvec{path}/rename-generation", json={"name": "v1"}).raise_for_status()
+    admin.put(f"/raftvec{path}/generations/v2", json=parameters).raise_for_status()
+    for action in ["v2/activate", "v1/deactivate"]:
+        admin.post(f"/raftvec{path}/generations/{action}", json={}).raise_for_status()
+
+    def send_query():
+        response = admin.post(f"{path}/points/query", json={"shard_key": MARKUP, "query": [1]})
+        assert response.status_code == 409
+
+    wait_for_refusal_rate(page, "GENERATION_CONFLICT", send_query)
+    row = find_row(page, "Refusals by tenant", "GENERATION_CONFLICT")
+    expect(row).to_contain_text(f"migrated{MARKUP}")
+    expect(row).to_contain_text("has been deactivated")
+    expect(page.get_by_label("Refusals", exact=True).locator(".failed")).to_be_visible()
+    expect(page.locator("img")).to_have_count(0)
+
+    with nodes[0].connect("tenant") as client:
+        query = {"shard_key": "other", "query": [1]}
+        assert client.post(f"{path}/points/query", json=query).status_code == 403
+        for route in ["/raftvec/cluster", "/metrics"]:
+            assert client.get(route).status_code == 403
+    assert 'tenant="other"' not in admin.get("/metrics").text
+    admin.delete(path).raise_for_status()
 
 
 def test_coverage_recall_and_latency_are_shown(page, admin):

@@ -57,6 +57,24 @@ def test_full_disks_are_shown(binary, tmp_path):
         wait_until(write_and_find_refusal)
 
 
+def test_writes_that_do_not_fit_are_shown_before_the_memory_is_full(binary, tmp_path):
+    with (
+        run_cluster(binary, tmp_path, arguments=["--memory-limit-mib=256"]) as cluster,
+        cluster.nodes[0].connect() as client,
+    ):
+        create_collection(client)
+        payload = {"text": "x" * 50_000}
+        for start in range(0, 10_000, 100):
+            points = [{"id": start + i, "vector": [1], "payload": payload} for i in range(100)]
+            if "MEMORY_FULL" in client.put(f"{PATH}/points", json={"points": points}).text:
+                break
+        # The page has no rate for a refusal from before its first status.
+        with open_dashboard(cluster.nodes[0]) as page:
+            expect(page.get_by_label("Free memory").locator(".failed")).to_be_visible()
+            expect(page.get_by_label("Refusals", exact=True)).to_contain_text("MEMORY_FULL")
+            expect(page.get_by_label("Refusals by tenant")).to_contain_text("MEMORY_FULLpassages")
+
+
 class Relay:
     """Forwards the peer protocol to a node while `is_connected` is set.
 

@@ -49,7 +49,11 @@ HEALTHY_SERIES = {
     'raftvec_request_duration_seconds_bucket{kind="read",le="0.1024"}': "0+100x30",
     'raftvec_request_duration_seconds_bucket{kind="read",le="+Inf"}': "0+100x30",
     'raftvec_request_duration_seconds_count{kind="read"}': "0+100x30",
-    'raftvec_request_errors_total{kind="read",code="OVERLOADED"}': "0x30",
+    'raftvec_refusals_total{origin="replica",cause="OVERLOADED"}': "0x30",
+    # A router has retried these.
+    'raftvec_refusals_total{origin="replica",cause="UNAVAILABLE"}': "0+5x30",
+    # One burst, which ended within a minute.
+    'raftvec_refusals_total{origin="http",cause="UNAVAILABLE"}': "0x20 500x9",
 }
 FAULTS = {
     "RaftvecNodeDown": {'up{job="raftvec"}': "0x30"},
@@ -66,7 +70,11 @@ FAULTS = {
     "RaftvecReadsSlow": {
         'raftvec_request_duration_seconds_bucket{kind="read",le="0.0256"}': "0+90x30"
     },
-    "RaftvecOverloaded": {'raftvec_request_errors_total{kind="read",code="OVERLOADED"}': "0+5x30"},
+    "RaftvecOverloaded": {'raftvec_refusals_total{origin="replica",cause="OVERLOADED"}': "0+5x30"},
+    "RaftvecRequestsFail": {'raftvec_refusals_total{origin="proxy",cause="OVERLOADED"}': "0+5x30"},
+    "RaftvecCallersRejected": {
+        'raftvec_refusals_total{origin="replica",cause="RATE_LIMITED"}': "0+500x30"
+    },
     "RaftvecRecallLow": {"raftvec_replica_recall": "0.9x30"},
 }
 
@@ -83,10 +91,14 @@ def check_firing_alerts(series, expected_alerts, tmp_path, severity=".*"):
             {"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts
         ],
     }
+    run_rule_test(series, {"promql_expr_test": [expectation]}, tmp_path)
+
+
+def run_rule_test(series, expectations, tmp_path):
     test = {
         "interval": "1m",
         "input_series": [{"series": name, "values": values} for name, values in series.items()],
-        "promql_expr_test": [expectation],
+        **expectations,
     }
     path = tmp_path / "test.yml"
     path.write_text(yaml.safe_dump({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
@@ -102,6 +114,32 @@ def test_each_fault_fires_only_its_alert(alert, tmp_path):
 def read_metrics(node):
     lines = httpx.get(f"{node.url}/metrics", timeout=TIMEOUT_S).text.splitlines()
     return dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+
+
+def test_alert_names_the_cause_collection_and_tenant_of_failing_queries(
+    cluster, collection, tmp_path
+):
+    node, tenant = cluster.nodes[0], 'a"} \\ {{ 1 }}'
+    with node.connect() as http:
+        path, vectors = f"/collections/{collection}", {"v1": {"size": 1, "distance": "Dot"}}
+        http.put(path, json={"vectors": vectors, "sharding_method": "custom"}).raise_for_status()
+        upsert = {"shard_key": tenant, "points": [{"id": 1, "vector": {"v1": [1]}}]}
+        http.put(f"{path}/points", json=upsert).raise_for_status()
+        query = {"shard_key": tenant, "query": [1], "using": "v2"}
+        assert http.post(f"{path}/points/query", json=query).status_code == 404
+        names = [name for name in read_metrics(node) if "GENERATION_NOT_FOUND" in name]
+        http.delete(path).raise_for_status()
+    # Other tests share the cluster.
+    series = {name: "0+5x30" for name in names if collection in name or "collection=" not in name}
+    alert = {
+        "exp_labels": {"severity": "warning", "cause": "GENERATION_NOT_FOUND"},
+        "exp_annotations": {
+            "summary": "Requests keep failing with GENERATION_NOT_FOUND",
+            "description": f'Most affected: collection "{collection}" tenant {json.dumps(tenant)};',
+        },
+    }
+    expectation = {"eval_time": "25m", "alertname": "RaftvecRequestsFail", "exp_alerts": [alert]}
+    run_rule_test(series, {"alert_rule_test": [expectation]}, tmp_path)
 
 
 def test_lone_catalog_leader_fires_the_alerts_of_the_catalog_and_of_a_remote_shard(

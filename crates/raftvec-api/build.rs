@@ -17,6 +17,7 @@ const JSON_MESSAGES: &[&str] = &[
     "ReplicaStatus",
     "RecoveryProgress",
     "RecoverClusterResponse",
+    "RefusalDetail",
     "ShardPlacement",
 ];
 

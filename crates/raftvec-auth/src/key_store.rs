@@ -152,9 +152,7 @@ impl KeyState {
         let count = NonZeroU32::new(query_count.saturating_sub(prepaid_count) as u32);
         match count.map(|count| limiter.check_n(count)) {
             None | Some(Ok(Ok(()))) => Ok(()),
-            _ => Err(Error::overloaded(format!(
-                "the API key exceeds its max_requests_per_s of {limit}"
-            ))),
+            _ => Err(Error::rate_limited(limit.get())),
         }
     }
 }

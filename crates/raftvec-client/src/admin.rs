@@ -8,9 +8,9 @@ use raftvec_api::{
     ApiKeyScope, ClusterStatus, Collection, CollectionSpec, ConfigurePlacementRequest,
     DeleteCollectionRequest, DrainNodeRequest, DrainNodeResponse, ForceRejoinRequest,
     ForceRejoinResponse, GetClusterStatusRequest, GetNodeStatusRequest, InitClusterRequest,
-    InitClusterResponse, Node, NodeStatus, PingRequest, RecoverClusterRequest,
-    RecoverClusterResponse, RemoveNodeRequest, RemoveNodeResponse, Result, SaveSnapshotsRequest,
-    Topology,
+    InitClusterResponse, Node, NodeStatus, PingRequest, PingResponse, RecoverClusterRequest,
+    RecoverClusterResponse, RefusalDetail, RemoveNodeRequest, RemoveNodeResponse, Result,
+    SaveSnapshotsRequest, Topology,
 };
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
@@ -107,14 +107,28 @@ impl Client {
     pub async fn describe_api_key(&self) -> Result<Option<ApiKeyScope>> {
         let request = PingRequest {
             describe_api_key: true,
+            ..PingRequest::default()
         };
-        let call = |mut admin: Admin| async move { admin.ping(request).await };
+        Ok(self.send_ping(&request).await?.api_key_scope)
+    }
+
+    /// Adds the errors that a proxy has returned to the counts of any one node.
+    pub async fn report_refusals(&self, proxy_refusals: Vec<RefusalDetail>) -> Result<()> {
+        let request = PingRequest {
+            proxy_refusals,
+            ..PingRequest::default()
+        };
+        self.send_ping(&request).await.map(drop)
+    }
+
+    async fn send_ping(&self, request: &PingRequest) -> Result<PingResponse> {
+        let call = |mut admin: Admin| async move { admin.ping(request.clone()).await };
         let response = self.topology.call_any_node(|node| async move {
             self.call_admin(node, PING_TIMEOUT, call)
                 .await
                 .map_err(convert_to_refusal)
         });
-        Ok(response.await?.api_key_scope)
+        response.await
     }
 
     /// Returns the current status of the node at the gRPC `address`.

@@ -207,6 +207,9 @@ impl<S: ShardMachine> ClusterNode<S> {
             catalog_traffic_bytes: context.traffic_bytes.load(Relaxed),
             replica_refusal_counts: raftvec_api::REPLICA_REFUSALS.to_map(),
             http_refusal_counts: raftvec_api::HTTP_REFUSALS.to_map(),
+            grpc_refusal_counts: raftvec_api::RefusalCounts::GRPC.to_map(),
+            proxy_refusal_counts: raftvec_api::RefusalCounts::PROXY.to_map(),
+            refusal_details: raftvec_api::RefusalCounts::list_all_details(),
             warnings: Vec::from_iter(
                 context
                     .get_join_address_warning()

@@ -23,6 +23,7 @@ use crate::json::output::write_json;
 use crate::keyed_request::KeyedRequest;
 use crate::model_header::{MODEL_HEADER, ModelNames};
 use crate::offload::run_by_size;
+use crate::refusal_layer::RequestTarget;
 use crate::response_writer::ResponseWriter;
 use crate::session_header::{merge_request_tokens, register_session};
 
@@ -64,6 +65,7 @@ pub(crate) struct Context {
     state: Arc<RouterState>,
     caller: Caller,
     session: Session,
+    target: Arc<RequestTarget>,
     header_tenant: Option<String>,
     keyed_request: Option<Box<KeyedRequest>>,
     /// Such a request has no effect, so its response may be refused.
@@ -78,10 +80,20 @@ impl FromRequest<Arc<RouterState>> for Context {
         let start_time = Instant::now();
         let (mut parts, body) = request.into_parts();
         let caller = Caller::from_extensions(&parts.extensions)?;
-        caller.count_request()?;
         let Path(path) = Path::<PathParameters>::from_request_parts(&mut parts, state)
             .await
             .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        let target: Arc<RequestTarget> = parts.extensions.remove().unwrap_or_default();
+        target.set_collection(&path.collection);
+        caller.count_request().inspect_err(|_| {
+            let header_tenant = get_header(&parts.headers, TENANT_HEADER).ok().flatten();
+            match header_tenant.filter(|tenant| caller.check_action(Action::Read(tenant)).is_ok()) {
+                Some(tenant) => target.add_tenant(tenant),
+                None => {
+                    target.add_tenant(&caller.get_only_tenant().ok().flatten().unwrap_or_default())
+                }
+            }
+        })?;
         let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES)
             .await
             .map_err(|error| {
@@ -106,6 +118,7 @@ impl FromRequest<Arc<RouterState>> for Context {
             }),
             state: state.clone(),
             caller,
+            target,
             path,
             body: JsonBody::new(body),
             start_time,
@@ -180,6 +193,7 @@ impl Context {
     pub fn get_session(&self, shard_key: Option<ShardKey>) -> Result<Session> {
         let tenant = self.resolve_tenant(shard_key)?;
         self.caller.check_action(Action::Read(&tenant))?;
+        self.target.add_tenant(&tenant);
         Ok(self.session.with_tenant(tenant))
     }
 
@@ -240,6 +254,7 @@ impl Context {
     ) -> Result<WriteResponse> {
         self.caller
             .check_action(Action::Write(&tenant, &operation))?;
+        self.target.add_tenant(&tenant);
         let mut write_id = (self.keyed_request.as_ref())
             .map(|request| request.derive_write_id(self.header_tenant.as_deref(), &tenant));
         self.caller.scope_write_id(&tenant, &mut write_id)?;

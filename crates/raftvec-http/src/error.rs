@@ -1,10 +1,10 @@
 //! Error responses.
 
-use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use raftvec_api::{Error, ErrorCode, HTTP_REFUSALS};
+use axum::{Extension, Json};
+use raftvec_api::{Error, ErrorCode, RefusalDetail};
 use serde_json::json;
 
 const RETRY_AFTER_SECONDS: &str = "1";
@@ -45,7 +45,7 @@ impl IntoResponse for HttpError {
         let Self(mut error) = self;
         let message_bytes = error.message.floor_char_boundary(MAX_MESSAGE_TEXT_BYTES);
         error.message.truncate(message_bytes);
-        HTTP_REFUSALS.record_error(&error);
+        let refusal = RefusalDetail::from_error(&error, "", "").map(Extension);
         let code = error.code();
         let mut status = json!({"error": error.message, "code": code.as_name()});
         if code == ErrorCode::GenerationIncomplete {
@@ -59,6 +59,7 @@ impl IntoResponse for HttpError {
         (
             get_status_code(code),
             retry_after,
+            refusal,
             Json(json!({"status": status})),
         )
             .into_response()

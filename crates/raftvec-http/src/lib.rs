@@ -15,6 +15,7 @@ mod mmr;
 mod model_header;
 mod offload;
 mod paging;
+mod refusal_layer;
 mod response_writer;
 mod routes;
 mod search;
@@ -23,4 +24,5 @@ mod tenant_session;
 
 pub use assets::build_asset_routes;
 pub use error::HttpError;
+pub use refusal_layer::add_refusal_layer;
 pub use routes::build_router;

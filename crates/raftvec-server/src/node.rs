@@ -349,7 +349,7 @@ impl Node {
         .merge(build_metrics_route(encode_node_metrics));
         let routes = add_scheduling_layer(routes, Protocol::Http, self.scheduler.clone());
         let routes = add_admission_layer(routes, Protocol::Http);
-        add_authentication_layer(routes, Protocol::Http, keys)
+        raftvec_http::add_refusal_layer(add_authentication_layer(routes, Protocol::Http, keys))
     }
 
     fn build_public_routes(&self) -> Router {

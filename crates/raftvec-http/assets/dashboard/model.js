@@ -5,7 +5,10 @@ export const HISTORY_DURATION_MS = 300_000;
 const RECENT_MOVE_COUNT = 10;
 const BUSIEST_COUNT = 5;
 const OPERATIONS = ["read", "write"];
-const REFUSAL_FIELDS = ["replica_refusal_counts", "http_refusal_counts"];
+const REFUSAL_FIELDS = ["replica", "http", "grpc", "proxy"].map((origin) => `${origin}_refusal_counts`);
+const RECENT_REFUSAL_MS = 60_000;
+/** Refusals that no node's state has caused. */
+const CALLER_CAUSES = ["RATE_LIMITED", "INVALID_ARGUMENT", "PERMISSION_DENIED", "UNAUTHENTICATED"];
 const COUNTER_FIELDS = [...REFUSAL_FIELDS, ...OPERATIONS.map((operation) => `${operation}_latency_counts`)];
 
 export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
@@ -97,6 +100,7 @@ export class ClusterModel {
     this.responder = nodesById.get(status.responder_node_id);
     this.outages = status.outages;
     this.#updateRefusals(timeMs);
+    this.recentRefusals = summarizeRefusalDetails(this.nodes);
     this.#updateHistory(timeMs);
     this.isBalancingPaused = status.is_balancing_paused;
     const recentMoves = this.nodes.flatMap((node) => node.recent_moves ?? []);
@@ -109,23 +113,26 @@ export class ClusterModel {
     }));
   }
 
-  /** An HTTP client's refusal is often a replica's too, so a code's rate is the greater of the two. */
+  /** A client's refusal is often a replica's too, so a cause's rate is the greater of the two. */
   #updateRefusals(timeMs) {
     const nodes = this.nodes.filter((node) => node.reachable);
     const getSamples = (node) => appendSample(this.#nodeSamples.get(node.id) ?? [], { status: node, timeMs });
     this.#nodeSamples = new Map(nodes.map((node) => [node.id, getSamples(node)]));
     const listRates = (field) =>
       nodes.flatMap(({ id, name }) =>
-        listCounterRates(this.#nodeSamples.get(id), field).map(([code, rate]) => ({ code, rate, field, name })),
+        listCounterRates(this.#nodeSamples.get(id), field).map(([cause, rate]) => ({ cause, rate, field, name })),
       );
     const rates = REFUSAL_FIELDS.flatMap(listRates).filter(({ rate }) => rate > 0);
-    this.refusals = [...Map.groupBy(rates, ({ code }) => code)].map(([code, rows]) => {
+    this.refusals = [...Map.groupBy(rates, ({ cause }) => cause)].map(([cause, rows]) => {
       const sumRates = (field) => sumValues(rows.filter((row) => row.field === field).map((row) => row.rate));
-      const [replicaRate, httpRate] = REFUSAL_FIELDS.map(sumRates);
-      const nodeName = rows.toSorted((left, right) => right.rate - left.rate)[0].name;
-      return { code, nodeName, replicaRate, httpRate };
+      const [replicaRate, httpRate, grpcRate, proxyRate] = REFUSAL_FIELDS.map(sumRates);
+      const rate = Math.max(replicaRate, httpRate + grpcRate + proxyRate);
+      const nodeRows = rows.filter((row) => row.field !== "proxy_refusal_counts");
+      const isCallerFault = CALLER_CAUSES.includes(cause);
+      const nodeName = isCallerFault ? undefined : nodeRows.toSorted((left, right) => right.rate - left.rate)[0]?.name;
+      return { cause, isCallerFault, nodeName, rate, replicaRate, clientRate: httpRate + grpcRate, proxyRate };
     });
-    this.refusalRate = sumValues(this.refusals.map((row) => Math.max(row.replicaRate, row.httpRate)));
+    this.refusalRate = sumValues(this.refusals.map((row) => row.rate));
   }
 
   #updateHistory(timeMs) {
@@ -137,6 +144,19 @@ export class ClusterModel {
       { timeMs, readRate, writeRate, refusalRate: this.refusalRate, readP99Ms: read?.p99Ms, writeP99Ms: write?.p99Ms },
     ];
   }
+}
+
+/** Merges the nodes' recent refusals by cause, collection and tenant, with the most frequent first. */
+function summarizeRefusalDetails(nodes) {
+  const details = nodes.flatMap((node) => node.refusal_details).filter(({ idle_ms }) => idle_ms < RECENT_REFUSAL_MS);
+  const groups = Map.groupBy(details, ({ cause, collection, tenant }) => JSON.stringify([cause, collection, tenant]));
+  const summaries = [...groups.values()].map((rows) => {
+    const sumCounts = (isReplica) =>
+      sumValues(rows.filter(({ origin }) => (origin === "replica") === isReplica).map(({ count }) => count));
+    const latest = rows.toSorted((left, right) => left.idle_ms - right.idle_ms)[0];
+    return { ...latest, replicaCount: sumCounts(true), clientCount: sumCounts(false) };
+  });
+  return summaries.sort((left, right) => right.clientCount - left.clientCount || right.replicaCount - left.replicaCount);
 }
 
 /** Keeps the previous sample whatever its age, because a background tab polls rarely. */

@@ -1,7 +1,7 @@
 // The tiles at the top of the page.
 
 import { ABSENT, createElement, formatLatency, formatRounded } from "./elements.js";
-import { findLowestRecall, summarizeLatency } from "./model.js";
+import { findLowestRecall, summarizeLatency, sumValues } from "./model.js";
 
 const MIN_RECALL = 0.95;
 const MAX_REFUSED_SHARE = 0.01;
@@ -24,32 +24,37 @@ function renderLatencyTile(label, latency) {
   return createTile(label, formatLatency(latency?.p99Ms), detail ?? "no recent requests");
 }
 
-function renderRefusalTile({ refusalRate, requestRate, refusals, history }) {
+function renderRefusalTile({ refusalRate, requestRate, refusals, recentRefusals, history }) {
   if (history.length < 2) return createTile("Refusals", ABSENT, "not measured yet");
-  const share = refusalRate / (refusalRate + requestRate);
-  const detail = refusals.map(({ code }) => code).join(", ");
-  if (refusalRate === 0) return createTile("Refusals", "0/s", "none recently", "healthy");
-  const state = share >= MAX_REFUSED_SHARE ? "failed" : "degraded";
-  return createTile("Refusals", `${formatRounded(refusalRate)}/s`, detail, state);
+  // A client that backs off may have no refusal within the window of the rates.
+  const rows = [...refusals, ...recentRefusals.filter((row) => row.clientCount > 0)];
+  if (rows.length === 0) return createTile("Refusals", "0/s", "none recently", "healthy");
+  const faultRate = sumValues(refusals.filter((row) => !row.isCallerFault).map((row) => row.rate));
+  const state = faultRate / (faultRate + requestRate) >= MAX_REFUSED_SHARE ? "failed" : "degraded";
+  const causes = new Set(rows.map(({ cause }) => cause));
+  return createTile("Refusals", `${formatRounded(refusalRate)}/s`, [...causes].join(", "), state);
 }
 
 /** `nodes` is sorted with the fullest first. */
-function renderCapacityTile(label, nodes, isFull, formatValue) {
+function renderCapacityTile(label, nodes, isFull, refusal, formatValue) {
   if (nodes.length === 0) return createTile(label, ABSENT, "no node reports it");
   const fullCount = nodes.filter(isFull).length;
-  const detail = fullCount > 0 ? `${fullCount} full: growth may be refused` : `the least, on ${nodes[0].name}`;
-  return createTile(label, formatValue(nodes[0]), detail, fullCount > 0 ? "failed" : "healthy");
+  // A node refuses a write that does not fit long before it counts as full.
+  const problem = fullCount > 0 ? `${fullCount} full: growth may be refused` : refusal && `writes get ${refusal.cause}`;
+  const detail = problem ?? `the least, on ${nodes[0].name}`;
+  return createTile(label, formatValue(nodes[0]), detail, problem ? "failed" : "healthy");
 }
 
-function renderCapacityTiles(allNodes) {
+function renderCapacityTiles({ nodes: allNodes, refusals, recentRefusals }) {
+  const findRefusal = (cause) => [...refusals, ...recentRefusals].find((row) => row.cause === cause);
   const nodes = allNodes.filter((node) => node.memory);
   const getFreeMemory = ({ memory }) => Math.max(0, memory.growth_limit_bytes - memory.used_bytes);
   const sortNodes = (getBytes) => nodes.toSorted((left, right) => getBytes(left) - getBytes(right));
   return [
-    ["Free memory", getFreeMemory, (node) => node.memory.is_full],
-    ["Free disk", (node) => node.free_disk_bytes, (node) => node.is_disk_full],
-  ].map(([label, getBytes, isFull]) =>
-    renderCapacityTile(label, sortNodes(getBytes), isFull, (node) => formatBytes(getBytes(node))),
+    ["Free memory", getFreeMemory, (node) => node.memory.is_full, "MEMORY_FULL"],
+    ["Free disk", (node) => node.free_disk_bytes, (node) => node.is_disk_full, "DISK_FULL"],
+  ].map(([label, getBytes, isFull, cause]) =>
+    renderCapacityTile(label, sortNodes(getBytes), isFull, findRefusal(cause), (node) => formatBytes(getBytes(node))),
   );
 }
 
@@ -73,7 +78,7 @@ export function renderSummary(model) {
       ["failed", "degraded"].find(countShards) ?? "healthy",
     ),
     renderRefusalTile(model),
-    ...renderCapacityTiles(nodes),
+    ...renderCapacityTiles(model),
     renderLatencyTile("Read p99", summarizeLatency(replicas, "read")),
     renderLatencyTile("Write p99", summarizeLatency(replicas, "write")),
     createTile(

@@ -19,6 +19,7 @@ import { findLowestRecall, isServing, rankLoads, summarizeLatency } from "./mode
 import { renderSummary } from "./summary.js";
 
 const LEADER_MARK = "★";
+const MAX_REFUSAL_ROW_COUNT = 20;
 
 const TENANT_MOVE_STATES = ["pending", "copying", "committed", "aborted", "finished", "failed"];
 
@@ -34,15 +35,25 @@ function renderOutages({ outages }) {
   return createSection("Outages", table);
 }
 
-function renderRefusals({ refusals }) {
-  if (refusals.length === 0) return [];
-  const table = createTable("Refusals by code", refusals, [
-    ["Code", ({ code }) => code],
-    ["Most answered by", ({ nodeName }) => nodeName],
+function renderRefusals({ refusals, recentRefusals }) {
+  const causeTable = createTable("Refusals by cause", refusals, [
+    ["Cause", ({ cause }) => cause],
+    ["Most answered by", ({ nodeName }) => nodeName ?? ABSENT],
     ["By replicas/s", ({ replicaRate }) => formatRounded(replicaRate), "number"],
-    ["To HTTP clients/s", ({ httpRate }) => formatRounded(httpRate), "number"],
+    ["To clients of nodes/s", ({ clientRate }) => formatRounded(clientRate), "number"],
+    ["To clients of proxies/s", ({ proxyRate }) => formatRounded(proxyRate), "number"],
   ]);
-  return createSection("Refused requests", table);
+  const tenantTable = createTable("Refusals by tenant", recentRefusals.slice(0, MAX_REFUSAL_ROW_COUNT), [
+    ["Cause", ({ cause }) => cause],
+    ["Collection", ({ collection }) => collection || ABSENT],
+    ["Tenant", ({ tenant }) => tenant || ABSENT],
+    ["By replicas", ({ replicaCount }) => formatCount(replicaCount), "number"],
+    ["To clients", ({ clientCount }) => formatCount(clientCount), "number"],
+    ["Latest", ({ idle_ms }) => `${formatSeconds(idle_ms)} ago`, "number"],
+    ["Message", ({ message }) => message],
+  ]);
+  const tables = [refusals.length > 0 && causeTable, recentRefusals.length > 0 && tenantTable].filter(Boolean);
+  return tables.length > 0 ? createSection("Refused requests", ...tables) : [];
 }
 
 function renderProgress({ recovery, waiting_for }) {

@@ -44,7 +44,10 @@ impl Protocol {
     pub fn format_error(self, error: Error) -> Response {
         match self {
             Self::Grpc => {
-                raftvec_api::REPLICA_REFUSALS.record_error(&error);
+                // A proxy pings the nodes without a key.
+                if error.code() != raftvec_api::ErrorCode::Unauthenticated {
+                    raftvec_api::REPLICA_REFUSALS.record_error(&error, "", "");
+                }
                 tonic::Status::from(error).into_http()
             }
             // hyper closes a connection whose request body is unread, without telling the client.

@@ -22,7 +22,12 @@ impl Default for LatencyCounts {
 
 impl LatencyCounts {
     /// Runs `request`, and counts its duration unless it is refused. A cancelled one counts too.
-    pub async fn time_request<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn time_request<T>(
+        &self,
+        collection: &str,
+        tenant: &str,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let timer = LatencyTimer {
             counts: self,
             start_time: Instant::now(),
@@ -30,7 +35,7 @@ impl LatencyCounts {
         let result = request.await;
         if result
             .as_ref()
-            .is_err_and(|error| REPLICA_REFUSALS.record_error(error))
+            .is_err_and(|error| REPLICA_REFUSALS.record_error(error, collection, tenant))
         {
             std::mem::forget(timer);
         }

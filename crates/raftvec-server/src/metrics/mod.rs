@@ -3,6 +3,7 @@
 pub(crate) mod latency_counts;
 pub(crate) mod load_metrics;
 pub(crate) mod monitoring_routes;
+pub(crate) mod refusal_metrics;
 pub(crate) mod system_overhead;
 
 use std::time::Instant;
@@ -13,12 +14,13 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use raftvec_api::Result;
+use raftvec_api::{RefusalCounts, Result};
 use raftvec_auth::KeyStore;
 use raftvec_replication::{RecoveryProgress, ReplicaPhase, ReplicaStatus};
 
 use crate::memory::describe_memory;
 use crate::metrics::load_metrics::register_load_metrics;
+use crate::metrics::refusal_metrics::register_refusal_metrics;
 use crate::{ClusterNode, ShardReplica};
 
 #[derive(Clone, Copy)]
@@ -244,6 +246,7 @@ pub fn encode_metrics(
     );
     register_node_gauges(&mut registry, cluster);
     register_load_metrics(&mut registry, cluster);
+    register_refusal_metrics(&mut registry, &RefusalCounts::ALL);
     registry.register(
         "request_duration_seconds",
         "Duration of requests to local replicas",

@@ -68,7 +68,7 @@ impl ApiKeyCache {
         })
     }
 
-    async fn authenticate(self: &Arc<Self>, request: &mut Request) -> Result<()> {
+    async fn authenticate(self: &Arc<Self>, request: &mut Request) -> Result<Arc<KeyConnector>> {
         let key = str::from_utf8(find_api_key(request.headers()).unwrap_or_default())
             .map_err(|_| Error::new(ErrorCode::Unauthenticated, "the API key is not UTF-8"))?;
         let verified_key = self.get_verified_key(key).await?;
@@ -86,8 +86,10 @@ impl ApiKeyCache {
             }
         }
         request.extensions_mut().insert(verified_key.caller);
-        request.extensions_mut().insert(verified_key.connector);
-        Ok(())
+        request
+            .extensions_mut()
+            .insert(verified_key.connector.clone());
+        Ok(verified_key.connector)
     }
 
     async fn get_verified_key(self: &Arc<Self>, key: &str) -> Result<VerifiedKey> {
@@ -126,6 +128,7 @@ impl ApiKeyCache {
             Arc::new(KeyConnector {
                 connector: connector.clone(),
                 has_scoped_write_ids,
+                unreported_refusals: Mutex::default(),
             })
         };
         let description = REQUEST_KEY.scope(create_connector(true), self.client.describe_api_key());
@@ -153,7 +156,8 @@ impl ApiKeyCache {
     }
 }
 
-/// Attaches a [`Caller`] and its [`KeyConnector`] to each request for `router`.
+/// Attaches a [`Caller`] and its [`KeyConnector`] to each request for `router`, and the latter to
+/// each error response.
 pub fn add_authentication_layer(router: Router, keys: Arc<ApiKeyCache>) -> Router {
     router.layer(from_fn_with_state(keys, authenticate_request))
 }
@@ -164,7 +168,13 @@ async fn authenticate_request(
     next: Next,
 ) -> Response {
     match keys.authenticate(&mut request).await {
-        Ok(()) => next.run(request).await,
+        Ok(key) => {
+            let mut response = next.run(request).await;
+            if !response.status().is_success() {
+                response.extensions_mut().insert(key);
+            }
+            response
+        }
         Err(error) => Protocol::Http.format_error(error),
     }
 }

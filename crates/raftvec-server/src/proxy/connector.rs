@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
-    Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, Topology,
-    WriteRequest, WriteResponse,
+    Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, RefusalDetail, Result,
+    Topology, WriteRequest, WriteResponse,
 };
 use raftvec_client::{GrpcChannel, GrpcConnector, NodeConnector};
 use tokio::time::Instant;
@@ -18,6 +19,8 @@ pub struct KeyConnector {
     pub connector: Arc<GrpcConnector>,
     /// See [`NodeConnector::has_scoped_write_ids`].
     pub has_scoped_write_ids: bool,
+    /// While it is not empty, a task waits to send it.
+    pub unreported_refusals: Mutex<Vec<RefusalDetail>>,
 }
 
 tokio::task_local! {

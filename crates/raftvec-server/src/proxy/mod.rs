@@ -3,6 +3,7 @@
 mod api_keys;
 mod connector;
 mod monitoring;
+mod refusal_reports;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tonic::transport::{Certificate, ClientTlsConfig};
 use self::api_keys::{ApiKeyCache, add_authentication_layer, add_key_scope_layer};
 use self::connector::ProxyConnector;
 use self::monitoring::{ProxyMetrics, build_readiness_check};
+use self::refusal_reports::add_report_layer;
 use crate::config::parse_address;
 use crate::get_core_count;
 use crate::ingress::admission::{Protocol, add_admission_layer};
@@ -138,7 +140,8 @@ fn build_routes(
     let routes = add_key_scope_layer(raftvec_http::build_router(client.clone(), || None));
     let routes = add_scheduling_layer(routes, Protocol::Http, Scheduler::new(get_core_count()));
     let routes = add_admission_layer(routes, Protocol::Http);
-    let routes = metrics.add_layer(add_authentication_layer(routes, keys.clone()));
+    let routes = raftvec_http::add_refusal_layer(add_authentication_layer(routes, keys.clone()));
+    let routes = metrics.add_layer(add_report_layer(routes, client.clone()));
     add_authentication_layer(metrics.build_route(), keys)
         .merge(routes)
         .merge(raftvec_http::build_asset_routes())

@@ -16,9 +16,8 @@ use prometheus_client::registry::Registry;
 use raftvec_client::Client;
 
 use crate::metrics::create_duration_histogram;
-use crate::metrics::monitoring_routes::build_metrics_route;
-
-use crate::metrics::monitoring_routes::ReadinessQuery;
+use crate::metrics::monitoring_routes::{ReadinessQuery, build_metrics_route};
+use crate::metrics::refusal_metrics::register_refusal_metrics;
 
 /// The proxy is ready while any node responds.
 pub fn build_readiness_check(
@@ -62,6 +61,7 @@ impl ProxyMetrics {
                 "Responses by HTTP status",
                 self.responses.clone(),
             );
+            register_refusal_metrics(&mut registry, &[&raftvec_api::HTTP_REFUSALS]);
             let mut output = String::new();
             text::encode(&mut output, &registry).expect("writing to a String cannot fail");
             output

@@ -20,6 +20,11 @@ pub type GrpcResult<T> = tonic::Result<Response<T>>;
 /// Initialized by the first statement of `run_node`.
 pub static PROCESS_START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
 
+/// More than a report of a proxy has.
+const MAX_REPORTED_DETAIL_COUNT: usize = 64;
+/// More than a proxy answers between two reports. It keeps a false report from saturating a counter.
+const MAX_REPORTED_REFUSAL_COUNT: u64 = 1 << 20;
+
 pub struct AdminService {
     pub cluster: ClusterNode,
 }
@@ -46,6 +51,16 @@ pub fn authorize_request<T>(request: Request<T>, action: Action) -> api::Result<
 fn admit_response<T: Message>(backlog: &ConnectionBacklog, message: T) -> GrpcResult<T> {
     drop(backlog.reserve_bytes(message.encoded_len())?);
     Ok(Response::new(message))
+}
+
+/// Counts what a proxy reports with the key of `caller`. It names only a tenant that the key covers.
+fn record_proxy_refusals(caller: &Caller, detail: &api::RefusalDetail) {
+    let mut detail = detail.clone();
+    if caller.check_action(Action::Read(&detail.tenant)).is_err() {
+        detail.tenant.clear();
+    }
+    detail.count = detail.count.min(MAX_REPORTED_REFUSAL_COUNT);
+    api::RefusalCounts::PROXY.record_detail(&detail);
 }
 
 impl AdminService {
@@ -84,6 +99,9 @@ impl Admin for AdminService {
         }
         if request.get_ref().describe_api_key {
             response.api_key_scope = Caller::from_extensions(request.extensions())?.get_scope()?;
+        }
+        for detail in (request.get_ref().proxy_refusals.iter()).take(MAX_REPORTED_DETAIL_COUNT) {
+            record_proxy_refusals(&Caller::from_extensions(request.extensions())?, detail);
         }
         Ok(response.into())
     }

@@ -7,10 +7,10 @@ use async_trait::async_trait;
 use prost::Message;
 use raftvec_api::data_server::Data;
 use raftvec_api::{
-    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, Result, Target, WriteRequest,
-    WriteResponse, create_old_program_error,
+    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, RefusalCounts, Result, Target,
+    WriteRequest, WriteResponse, create_old_program_error,
 };
-use raftvec_auth::Caller;
+use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, RequestOptions};
 use tonic::{Request, Response, Status};
 
@@ -38,8 +38,19 @@ fn has_route(target: &Option<Target>) -> Result<bool> {
     }
 }
 
-fn count_refusal(error: &Error) {
-    REPLICA_REFUSALS.record_error(error);
+/// Counts a request that failed outside a replica. It names only a tenant that the key covers.
+fn count_refusal(error: &Error, caller: &Caller, target: &Option<Target>) {
+    let Some(target) = target else { return };
+    let is_covered = caller.check_action(Action::Read(&target.tenant)).is_ok();
+    let counts = match target.route {
+        Some(_) => &REPLICA_REFUSALS,
+        None => RefusalCounts::GRPC,
+    };
+    counts.record_error(
+        error,
+        &target.collection,
+        if is_covered { &target.tenant } else { "" },
+    );
 }
 
 fn build_options(timeout_ms: Option<u64>) -> RequestOptions {
@@ -54,13 +65,16 @@ impl DataService {
         caller: &Caller,
         mut request: WriteRequest,
     ) -> Result<WriteResponse> {
-        caller
-            .authorize_write(&mut request)
-            .inspect_err(count_refusal)?;
-        if !has_route(&request.target).inspect_err(count_refusal)? {
+        let is_routed = (caller.authorize_write(&mut request))
+            .and_then(|()| has_route(&request.target))
+            .inspect_err(|error| count_refusal(error, caller, &request.target))?;
+        if !is_routed {
+            let target = request.target.clone();
             let options = build_options(request.timeout_ms);
             // The router's future is many times the size of the other branch's.
-            return Box::pin(self.router.write(request, options)).await;
+            return Box::pin(self.router.write(request, options))
+                .await
+                .inspect_err(|error| count_refusal(error, caller, &target));
         }
         request.validate()?;
         self.connector.write_or_relay(request).await
@@ -72,10 +86,15 @@ impl DataService {
         request: Box<ReadRequest>,
         arrival_time: Instant,
     ) -> Result<ReadResponse> {
-        caller.authorize_read(&request).inspect_err(count_refusal)?;
-        if !has_route(&request.target).inspect_err(count_refusal)? {
+        let is_routed = (caller.authorize_read(&request))
+            .and_then(|()| has_route(&request.target))
+            .inspect_err(|error| count_refusal(error, caller, &request.target))?;
+        if !is_routed {
+            let target = request.target.clone();
             let options = build_options(request.timeout_ms);
-            return Box::pin(self.router.read(*request, options)).await;
+            return Box::pin(self.router.read(*request, options))
+                .await
+                .inspect_err(|error| count_refusal(error, caller, &target));
         }
         request.validate()?;
         self.shards.read(request, arrival_time).await

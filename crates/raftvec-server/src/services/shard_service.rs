@@ -62,8 +62,11 @@ impl ShardService {
             if leader != self.cluster.get_node_id() {
                 return Err(convert_propose_error(ProposeError::NotLeader { leader }));
             }
+            let tenant = get_tenant(&request.target).to_owned();
             let commit = self.commit_write(shard.clone(), request);
-            shard.machine.write_latency.time_request(commit).await
+            (shard.machine.write_latency)
+                .time_request(get_collection_name(&shard), &tenant, commit)
+                .await
         }
         .await;
         self.metrics
@@ -82,12 +85,14 @@ impl ShardService {
         let result = async {
             let shard = self.find_replica(&request.target)?;
             let is_monitoring = request.is_describe();
-            let machine = shard.machine.clone();
-            let read = pin!(self.evaluate_read(shard, request, arrival_time));
+            let tenant = get_tenant(&request.target).to_owned();
+            let read = pin!(self.evaluate_read(shard.clone(), request, arrival_time));
             if is_monitoring {
                 return read.await;
             }
-            machine.read_latency.time_request(read).await
+            (shard.machine.read_latency)
+                .time_request(get_collection_name(&shard), &tenant, read)
+                .await
         }
         .await;
         self.metrics
@@ -195,6 +200,10 @@ impl ShardService {
         self.cluster
             .get_replica(&route.collection_uuid, route.shard_index)
     }
+}
+
+fn get_collection_name(shard: &ShardReplica) -> &str {
+    (shard.collection.spec.as_ref()).map_or("", |spec| &spec.name)
 }
 
 /// Returns the `format_version` of the shard's next command. A node may learn of a new cluster

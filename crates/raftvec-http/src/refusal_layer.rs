@@ -1,0 +1,61 @@
+//! Counts the errors that HTTP clients receive, with the collection and tenant of each request.
+
+use std::sync::{Arc, Mutex, OnceLock};
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::{Method, StatusCode};
+use axum::middleware::{Next, from_fn};
+use axum::response::Response;
+use raftvec_api::{HTTP_REFUSALS, RefusalDetail};
+
+/// An extension of a request, in which its route records what the request addresses.
+#[derive(Default)]
+pub(crate) struct RequestTarget {
+    collection: OnceLock<String>,
+    /// Empty if the request has several tenants.
+    tenant: Mutex<Option<String>>,
+}
+
+impl RequestTarget {
+    pub fn set_collection(&self, collection: &str) {
+        self.collection.get_or_init(|| collection.to_owned());
+    }
+
+    /// The caller's API key must cover `tenant`, so that no caller can put another's name on the dashboard.
+    pub fn add_tenant(&self, tenant: &str) {
+        let mut recorded = self.tenant.lock().expect("no holder panics");
+        let recorded = recorded.get_or_insert_with(|| tenant.to_owned());
+        if recorded != tenant {
+            recorded.clear();
+        }
+    }
+}
+
+/// Adds the layer to `router`, outside every layer that can refuse a request. A response that it has
+/// counted has a [`RefusalDetail`] as an extension.
+pub fn add_refusal_layer(router: Router) -> Router {
+    router.layer(from_fn(record_refusal))
+}
+
+async fn record_refusal(mut request: Request, next: Next) -> Response {
+    let target = Arc::<RequestTarget>::default();
+    request.extensions_mut().insert(target.clone());
+    let is_get_request = request.method() == Method::GET;
+    let mut response = next.run(request).await;
+    // Clients use GET to test for a collection, and the dashboard to find out whether it needs a key.
+    let is_probe = is_get_request
+        && [StatusCode::NOT_FOUND, StatusCode::UNAUTHORIZED].contains(&response.status());
+    if let Some(detail) = response.extensions_mut().remove::<RefusalDetail>()
+        && !is_probe
+    {
+        let tenant = target.tenant.lock().expect("no holder panics");
+        let detail = detail.with_target(
+            target.collection.get().map_or("", String::as_str),
+            tenant.as_deref().unwrap_or_default(),
+        );
+        HTTP_REFUSALS.record_detail(&detail);
+        response.extensions_mut().insert(detail);
+    }
+    response
+}
