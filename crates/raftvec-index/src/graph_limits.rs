@@ -4,69 +4,131 @@
 //!   few of them to notice. They are *isolated*: their edges are unusually long.
 //! - Edges follow Euclidean distances, which rank as the dot product does only for equal norms.
 
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::read_norm_key;
 use crate::slots::Slots;
 
-/// A row is isolated if the mean squared length of its edges exceeds the median by this factor.
-const MIN_LENGTH_RATIO: f32 = 1.25;
-/// A calibration selects at most one row in this many, and at most `MAX_ISOLATED_COUNT`.
-const NODES_PER_ISOLATED_ROW: usize = 32;
-const MAX_ISOLATED_COUNT: usize = 4096;
+/// A row is isolated, however many there are, if the mean squared length of its edges exceeds the median
+/// of the table or of its region by this factor.
+const CERTAIN_LENGTH_RATIO: f32 = 1.5;
+/// Many ordinary rows exceed this factor. Of those below `CERTAIN_LENGTH_RATIO`, a calibration selects the
+/// greatest ratios: at most one row in `NODES_PER_MARGINAL_ROW`, and at most `MAX_MARGINAL_COUNT`.
+const MARGINAL_LENGTH_RATIO: f32 = 1.25;
+const NODES_PER_MARGINAL_ROW: usize = 32;
+const MAX_MARGINAL_COUNT: usize = 4096;
+/// A *region* has the rows that are nearest to one sampled row. Without regions, a sparse topic with most
+/// of the rows would hide the isolated rows beside a dense one.
+const SLOTS_PER_REGION: usize = 512;
+const MAX_REGION_COUNT: usize = 64;
 /// Squared norms count as equal within this fraction. The codes' error is up to about half of it.
 const MAX_NORM_VARIATION: f32 = 0.04;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// Returns random slots below `slot_count`. Each that is linked defines a region.
+pub(crate) fn sample_region_slots(slot_count: u32) -> Vec<u32> {
+    let count = MAX_REGION_COUNT.min(slot_count as usize / SLOTS_PER_REGION);
+    (0..slot_count).sample(&mut SmallRng::seed_from_u64(slot_count.into()), count)
+}
+
+#[derive(Clone, Copy)]
 pub(crate) struct RowEdges {
     pub slot: u32,
+    /// The nearest of the slots that define regions.
+    pub region_slot: Option<u32>,
     pub mean_squared_length: f32,
+}
+
+fn find_median_length(rows: &mut [RowEdges]) -> Option<f32> {
+    let compare =
+        |a: &RowEdges, b: &RowEdges| a.mean_squared_length.total_cmp(&b.mean_squared_length);
+    (!rows.is_empty()).then(|| {
+        rows.select_nth_unstable_by(rows.len() / 2, compare)
+            .1
+            .mean_squared_length
+    })
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct IsolatedRow {
+    slot: u32,
+    length_ratio: f32,
 }
 
 /// The linked rows that every search scans.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct IsolatedRows {
     /// In ascending order of `slot`.
-    rows: Vec<RowEdges>,
-    /// A row with a greater `mean_squared_length` is isolated. `None` before the first selection.
-    length_limit: Option<f32>,
-    /// Twice the limit of a selection, so that the rows that are linked until the next one fit.
-    capacity: usize,
+    rows: Vec<IsolatedRow>,
+    /// The median `mean_squared_length` at the last selection, if there was one.
+    median_length: Option<f32>,
+    /// Likewise for each region, by the slot that defines it.
+    region_lengths: BTreeMap<u32, f32>,
+    /// The limit of the rows below `CERTAIN_LENGTH_RATIO`.
+    max_marginal_count: usize,
 }
 
 impl IsolatedRows {
     /// Selects among all `rows` of a graph.
     pub fn select_rows(mut rows: Vec<RowEdges>) -> Self {
-        let max_count = MAX_ISOLATED_COUNT.min(rows.len() / NODES_PER_ISOLATED_ROW);
-        let length_limit = (!rows.is_empty()).then(|| {
-            let median_rank = rows.len() / 2;
-            (MIN_LENGTH_RATIO * find_length_at_rank(&mut rows, median_rank))
-                .max(find_length_at_rank(&mut rows, max_count))
-        });
+        let mut regions = BTreeMap::<u32, Vec<RowEdges>>::new();
+        for &row in &rows {
+            if let Some(slot) = row.region_slot {
+                regions.entry(slot).or_default().push(row);
+            }
+        }
+        let find_length =
+            |(slot, mut rows): (u32, Vec<_>)| Some((slot, find_median_length(&mut rows)?));
         let empty = Self {
             rows: Vec::new(),
-            length_limit,
-            capacity: 2 * max_count,
+            median_length: find_median_length(&mut rows),
+            region_lengths: regions.into_iter().filter_map(find_length).collect(),
+            max_marginal_count: MAX_MARGINAL_COUNT.min(rows.len() / NODES_PER_MARGINAL_ROW),
         };
-        empty.add_rows(rows)
+        empty.add_rows(&rows)
     }
 
     /// Returns a copy with those of `new_rows` that are isolated.
-    pub fn add_rows(&self, mut new_rows: Vec<RowEdges>) -> Self {
-        let limit = self.length_limit.unwrap_or(f32::INFINITY);
-        new_rows.retain(|row| row.mean_squared_length > limit);
-        let mut rows = [&self.rows[..], &new_rows].concat();
-        if rows.len() > self.capacity {
-            find_length_at_rank(&mut rows, self.capacity);
-            rows.truncate(self.capacity);
+    pub fn add_rows(&self, new_rows: &[RowEdges]) -> Self {
+        let compute_ratio = |row: &RowEdges| {
+            let region_length = row
+                .region_slot
+                .and_then(|slot| self.region_lengths.get(&slot));
+            let median = self
+                .median_length?
+                .min(region_length.copied().unwrap_or(f32::MAX));
+            let (slot, length_ratio) = (row.slot, row.mean_squared_length / median);
+            (length_ratio > MARGINAL_LENGTH_RATIO).then_some(IsolatedRow { slot, length_ratio })
+        };
+        let mut result = self.clone();
+        let rows = &mut result.rows;
+        rows.extend(new_rows.iter().filter_map(compute_ratio));
+        let certain_count = rows
+            .iter()
+            .filter(|row| row.length_ratio > CERTAIN_LENGTH_RATIO)
+            .count();
+        let max_count = certain_count.saturating_add(self.max_marginal_count);
+        if rows.len() > max_count {
+            rows.select_nth_unstable_by(max_count, |a, b| {
+                b.length_ratio.total_cmp(&a.length_ratio)
+            });
+            rows.truncate(max_count);
         }
         rows.sort_by_key(|row| row.slot);
         rows.dedup_by_key(|row| row.slot);
-        Self { rows, ..*self }
+        rows.shrink_to_fit();
+        result
+    }
+
+    pub fn list_region_slots(&self) -> Vec<u32> {
+        self.region_lengths.keys().copied().collect()
     }
 
     pub fn retain_slots(&mut self, should_keep: impl Fn(u32) -> bool) {
         self.rows.retain(|row| should_keep(row.slot));
+        self.region_lengths.retain(|&slot, _| should_keep(slot));
     }
 
     /// Returns the union with the ascending `slots`, in ascending order.
@@ -79,16 +141,8 @@ impl IsolatedRows {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<RowEdges>()
+        self.rows.capacity() * size_of::<IsolatedRow>()
     }
-}
-
-/// Returns the length of the row that `rank` longer ones precede, and moves those to the front.
-fn find_length_at_rank(rows: &mut [RowEdges], rank: usize) -> f32 {
-    let compare =
-        |a: &RowEdges, b: &RowEdges| b.mean_squared_length.total_cmp(&a.mean_squared_length);
-    let (_, row, _) = rows.select_nth_unstable_by(rank, compare);
-    row.mean_squared_length
 }
 
 /// The extremes among the norms of a set of rows.

@@ -198,12 +198,9 @@ impl Measurement {
     /// after a restart cannot spare. It is therefore paced at first, unless queries are slow without it.
     /// A calibration that can wait also yields to linking, and stays paced while queries are late.
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
-        // Screenings wait for it, so it has no pauses.
-        if self.is_checking_all_rows() {
-            return self.take_next_step(table, rows);
-        }
         let mut state = table.state.lock();
-        let is_urgent = state.is_calibration_urgent();
+        // Screenings wait for a check of all rows, so it has no pauses.
+        let is_urgent = state.is_calibration_urgent() || self.is_checking_all_rows();
         let has_excess_deferred_rows = state
             .uncovered
             .is_calibration_overdue(state.get_node_count());

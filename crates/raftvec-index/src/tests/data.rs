@@ -90,7 +90,7 @@ pub fn list_seeds(default_seed: u64) -> Vec<u64> {
 /// Rows whose content has 200 clusters, plus an offset for each topic.
 pub struct DistantTopics {
     generator: Generator,
-    offsets: Vec<Vec<f32>>,
+    pub offsets: Vec<Vec<f32>>,
 }
 
 impl DistantTopics {

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
+use rand::prelude::*;
+
 use super::data::{DistantTopics, Generator, list_seeds, map_components};
 use super::fixture::{Fixture, MIN_RECALL, POSITION, create_context};
 use crate::context::Context;
@@ -158,4 +160,38 @@ fn dot_table_uses_its_graph_only_while_its_norms_are_equal() {
     fixture.finish_maintenance();
     fixture.append_vectors(sample_rows(ROW_COUNT * 2 / 3, 3.0));
     assert!(uses_graph(&fixture));
+}
+
+/// Adds a topic whose rows are 2.5 times as far from each other as those of the common one.
+fn check_distant_topics_beside_a_wide_topic(seed: u64, common_count: usize, wide_count: usize) {
+    let (mut topics, mut fixture) = (
+        DistantTopics::new(seed),
+        create_fixture(128, Metric::Euclidean),
+    );
+    let mut vectors = topics.sample_shuffled_import(common_count);
+    let common_mean = topics.offsets[0].clone();
+    vectors.extend(map_components(
+        topics.sample_topic(0, wide_count),
+        |axis, value| 2.5 * value - 6.5 * common_mean[axis],
+    ));
+    vectors.shuffle(&mut SmallRng::seed_from_u64(seed));
+    fixture.append_vectors(vectors);
+    fixture.finish_maintenance();
+    let query_sets = (1..=DistantTopics::SIZES.len()).map(|topic| topics.sample_topic(topic, 30));
+    assert_recall_across_restarts(&fixture, &Vec::from_iter(query_sets));
+    assert!(fixture.index.get_statistics().graph_search_count > 100);
+}
+
+#[test]
+fn small_distant_topics_are_found_beside_a_wide_topic_with_longer_edges() {
+    for seed in list_seeds(14) {
+        check_distant_topics_beside_a_wide_topic(seed, 40_000, 6000);
+    }
+}
+
+#[test]
+fn small_distant_topics_are_found_beside_a_wide_topic_that_has_most_rows() {
+    for seed in list_seeds(15) {
+        check_distant_topics_beside_a_wide_topic(seed, 25_000, 35_000);
+    }
 }
