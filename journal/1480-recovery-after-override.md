@@ -37,6 +37,10 @@ would be quarantined.
 No shard records which dropped generation was the first. An unnamed generation with vectors gets the lowest dropped name, which after two
 re-embeddings can be the wrong one. All other shards refuse that name, and the operator's next step is to drop it.
 
+A tester showed that this mixes models: after unnamed, "minilm", "e5" and "gte", a query of "e5" got minilm's vectors, and an upsert added
+e5's beside them. Such a shard now keeps its generations. A new name such as "recovered" was rejected, because the other shards would lack it
+among their dropped names for good. Recording the first name at its drop would not cover drops before cluster version 4.
+
 | Event | Effect |
 |---|---|
 | A delayed or repeated step | It names the override's epoch, and has no effect after that recovery. |

@@ -20,9 +20,21 @@ impl View {
             self.set_tenant_policy(&TenantPolicy { is_explicit })?;
         }
         self.replace_payload_indexes(schema);
-        self.recover_generations(schema);
-        self.recover_activations(schema);
+        if !self.has_vectors_of_unknown_name(schema) {
+            self.recover_generations(schema);
+            self.recover_activations(schema);
+        }
         Ok(())
+    }
+
+    /// No shard records which of several dropped generations was the unnamed one. Under a wrong
+    /// name, its vectors would answer the queries of another model.
+    fn has_vectors_of_unknown_name(&self, schema: &ShardSchema) -> bool {
+        let dropped_names = &schema.dropped_generations;
+        dropped_names.len() > 1
+            && (schema.first_generation.iter()).all(|name| dropped_names.contains(name))
+            && (self.find_generation(""))
+                .is_ok_and(|index| self.generations[index].vectors.live.row_count > 0)
     }
 
     /// A dropped generation stays while it has vectors, which may be the only ones of their items.

@@ -83,18 +83,15 @@ async fn shard_keeps_a_dropped_generation_until_its_rows_have_another() {
     let expected_schema = intact.get_schema(other);
     for count in counts {
         let shards = intact.roll_back_shards(&[(home, count)]);
-        let mut expected_items = shards.list_routed_items();
-        for vector in expected_items
-            .values_mut()
-            .flat_map(|item| &mut item.vectors)
-        {
-            if vector.generation.is_empty() {
-                vector.generation = "v1".into();
-            }
-        }
+        let expected_items = shards.list_routed_items();
         shards.recover_shards().await;
         assert_eq!(shards.list_routed_items(), expected_items);
         let stored_names = expected_items.values().flat_map(|item| &item.vectors);
+        // Either dropped name may be that of the unnamed generation, so it gets neither.
+        if (stored_names.clone()).any(|vector| vector.generation.is_empty()) {
+            assert_eq!(shards.get_schema(home).generations.len(), 1);
+            continue;
+        }
         let stored_names = BTreeSet::from_iter(stored_names.map(|vector| &vector.generation));
         let active_names = shards.list_activations(home);
         assert!(
