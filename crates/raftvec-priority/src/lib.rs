@@ -33,7 +33,7 @@ pub use crate::schedule::get_thread_cpu_time;
 /// recovery, is not used.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
-    /// 40%, for work that makes queries cheaper. With less, an overload can sustain itself.
+    /// 40%, for work that makes queries cheaper, or less after [`set_urgency`].
     Reduced,
     /// 25%, for work that adds a replica.
     Low,
@@ -94,6 +94,12 @@ fn set_scheduling_attributes(nice_increment: i32) -> io::Result<()> {
 #[inline]
 pub fn yield_if_due() {
     SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(Schedule::yield_if_due));
+}
+
+/// Sets the share of the calling background thread: that of [`ThreadPriority::Lowest`] at an
+/// `urgency` of 0, and that of its own priority from 1 on.
+pub fn set_urgency(urgency: f64) {
+    SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(|state| state.set_urgency(urgency)));
 }
 
 /// Ends the pause of query threads that the calling background thread may have caused. Call it

@@ -21,6 +21,7 @@ const MIN_PERIOD: Duration = Duration::from_millis(1);
 /// The state of one background thread.
 pub(crate) struct Schedule {
     priority: ThreadPriority,
+    core_percent: u32,
     next_yield_time: Instant,
     period_start: Sample,
     /// The thread's `schedstat` file, if queries pause for its priority and the kernel has one.
@@ -36,11 +37,18 @@ impl Schedule {
         };
         Self {
             priority,
+            core_percent: priority.get_core_percent(),
             next_yield_time: Instant::now(),
             period_start: Sample::measure(statistics_file.as_ref()),
             statistics_file,
             deficit: Deficit::default(),
         }
+    }
+
+    pub fn set_urgency(&mut self, urgency: f64) {
+        let min_percent = ThreadPriority::Lowest.get_core_percent();
+        let range = f64::from(self.priority.get_core_percent() - min_percent);
+        self.core_percent = min_percent + (range * urgency.clamp(0.0, 1.0)) as u32;
     }
 
     pub fn yield_if_due(&mut self) {
@@ -53,7 +61,7 @@ impl Schedule {
         }
         // A yield forfeits the rest of the time slice, so with a fixed interval a saturated core
         // would starve the thread.
-        let percent = self.priority.get_core_percent().max(MIN_TIME_SLICE_PERCENT);
+        let percent = self.core_percent.max(MIN_TIME_SLICE_PERCENT);
         let interval = start_time.elapsed() * percent / (100 - percent);
         if self.period_start.time.elapsed() >= MIN_PERIOD {
             self.end_period();
@@ -72,7 +80,7 @@ impl Schedule {
 
     fn update_deficit(&mut self, usage: Usage) {
         let was_due = self.deficit.is_due();
-        (self.deficit).record_usage(usage, self.priority.get_core_percent());
+        (self.deficit).record_usage(usage, self.core_percent);
         if self.deficit.is_due() {
             QUERY_GATE.reserve_core();
         } else if was_due {
@@ -91,6 +99,7 @@ impl Schedule {
         });
         let sleep_duration = charge_period(Period {
             priority: self.priority,
+            core_percent: self.core_percent,
             start_time: start.time,
             end_time: end.time,
             cpu_time,

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use raftvec_priority::{
-    ThreadPriority, lower_thread_priority, release_reserved_core, yield_if_due,
+    ThreadPriority, lower_thread_priority, release_reserved_core, set_urgency, yield_if_due,
 };
 use raftvec_replication::{Replica, ReplicaPhase};
 use raftvec_resources::get_background_thread_count;
 use tokio_util::sync::CancellationToken;
 
 use crate::ClusterNode;
+use crate::write::link_throttle::get_urgent_value_count;
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without work, polls are [`LONG_IDLE_INTERVAL`] apart.
@@ -20,6 +21,10 @@ const LONG_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
 const LONG_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker that has been blocked for this long after doing work moves to a new thread.
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Work that has been pending for this long gets the whole share, so that a lasting overload cannot
+/// defer the calibrations that make queries cheaper.
+const MAX_DEFERRAL: Duration = Duration::from_secs(60);
 
 /// Starts the workers, which run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
@@ -61,14 +66,17 @@ impl Worker {
                 None if self.clone().spawn_thread().is_ok() => return,
                 None => {}
             }
-            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster) {}
+            let start_time = Instant::now();
+            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster, start_time.elapsed())
+            {
+            }
             timeout = THREAD_IDLE_TIMEOUT;
         }
     }
 
     fn poll_for_work(&self) {
         let idle_since = Instant::now();
-        while !self.stop.is_cancelled() && !maintain_indexes(&self.cluster) {
+        while !self.stop.is_cancelled() && !maintain_indexes(&self.cluster, Duration::ZERO) {
             std::thread::sleep(if idle_since.elapsed() < LONG_IDLE_THRESHOLD {
                 IDLE_INTERVAL
             } else {
@@ -78,10 +86,27 @@ impl Worker {
     }
 }
 
+/// Returns how much of their share the workers take from queries: nothing until the largest backlog,
+/// or the time since they were idle, has reached half of its limit, and all at that limit.
+fn compute_urgency(backlog_fraction: f64, busy_duration: Duration) -> f64 {
+    let fraction = backlog_fraction.max(busy_duration.div_duration_f64(MAX_DEFERRAL));
+    (2.0 * fraction - 1.0).clamp(0.0, 1.0)
+}
+
 /// Does one round of work on the replicas, and returns whether there was any.
-fn maintain_indexes(cluster: &ClusterNode) -> bool {
+fn maintain_indexes(cluster: &ClusterNode, busy_duration: Duration) -> bool {
+    let replicas = cluster.list_replicas();
+    let value_counts = replicas.iter().map(|replica| {
+        // Readiness waits for the maintenance of a cold replica.
+        match replica.machine.is_cold.load(Relaxed) {
+            true => u64::MAX,
+            false => replica.machine.shard.count_unmaintained_values(),
+        }
+    });
+    let backlog_fraction = value_counts.max().unwrap_or(0) as f64 / get_urgent_value_count() as f64;
+    set_urgency(compute_urgency(backlog_fraction, busy_duration));
     let did_work = run_round(
-        &cluster.list_replicas(),
+        &replicas,
         |replica| {
             replica.machine.is_cold.load(Relaxed) && replica.machine.shard.is_index_in_files()
         },
@@ -132,6 +157,22 @@ fn is_recovering(replica: &Replica) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn urgency_rises_with_the_backlog_or_its_age() {
+        for (quarter_count, expected_urgency) in [(0, 0.0), (2, 0.0), (3, 0.5), (4, 1.0), (9, 1.0)]
+        {
+            let backlog_fraction = f64::from(quarter_count) / 4.0;
+            assert_eq!(
+                compute_urgency(backlog_fraction, Duration::ZERO),
+                expected_urgency
+            );
+            assert_eq!(
+                compute_urgency(0.0, MAX_DEFERRAL * quarter_count / 4),
+                expected_urgency
+            );
+        }
+    }
 
     #[test]
     fn other_replicas_get_a_step_only_once_the_loading_ones_have_no_work() {

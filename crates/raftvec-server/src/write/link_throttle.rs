@@ -32,6 +32,15 @@ const MAX_EXEMPT_VECTOR_COUNT: u64 = 32;
 const CREDIT_PER_EXEMPT_VECTOR: u64 = 8;
 const MAX_CREDIT: u64 = 256 * CREDIT_PER_EXEMPT_VECTOR;
 
+/// Returns the number of unlinked values from which a shard's backlog should take CPU from queries:
+/// an eighth of the limit, or while the limit is lower, the half of it at which writes begin to wait.
+pub fn get_urgent_value_count() -> u64 {
+    match has_missed_latency_target(OVERLOAD_LIMIT_DURATION) {
+        true => UNLINKED_VALUE_LIMIT / OVERLOAD_LIMIT_DIVISOR / 2,
+        false => UNLINKED_VALUE_LIMIT / 8,
+    }
+}
+
 /// The vectors that a write adds.
 #[derive(Clone, Copy, Default)]
 pub struct VectorLoad {

@@ -98,6 +98,18 @@ impl Shard {
             .sum()
     }
 
+    /// Returns the number of vector values that queries may scan until maintenance has run, or that
+    /// wait for a sweep, in constant time.
+    pub fn count_unmaintained_values(&self) -> u64 {
+        let view = self.published_view.load();
+        let value_counts = view.generations.iter().map(|generation| {
+            let index = &generation.index;
+            let row_count = index.get_unindexed_count().max(index.get_backlog_count());
+            row_count * u64::from(generation.metadata.spec.dimension)
+        });
+        value_counts.sum()
+    }
+
     /// Returns the size of the dead rows and that of all rows, in constant time.
     pub fn get_dead_and_total_bytes(&self) -> (u64, u64) {
         let view = self.published_view.load();
