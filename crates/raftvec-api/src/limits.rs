@@ -47,3 +47,5 @@ pub const MAX_EDITED_BYTES: usize = 512 << 20;
 pub const MAX_PAYLOAD_INDEX_COUNT: usize = 64;
 /// Size of `WriteId.client_id`.
 pub const CLIENT_ID_BYTES: usize = 16;
+/// The greatest `admission_rank` of a read. As an `admission_limit`, it admits every read.
+pub const MAX_ADMISSION_RANK: u32 = 1 << 16;

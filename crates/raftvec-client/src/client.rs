@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::discovery::topology::{TopologyCache, build_seed};
 use crate::read::Reader;
+use crate::read::admission::{admit_lookup, is_lookup};
 use crate::routing::Route;
 use crate::routing::layout_refresh::refresh_layout_in_background;
 use crate::write::Writer;
@@ -202,15 +203,23 @@ impl Client {
         };
         let check = |version| operation.check_cluster_version(version);
         self.check_version(check, options.timeout).await?;
-        self.route_request(target, request.is_describe(), options, |route| async move {
-            Reader {
-                route: &route,
-                request,
-                node_id: options.node_id,
-            }
-            .read(operation)
-            .await
-        })
+        self.route_request(
+            target,
+            request.is_describe(),
+            options,
+            |mut route| async move {
+                if options.node_id.is_none() && is_lookup(operation) {
+                    admit_lookup(&mut route)?;
+                }
+                Reader {
+                    route: &route,
+                    request,
+                    node_id: options.node_id,
+                }
+                .read(operation)
+                .await
+            },
+        )
         .await
     }
 

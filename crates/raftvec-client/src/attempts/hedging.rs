@@ -15,8 +15,8 @@ const SMOOTHING_DIVISOR: u64 = 16;
 pub(crate) const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(15);
 const MIN_SCAN_OR_WRITE_DELAY: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT: Duration = Duration::from_secs(1);
-/// Hedges around one slow replica finish quickly, so this does not limit their rate. When all
-/// replicas are slow or down, it keeps hedges and retries from multiplying the load.
+/// When all replicas are slow or down, this keeps further rounds, and the hedges of scans and writes,
+/// from multiplying the load.
 const MAX_HEDGED_CALL_COUNT: usize = 64;
 
 /// A multiple of the mean of some durations.

@@ -1,6 +1,8 @@
 //! Sends one request to one shard: replica choice, hedges and retries.
 
+pub(crate) mod admission_limits;
 pub(crate) mod batching;
+pub(crate) mod budget;
 pub(crate) mod hedging;
 pub(crate) mod latency_estimate;
 pub(crate) mod node_health;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use raftvec_api::Node;
 use tokio::time::Instant;
 
+use crate::attempts::admission_limits::{AdmissionLimits, RankedRead};
 use crate::attempts::batching::Batcher;
 use crate::attempts::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
 use crate::attempts::node_health::NodeHealth;
@@ -81,6 +82,7 @@ pub(crate) struct NodeState {
     pub is_local: bool,
     pub health: NodeHealth,
     pub batcher: Batcher,
+    pub admission_limits: AdmissionLimits,
     loads: PerClass<ClassLoad>,
 }
 
@@ -91,6 +93,7 @@ impl NodeState {
             is_local,
             health: NodeHealth::new(),
             batcher: Batcher::default(),
+            admission_limits: AdmissionLimits::default(),
             loads: PerClass::default(),
         }
     }
@@ -203,6 +206,11 @@ impl Replica {
             Some(end_time) if Instant::now() < end_time => Health::Avoided,
             _ => Health::Healthy,
         }
+    }
+
+    /// Returns whether the node is expected to admit `read`, which it is without a rank.
+    pub fn admits(&self, read: Option<RankedRead<'_>>) -> bool {
+        read.is_none_or(|read| self.host.admission_limits.admits(read))
     }
 
     /// Avoids the replica for twice as long as the last time. Concurrent failures count once.

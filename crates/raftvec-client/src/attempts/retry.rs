@@ -5,6 +5,9 @@
 //! wins. A node refuses the hedge of an expensive read, so only the primary attempt evaluates it.
 //! Writes are hedged too, since the shard deduplicates them: that finds the successor of a silent
 //! leader without abandoning a leader that is only slow.
+//!
+//! The hedge of a lookup, and the attempt that follows a read's refusal for overload, are paid from
+//! the client's budget. The failover from a silent, dead or recovering replica is free.
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -59,6 +62,8 @@ pub(crate) struct ShardCall<'a> {
     hedge_policy: &'a HedgePolicy,
     hedge_delay: Duration,
     hedge_permit: Option<SemaphorePermit<'a>>,
+    /// Whether the budget has paid for the next attempt.
+    is_next_attempt_paid: bool,
     /// The replica with the attempt that is no hedge, and when that attempt was sent.
     primary: Option<(Arc<Replica>, Instant)>,
     /// Whether a node has refused a hedge for its cost.
@@ -87,6 +92,7 @@ impl<'a> ShardCall<'a> {
             hedge_policy,
             hedge_delay: hedge_policy.delay.get_timeout(),
             hedge_permit: None,
+            is_next_attempt_paid: false,
             primary: None,
             is_expensive: false,
             has_failed_round: false,
@@ -129,14 +135,18 @@ impl<'a> ShardCall<'a> {
                     send_time,
                 );
                 let attempt = Box::pin(run_attempt(dispatch));
-                attempts.push(attempt.map(move |result| (result, request, send_time.elapsed())));
+                let is_paid = std::mem::take(&mut self.is_next_attempt_paid);
+                attempts.push(
+                    attempt.map(move |result| (result, request, send_time.elapsed(), is_paid)),
+                );
             }
             is_attempt_due = false;
             tokio::select! {
                 biased;
-                (result, request, latency) = poll_fn(|context| poll_attempts(&mut attempts, context)) => match result {
+                (result, request, latency, is_paid) = poll_fn(|context| poll_attempts(&mut attempts, context)) => match result {
                     Ok(response) => {
                         self.handle_success(&request, latency);
+                        self.route.topology.attempt_budget.record_success(is_paid);
                         return Ok(response);
                     }
                     Err(error) => self.handle_error(&request.replica, error)?,
@@ -180,28 +190,49 @@ impl<'a> ShardCall<'a> {
         if self.is_expensive {
             return self.wait_for_silence(primary, RESTART_SILENCE).await;
         }
-        let acquire_permit = async {
+        if !self.destination.is_unrestricted_lookup() {
             sleep_until(self.next_attempt_time).await;
-            match self.hedge_permit {
-                Some(_) => None,
-                None => Some(self.hedge_policy.acquire_permit().await),
+            if self.hedge_permit.is_none() {
+                self.hedge_permit = Some(self.hedge_policy.acquire_permit().await);
             }
+            return;
+        }
+        let pay_for_hedge = async {
+            sleep_until(self.next_attempt_time).await;
+            // Without an untried replica the round ends, which costs nothing.
+            while self.find_untried_replica().is_some() {
+                if self.try_pay_for_attempt() {
+                    return true;
+                }
+                sleep(self.hedge_delay).await;
+            }
+            false
         };
-        // One hedge around a silent node needs no permit. It moves load, since that node does no work.
+        // One hedge around a silent node is free. It moves load, since that node does no work.
         let wait_for_silence = async {
-            if !self.destination.is_unrestricted_lookup()
-                || self.pending_replicas.len() > 1
-                || self.last_error.is_some()
-            {
+            if self.pending_replicas.len() > 1 || self.last_error.is_some() {
                 return pending().await;
             }
             self.wait_for_silence(primary, Duration::ZERO).await;
         };
-        tokio::select! {
+        self.is_next_attempt_paid = tokio::select! {
             biased;
-            () = wait_for_silence => {}
-            permit = acquire_permit => self.hedge_permit = permit.or(self.hedge_permit.take()),
-        }
+            () = wait_for_silence => false,
+            is_paid = pay_for_hedge => is_paid,
+        };
+    }
+
+    /// Returns whether the next replica is expected to admit the read, and the budget has paid for it.
+    fn try_pay_for_attempt(&self) -> bool {
+        (self.find_untried_replica())
+            .is_some_and(|replica| replica.admits(self.route.get_ranked_read()))
+            && self.route.topology.attempt_budget.try_withdraw()
+    }
+
+    fn find_untried_replica(&self) -> Option<Arc<Replica>> {
+        let is_untried =
+            |node_id| !self.is_pending(node_id) && !self.failed_node_ids.contains(&node_id);
+        (self.shard).choose_replica(self.destination, self.route.get_ranked_read(), is_untried)
     }
 
     /// Waits until the node of `replica` has been silent for `duration`, while another is not silent.
@@ -238,14 +269,17 @@ impl<'a> ShardCall<'a> {
         let connector = &*self.route.topology.connector;
         let is_first_attempt = self.pending_replicas.is_empty() && self.last_error.is_none();
         if is_first_attempt
-            && let Some(dispatch) = self.shard.join_batch(self.destination, connector, now)
+            && let Some(dispatch) = self.shard.join_batch(
+                self.destination,
+                self.route.get_ranked_read(),
+                connector,
+                now,
+            )
         {
             return Some(dispatch);
         }
-        let is_untried =
-            |node_id| !self.is_pending(node_id) && !self.failed_node_ids.contains(&node_id);
         Some(Dispatch {
-            replica: self.shard.choose_replica(self.destination, is_untried)?,
+            replica: self.find_untried_replica()?,
             send_time: None,
             is_hedge: self.primary.is_some(),
             // The retries of a tenant that overloads the node must stay in its own queue.
@@ -290,7 +324,9 @@ impl<'a> ShardCall<'a> {
 
     /// Returns whether this call may make another attempt although the shard is overloaded.
     fn acquire_overload_retry(&mut self, elapsed: Duration) -> bool {
-        if self.route.topology.is_forwarding && elapsed >= FORWARDED_OVERLOAD_TIMEOUT {
+        if self.is_over_admission_limit()
+            || (self.route.topology.is_forwarding && elapsed >= FORWARDED_OVERLOAD_TIMEOUT)
+        {
             return false;
         }
         if self.overload_retry_permit.is_none() {
@@ -383,19 +419,27 @@ impl<'a> ShardCall<'a> {
         Ok(())
     }
 
-    /// Fails if no replica is likely to take the read, and too many other calls are retrying.
+    /// Continues on another replica if the budget allows that, and otherwise ends the round.
     fn handle_read_overload(&mut self, replica: &Replica) -> Result<()> {
-        replica.record_failure();
-        let replicas = self.shard.replicas.load_full();
-        if replicas
-            .iter()
-            .all(|replica| replica.get_health() != Health::Healthy)
-            && self.pending_replicas.is_empty()
-            && !self.acquire_overload_retry(self.start_time.elapsed())
-        {
-            return Err(self.build_timeout_error());
+        // A limit applies to one tenant, and the replica still serves the others.
+        if !self.is_over_admission_limit() {
+            replica.record_failure();
         }
-        Ok(())
+        if self.primary.is_some() {
+            self.next_attempt_time += self.hedge_delay;
+            return Ok(());
+        }
+        self.is_next_attempt_paid = self.try_pay_for_attempt();
+        match self.is_next_attempt_paid {
+            true => Ok(()),
+            false => self.end_round(),
+        }
+    }
+
+    /// Returns whether the last refusal was for the read's rank, so that a further round is useless.
+    fn is_over_admission_limit(&self) -> bool {
+        self.route.admission_rank.is_some()
+            && (self.last_error.as_ref()).is_some_and(|error| error.admission_limit > 0)
     }
 
     fn is_overloaded(&self) -> bool {
@@ -420,13 +464,16 @@ impl<'a> ShardCall<'a> {
             .last_error
             .as_ref()
             .map_or("no answer", |error| &error.message);
-        Error::new(
-            code,
-            format!(
-                "shard {} {problem} after {} ms: {cause}",
-                self.shard.index,
-                self.start_time.elapsed().as_millis()
-            ),
-        )
+        let (shard_index, elapsed_ms) = (self.shard.index, self.start_time.elapsed().as_millis());
+        Error {
+            admission_limit: self
+                .last_error
+                .as_ref()
+                .map_or(0, |error| error.admission_limit),
+            ..Error::new(
+                code,
+                format!("shard {shard_index} {problem} after {elapsed_ms} ms: {cause}"),
+            )
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 use crate::NodeConnector;
+use crate::attempts::admission_limits::RankedRead;
 use crate::attempts::batching::{Dispatch, compute_max_delay};
 use crate::attempts::replica::{Health, Replica, RequestClass};
 use crate::routing::ShardState;
@@ -33,6 +34,7 @@ impl ShardState {
     pub fn choose_replica(
         &self,
         destination: Destination,
+        read: Option<RankedRead<'_>>,
         is_candidate: impl Fn(u64) -> bool,
     ) -> Option<Arc<Replica>> {
         let replicas = self.replicas.load();
@@ -51,7 +53,13 @@ impl ShardState {
         } else {
             candidates.min_by_key(|replica| {
                 let load = replica.estimate_load(destination.class);
-                (replica.get_health(), load, rand::random::<u32>())
+                let is_refused = !replica.admits(read);
+                (
+                    replica.get_health(),
+                    is_refused,
+                    load,
+                    rand::random::<u32>(),
+                )
             })
         };
         replica.cloned()
@@ -61,6 +69,7 @@ impl ShardState {
     pub fn join_batch(
         &self,
         destination: Destination,
+        read: Option<RankedRead<'_>>,
         connector: &dyn NodeConnector,
         now: Instant,
     ) -> Option<Dispatch> {
@@ -79,7 +88,7 @@ impl ShardState {
             ))
         };
         let open_batch = || {
-            let replica = self.choose_replica(destination, |_| true)?;
+            let replica = self.choose_replica(destination, read, |_| true)?;
             let mut send_time = now;
             if self.has_lookups_in_flight() {
                 send_time += connector.get_batch_delay(&replica.host.node).min(max_delay);
@@ -88,7 +97,7 @@ impl ShardState {
             Some((replica, send_time))
         };
         let (replica, send_time) = (self.replicas.load().iter())
-            .filter(|replica| replica.get_health() == Health::Healthy)
+            .filter(|replica| replica.get_health() == Health::Healthy && replica.admits(read))
             .find_map(join_open_batch)
             .or_else(open_batch)?;
         Some(Dispatch {

@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeConnector;
+use crate::attempts::budget::AttemptBudget;
 use crate::attempts::outcome::convert_to_refusal;
 use crate::attempts::replica::{NodeState, Replica};
 use crate::attempts::timestamp::Timestamp;
@@ -38,6 +39,7 @@ pub(crate) struct TopologyCache {
     /// Whether the client runs inside a node, which is then its only seed.
     pub is_forwarding: bool,
     pub seeds: Vec<Node>,
+    pub attempt_budget: AttemptBudget,
     table: ArcSwap<RoutingTable>,
     install_lock: Mutex<()>,
     /// Locked for as long as a background refresh runs.
@@ -63,6 +65,7 @@ impl TopologyCache {
             is_forwarding: seeds.iter().any(|seed| connector.is_local(seed)),
             connector,
             seeds,
+            attempt_budget: AttemptBudget::new(),
             table: ArcSwap::default(),
             install_lock: Mutex::new(()),
             refresh_lock: Arc::default(),

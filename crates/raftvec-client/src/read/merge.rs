@@ -145,6 +145,7 @@ pub(crate) fn merge_read_results(
         }
     };
     Ok(ReadResponse {
+        admission_limit: 0,
         token: Some(token),
         result: Some(result),
     })

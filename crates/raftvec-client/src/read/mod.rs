@@ -1,5 +1,6 @@
 //! Fans a read out to its shards.
 
+pub(crate) mod admission;
 pub(crate) mod fan_out;
 pub(crate) mod fan_out_memory;
 pub(crate) mod merge;
@@ -21,6 +22,7 @@ use crate::attempts::batching::Dispatch;
 use crate::attempts::outcome::call_shard;
 use crate::attempts::replica::RequestClass;
 use crate::attempts::selection::Destination;
+use crate::read::admission::is_lookup;
 use crate::read::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
 use crate::read::fan_out_memory::reserve_read_copies;
 use crate::read::merge::{extract_count, extract_description, extract_page, merge_read_results};
@@ -81,11 +83,15 @@ impl Reader<'_> {
         )?;
         let parts = self.split_operation(operation);
         let reads = parts.iter().map(|(shard_index, part)| {
+            // The refusal of one shard cancels the work of the others.
             self.read_shard(*shard_index, part)
-                .map(reserve_shard_result)
+                .map(|result| match result {
+                    Err(error) if error.admission_limit > 0 => Err(error),
+                    result => Ok(reserve_shard_result(result)),
+                })
         });
         let (mut responses, mut reservations): (Vec<_>, Vec<_>) =
-            join_all(reads).await.into_iter().unzip();
+            try_join_all(reads).await?.into_iter().unzip();
         match operation {
             Operation::Query(query) => {
                 self.repeat_truncated_queries(query, &mut responses, &mut reservations)
@@ -194,11 +200,18 @@ impl Reader<'_> {
         };
         let response = call_shard(self.route, shard, destination, |dispatch| async move {
             let request = self.build_request(shard_index, operation, &dispatch);
-            self.route
-                .topology
-                .connector
-                .read(&dispatch.replica.host.node, request, dispatch.send_time)
-                .await
+            let (connector, host) = (&self.route.topology.connector, &dispatch.replica.host);
+            let mut result = connector
+                .read(&host.node, request, dispatch.send_time)
+                .await;
+            let limit = match &mut result {
+                Ok(response) => std::mem::take(&mut response.admission_limit),
+                Err(error) => error.admission_limit,
+            };
+            if let Some(read) = self.route.get_ranked_read() {
+                host.admission_limits.record_limit(read, limit);
+            }
+            result
         })
         .await?;
         shard.observe_token(response.token.as_ref());
@@ -206,16 +219,11 @@ impl Reader<'_> {
     }
 
     fn classify_read(&self, shard_index: u32, operation: &Operation) -> RequestClass {
-        let uses_index = match operation {
-            Operation::Query(query) => !query.exact,
-            Operation::Get(_) => true,
-            _ => false,
-        };
         match self
             .request
             .get_token_position(&self.route.collection.uuid, shard_index)
         {
-            _ if !uses_index => RequestClass::Scan,
+            _ if !is_lookup(operation) => RequestClass::Scan,
             Some(_) => RequestClass::SessionLookup,
             None => RequestClass::LinearizableLookup,
         }
@@ -238,6 +246,7 @@ impl Reader<'_> {
             timeout_ms: Some(self.route.compute_node_timeout_ms()),
             is_hedge: dispatch.is_hedge,
             is_delayed: dispatch.is_delayed,
+            admission_rank: self.route.admission_rank.unwrap_or(0),
             operation: Some(operation.clone()),
         }
     }

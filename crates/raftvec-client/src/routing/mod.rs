@@ -19,6 +19,7 @@ use raftvec_api::{
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::attempts::admission_limits::RankedRead;
 use crate::attempts::hedging::HedgePolicy;
 use crate::attempts::replica::{PerClass, Replica, RequestClass};
 use crate::discovery::topology::TopologyCache;
@@ -129,6 +130,8 @@ pub(crate) struct Route<'a> {
     /// The shards that hold the tenant's items.
     pub shard_indexes: Vec<u32>,
     pub deadline: Instant,
+    /// Set for a caller's lookup, which is refused as a whole.
+    pub admission_rank: Option<u32>,
     /// Covers the descriptions that the request has read, which its error may reveal.
     pub described_token: Mutex<SessionToken>,
 }
@@ -150,6 +153,7 @@ impl<'a> Route<'a> {
             layout_version: layout.version,
             shard_indexes: layout.shard_indexes,
             deadline,
+            admission_rank: None,
             described_token: Mutex::default(),
         }
     }
@@ -195,6 +199,14 @@ impl<'a> Route<'a> {
 
     pub fn get_shard(&self, shard_index: u32) -> Result<&ShardState> {
         self.collection.get_shard(shard_index)
+    }
+
+    pub fn get_ranked_read(&self) -> Option<RankedRead<'_>> {
+        self.admission_rank.map(|rank| RankedRead {
+            collection_uuid: &self.collection.uuid,
+            tenant: self.tenant,
+            rank,
+        })
     }
 
     /// Returns the `timeout_ms` of a request that is sent now.

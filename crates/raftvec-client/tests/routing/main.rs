@@ -8,6 +8,7 @@ mod filled_pages;
 mod keyed_writes;
 mod latency;
 mod mock;
+mod overload;
 mod reads;
 mod tokens;
 mod whole_tenants;

@@ -232,6 +232,7 @@ impl NodeConnector for MockCluster {
             tokio::time::sleep(self.evaluation_duration).await;
         }
         Ok(ReadResponse {
+            admission_limit: 0,
             token,
             result: Some((self.read_script)(&call)?),
         })

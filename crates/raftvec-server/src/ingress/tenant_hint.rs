@@ -5,6 +5,7 @@
 use axum::http::request::Parts;
 use bytes::Bytes;
 use memchr::memmem;
+use prost::Message;
 use prost::encoding::decode_varint;
 use raftvec_auth::{Action, Caller};
 
@@ -80,6 +81,19 @@ impl<'a> TenantHint<'a> {
             tenant: decode_text(tenant),
         }
     }
+}
+
+/// The one field of a `ReadRequest` that admission needs. Decoding skips the others.
+#[derive(Message)]
+struct RankedRequest {
+    #[prost(uint32, tag = 17)]
+    admission_rank: u32,
+}
+
+/// Returns the `admission_rank` in an encoded `DataRequest`, or 0.
+pub fn read_admission_rank(request: &[u8]) -> u32 {
+    let (read, _) = split_field(request, FIRST_FIELD_TAG);
+    RankedRequest::decode(read).map_or(0, |request| request.admission_rank)
 }
 
 fn decode_text(bytes: &[u8]) -> &str {

@@ -18,7 +18,7 @@ use crate::ShardReplica;
 use crate::memory::request_size::estimate_filter_bytes;
 use crate::memory::{reserve_request, reserve_response};
 use crate::read::cost_table::{CostTable, QueryClass};
-use crate::scheduler::{Flow, Scheduler, TenantKey, Work};
+use crate::scheduler::{Flow, Scheduler, TenantKey, Work, get_admission_limit};
 
 /// A query of a class with at most this mean cost runs on the runtime's threads.
 const MAX_CHEAP_COST: Duration = Duration::from_millis(1);
@@ -86,7 +86,7 @@ impl ReadExecutor {
         let _cancel_guard = deadline.cancel_on_drop();
         // A preemption must not make the hedge of a query that is known to be cheap fail.
         let is_limited_hedge = read.request.is_hedge && (cost.is_none() || work == Work::Scan);
-        let costs = self.costs.clone();
+        let (costs, admission_rank) = (self.costs.clone(), read.request.admission_rank);
         let evaluate = move || {
             if deadline.is_expired() {
                 return Err(Error::deadline_exceeded(format!(
@@ -115,10 +115,14 @@ impl ReadExecutor {
                 costs.record_cost(class, cpu_time);
             }
             // Threads can produce responses faster than the runtime takes them.
-            let response = result?;
+            let mut response = result?;
+            response.admission_limit = get_admission_limit();
             Ok((reserve_response(response.encoded_len())?, response))
         };
-        let (_reservation, response) = self.scheduler.run_job(flow, evaluate).await?;
+        let (_reservation, response) = self
+            .scheduler
+            .run_ranked_job(flow, admission_rank, evaluate)
+            .await?;
         Ok(response)
     }
 

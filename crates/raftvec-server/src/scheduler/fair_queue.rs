@@ -1,4 +1,5 @@
-//! Start-time fair queueing: the next job is that of the tenant which has used the least time.
+//! Start-time fair queueing: the next job is that of the tenant which has used the least time,
+//! relative to its usual use.
 //!
 //! It starts only once jobs have waited for a while. The tenant with the most queries would
 //! otherwise wait for the whole of every short backlog, and lengthen the shard's p99.
@@ -8,11 +9,20 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 
-use super::job::{Flow, Job};
+use super::admission_controller::{AdmissionController, LatePeriod, MAX_DELAY};
+use super::job::{Flow, Job, TenantKey};
+use super::tenant_weights::{TENANT_SLOT_COUNT, TenantWeights};
 use crate::scheduler::wait_queue::ADMISSION_DELAY_DIVISOR;
 
-/// Tenants whose keys collide share their time, but not their queues.
-const TENANT_SLOT_COUNT: usize = 1 << 14;
+/// With fewer waiting jobs, a long wait is due to slow reads or a pause, which a limit cannot shorten.
+const MIN_OVERLOAD_JOB_COUNT: usize = 128;
+/// Further tenants share one flow. Many tenants that each have one job could otherwise wait for
+/// any time without an overload of their flows.
+const MAX_FLOW_COUNT: usize = 128;
+const SHARED_TENANT: TenantKey = TenantKey::MAX;
+/// A job that has waited longer does not count toward its tenant's usual use.
+const MAX_USUAL_WAIT: Duration = Duration::from_millis(10);
+const CONTROLLER_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A job that has left the queue.
 pub enum Dequeued {
@@ -37,6 +47,12 @@ pub struct FairQueue {
     virtual_time: u64,
     /// Of `jobs`.
     job_count: usize,
+    weights: TenantWeights,
+    /// Only overloaded flows have one.
+    controllers: HashMap<Flow, AdmissionController>,
+    /// Its keys are among those of `jobs`.
+    late_periods: HashMap<Flow, LatePeriod>,
+    next_sweep_time: Instant,
 }
 
 impl FairQueue {
@@ -50,6 +66,10 @@ impl FairQueue {
             start_times: vec![0; TENANT_SLOT_COUNT].into(),
             virtual_time: 0,
             job_count: 0,
+            weights: TenantWeights::new(),
+            controllers: HashMap::new(),
+            late_periods: HashMap::new(),
+            next_sweep_time: Instant::now(),
         }
     }
 
@@ -57,30 +77,72 @@ impl FairQueue {
         self.job_count + self.recent_jobs.len()
     }
 
-    /// Returns `job` as an error if the oldest job of its flow has waited too long.
+    /// Returns `job` as an error if its rank exceeds its flow's limit, or the oldest job of its flow
+    /// has waited too long.
     pub fn push_job(&mut self, job: Job) -> Result<(), Job> {
-        if self.max_fifo_wait.is_zero() || job.flow.is_delayed() {
+        let now = job.arrival_time;
+        if self.is_overloaded() && now >= self.next_sweep_time {
+            (self.controllers).retain(|_, controller| controller.check_overload(now));
+            self.next_sweep_time = now + CONTROLLER_SWEEP_INTERVAL;
+        }
+        if self.max_fifo_wait.is_zero() || job.flow.is_delayed() || self.is_overloaded() {
             return self.push_to_flow(job);
         }
         self.recent_jobs.push_back(job);
         Ok(())
     }
 
-    fn push_to_flow(&mut self, job: Job) -> Result<(), Job> {
+    fn is_overloaded(&self) -> bool {
+        !self.controllers.is_empty()
+    }
+
+    fn push_to_flow(&mut self, mut job: Job) -> Result<(), Job> {
+        if self.jobs.len() >= MAX_FLOW_COUNT
+            && job.flow.has_latency_target()
+            && !self.jobs.contains_key(&job.flow)
+            && !self.controllers.contains_key(&job.flow)
+        {
+            job.flow.tenant = SHARED_TENANT;
+        }
         let flow = job.flow;
-        let jobs = self.jobs.entry(flow).or_default();
-        let delay = jobs
-            .front()
-            .map(|oldest| job.arrival_time - oldest.arrival_time);
-        if delay > Some(flow.get_queue_timeout() / ADMISSION_DELAY_DIVISOR) {
+        let delay = (self.jobs.get(&flow)).map(|jobs| job.arrival_time - jobs[0].arrival_time);
+        if !self.admit_job(&mut job, delay) {
             return Err(job);
         }
-        jobs.push_back(job);
+        self.jobs.entry(flow).or_default().push_back(job);
         self.job_count += 1;
         if delay.is_none() {
             self.insert_flow(flow);
         }
         Ok(())
+    }
+
+    /// `delay` is the wait of the oldest job of the flow of `job`, if it has any.
+    fn admit_job(&mut self, job: &mut Job, delay: Option<Duration>) -> bool {
+        let (flow, now) = (job.flow, job.arrival_time);
+        let is_late = delay > Some(flow.get_queue_timeout() / ADMISSION_DELAY_DIVISOR);
+        let (rank, is_overloaded) = (job.draw_admission_rank(), self.is_overloaded());
+        let is_standing = if delay > Some(MAX_DELAY) {
+            let period = self
+                .late_periods
+                .entry(flow)
+                .or_insert(LatePeriod::new(now));
+            period.record_arrival(now, rank, is_overloaded)
+        } else {
+            self.late_periods.remove(&flow);
+            false
+        };
+        let starts_overload =
+            is_standing || (is_late && self.get_job_count() >= MIN_OVERLOAD_JOB_COUNT);
+        if starts_overload && flow.has_latency_target() {
+            (self.controllers.entry(flow)).or_insert_with(|| AdmissionController::new(now));
+        }
+        let Some(controller) = self.controllers.get_mut(&flow) else {
+            return !is_late;
+        };
+        controller.record_arrival(now, rank, delay.unwrap_or_default());
+        job.admission_limit = controller.get_limit();
+        delay.is_none() || (!is_late && controller.admits(rank))
     }
 
     /// Removes the next job among the flows that `is_eligible` accepts. A flow's last job does not
@@ -103,14 +165,19 @@ impl FairQueue {
             return Some(Dequeued::Ready(job));
         };
         let jobs = self.jobs.get_mut(&flow)?;
-        let job = jobs.pop_front()?;
+        let mut job = jobs.pop_front()?;
         self.job_count -= 1;
+        let controller = self.controllers.get(&flow);
+        job.admission_limit = controller.map_or(0, AdmissionController::get_limit);
+        let timeout = controller.map_or(flow.get_queue_timeout(), |_| MAX_DELAY);
+        let is_expired = !jobs.is_empty() && now - job.arrival_time > timeout;
         if jobs.is_empty() {
             self.jobs.remove(&flow);
-            return Some(Dequeued::Ready(job));
+            self.late_periods.remove(&flow);
+        } else {
+            self.insert_flow(flow);
         }
-        self.insert_flow(flow);
-        Some(if now - job.arrival_time > flow.get_queue_timeout() {
+        Some(if is_expired {
             Dequeued::Expired(job)
         } else {
             Dequeued::Ready(job)
@@ -119,7 +186,15 @@ impl FairQueue {
 
     /// Records that a job of `flow` ran for `duration` after `wait`.
     pub fn charge_flow(&mut self, flow: Flow, duration: Duration, wait: Duration) {
-        *self.get_start_time(flow) += flow.compute_charge(duration, wait).as_nanos() as u64;
+        let slot = get_slot(flow);
+        if flow.has_latency_target() && wait < MAX_USUAL_WAIT && !self.is_overloaded() {
+            self.weights.record_usage(slot, duration);
+        }
+        let mut charge = flow.compute_charge(duration, wait);
+        if !flow.is_delayed() && flow.tenant != SHARED_TENANT {
+            charge = charge.mul_f64(self.weights.compute_cost_factor(slot));
+        }
+        self.start_times[slot] += charge.as_nanos() as u64;
     }
 
     fn remove_next_flow(&mut self, is_eligible: impl Fn(Flow) -> bool) -> Option<Flow> {
@@ -156,8 +231,12 @@ impl FairQueue {
     }
 
     fn get_start_time(&mut self, flow: Flow) -> &mut u64 {
-        &mut self.start_times[flow.tenant as usize % TENANT_SLOT_COUNT]
+        &mut self.start_times[get_slot(flow)]
     }
+}
+
+fn get_slot(flow: Flow) -> usize {
+    flow.tenant as usize % TENANT_SLOT_COUNT
 }
 
 #[cfg(test)]

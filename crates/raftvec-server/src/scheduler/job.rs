@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use raftvec_api::limits::MAX_ADMISSION_RANK;
 use raftvec_api::{Error, Result};
 
 /// A query that waited longer than this for a thread reveals a backlog.
@@ -107,8 +108,9 @@ impl Flow {
         }
     }
 
-    /// Returns whether a wait of this flow's jobs makes background work yield the cores.
-    fn has_latency_target(self) -> bool {
+    /// Returns whether a wait of this flow's jobs makes background work yield the cores, and an
+    /// overload limits their admission.
+    pub(super) fn has_latency_target(self) -> bool {
         matches!(
             self.work,
             Work::CheapRead | Work::SlowRead | Work::WaitingRead
@@ -118,6 +120,12 @@ impl Flow {
 
 thread_local! {
     static CURRENT_LANE: Cell<Option<Lane>> = const { Cell::new(None) };
+    static ADMISSION_LIMIT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Returns the `admission_limit` of the job that this thread is running.
+pub fn get_admission_limit() -> u32 {
+    ADMISSION_LIMIT.get()
 }
 
 /// Returns the lane of the job that this thread is running.
@@ -128,6 +136,9 @@ pub fn get_current_lane() -> Option<Lane> {
 pub struct Job {
     pub(super) flow: Flow,
     pub(super) arrival_time: Instant,
+    admission_rank: u32,
+    /// That of its flow when it leaves the queue, or 0 if the flow is not overloaded.
+    pub(super) admission_limit: u32,
     handler: Box<dyn FnOnce(Result<()>) + Send>,
 }
 
@@ -137,7 +148,24 @@ impl Job {
         Self {
             flow,
             arrival_time: Instant::now(),
+            admission_rank: 0,
+            admission_limit: 0,
             handler: Box::new(handler),
+        }
+    }
+
+    pub fn with_admission_rank(self, admission_rank: u32) -> Self {
+        Self {
+            admission_rank,
+            ..self
+        }
+    }
+
+    /// Returns the rank that the job's router has chosen, or else a random one.
+    pub(super) fn draw_admission_rank(&self) -> u32 {
+        match self.admission_rank {
+            0 => rand::random_range(1..=MAX_ADMISSION_RANK),
+            rank => rank,
         }
     }
 
@@ -148,14 +176,16 @@ impl Job {
             raftvec_priority::report_query_delay(wait);
         }
         CURRENT_LANE.set(Some(self.flow.work.get_lane()));
+        ADMISSION_LIMIT.set(self.admission_limit);
         (self.handler)(Ok(()));
         CURRENT_LANE.set(None);
     }
 
     pub(super) fn refuse(self) {
-        (self.handler)(Err(Error::overloaded(
-            "too many requests of the tenant wait for a thread",
-        )));
+        (self.handler)(Err(Error {
+            admission_limit: self.admission_limit,
+            ..Error::overloaded("too many requests of the tenant wait for a thread")
+        }));
     }
 }
 

@@ -4,9 +4,13 @@
 //! on the runtime's own threads, which run all other tasks between time slices. Every other job
 //! runs on a blocking thread, where the operating system can preempt it.
 
+mod admission_controller;
 mod fair_queue;
 mod inline_lane;
 mod job;
+#[cfg(test)]
+mod overload_tests;
+mod tenant_weights;
 mod thread_lane;
 pub(crate) mod wait_queue;
 
@@ -22,7 +26,7 @@ use raftvec_resources::get_memory_budget;
 use tokio::sync::{Notify, oneshot};
 
 use self::inline_lane::InlineLane;
-pub use self::job::{Flow, Job, TenantKey, Work};
+pub use self::job::{Flow, Job, TenantKey, Work, get_admission_limit};
 use self::job::{Lane, get_current_lane};
 use self::thread_lane::ThreadLane;
 
@@ -77,6 +81,20 @@ impl Scheduler {
         T: Send + 'static,
         F: FnOnce() -> Result<T> + Send + 'static,
     {
+        self.run_ranked_job(flow, 0, compute)
+    }
+
+    /// Like [`Self::run_job`], for a read that has an `admission_rank`.
+    pub fn run_ranked_job<T, F>(
+        &self,
+        flow: Flow,
+        admission_rank: u32,
+        compute: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> Result<T> + Send + 'static,
+    {
         let lane = flow.work.get_lane();
         // The call that contains this job has already waited for its turn.
         if lane == Lane::Inline && get_current_lane() == Some(Lane::Inline) && !flow.is_delayed() {
@@ -87,7 +105,8 @@ impl Scheduler {
             if !sender.is_closed() {
                 _ = sender.send(admission.and_then(|()| catch_panic(compute)));
             }
-        });
+        })
+        .with_admission_rank(admission_rank);
         match lane {
             Lane::Inline => self.inline_lane.submit_jobs([job]),
             Lane::Compute => self.compute_lane.submit_job(job),

@@ -28,7 +28,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::get_core_count;
 use crate::ingress::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::ingress::grpc_server::WindowRefusal;
-use crate::ingress::tenant_hint::TenantHint;
+use crate::ingress::tenant_hint::{TenantHint, read_admission_rank};
 use crate::memory::request_size::estimate_call_element_bytes;
 use crate::memory::{create_overload_error, reserve_request, reserve_response};
 use crate::metrics::system_overhead::OverheadMeter;
@@ -161,6 +161,7 @@ impl CallHandler {
         } else {
             Work::CheapRead
         };
+        let admission_rank = read_admission_rank(&call.request);
         let charge = self.backlog.charge_bytes(REPLY_OVERHEAD_BYTES);
         Job::new(Flow::new(tenant, work), move |admission| {
             call.answer(|request| async move {
@@ -172,6 +173,7 @@ impl CallHandler {
                 self.encode_response(result, charge)
             })
         })
+        .with_admission_rank(admission_rank)
     }
 
     async fn run_call(&self, request: Bytes, arrival_time: Instant) -> Result<data_response::Kind> {

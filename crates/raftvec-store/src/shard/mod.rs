@@ -137,6 +137,7 @@ impl Shard {
         // A filter that was stopped has returned arbitrary matches.
         check_deadline(deadline, 0)?;
         Ok(ReadResponse {
+            admission_limit: 0,
             token: Some(view.create_scoped_token(tenant, scope)),
             result: Some(result),
         })

@@ -1,0 +1,54 @@
+//! Bounds the hedges and overload retries of a client's reads by a share of its successful ones.
+//!
+//! An extra attempt that succeeds has moved load away from a slow replica, and is refunded. Only the
+//! attempts that add load therefore count.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// In the units that one successful call earns.
+const ATTEMPT_COST: u32 = 32;
+const MAX_BALANCE: u32 = 128 * ATTEMPT_COST;
+/// A client without successful calls may still make one extra attempt in this time.
+const FREE_ATTEMPT_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) struct AttemptBudget {
+    balance: AtomicU32,
+    next_free_attempt_time: Mutex<Instant>,
+}
+
+impl AttemptBudget {
+    pub fn new() -> Self {
+        Self {
+            balance: MAX_BALANCE.into(),
+            next_free_attempt_time: Instant::now().into(),
+        }
+    }
+
+    /// Returns whether the caller may make an extra attempt.
+    pub fn try_withdraw(&self) -> bool {
+        let subtract_cost = |balance: u32| balance.checked_sub(ATTEMPT_COST);
+        if (self.balance.try_update(Relaxed, Relaxed, subtract_cost)).is_ok() {
+            return true;
+        }
+        let (now, mut free_time) = (Instant::now(), self.next_free_attempt_time.lock());
+        let is_free = now >= *free_time;
+        if is_free {
+            *free_time = now + FREE_ATTEMPT_INTERVAL;
+        }
+        is_free
+    }
+
+    /// Records a successful call. `is_refunded` is whether an attempt that was paid for answered it.
+    pub fn record_success(&self, is_refunded: bool) {
+        let amount = 1 + ATTEMPT_COST * u32::from(is_refunded);
+        // A full budget is not written, so its cache line does not move between the callers' cores.
+        _ = self.balance.try_update(Relaxed, Relaxed, |balance| {
+            (balance < MAX_BALANCE).then(|| MAX_BALANCE.min(balance + amount))
+        });
+    }
+}

@@ -1,0 +1,110 @@
+//! The load that a client sends to nodes that are overloaded.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use raftvec_api::limits::MAX_ADMISSION_RANK;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::*;
+use raftvec_client::Session;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::mock::{Call, MockCluster};
+
+const READ_COUNT: usize = 2_000;
+
+/// Sends a query each millisecond, and returns the number of answers.
+async fn send_queries(session: &Session) -> usize {
+    let mut reads = JoinSet::new();
+    for _ in 0..READ_COUNT {
+        let (session, vector) = (session.clone(), Some(Vector::new("", &[1.0])));
+        reads.spawn(async move {
+            session
+                .query(Query {
+                    vector,
+                    k: 1,
+                    ..Query::default()
+                })
+                .await
+        });
+        sleep(Duration::from_millis(1)).await;
+    }
+    let errors = Vec::from_iter(reads.join_all().await.into_iter().filter_map(Result::err));
+    assert!(
+        errors
+            .iter()
+            .all(|error| error.code() == ErrorCode::Overloaded)
+    );
+    READ_COUNT - errors.len()
+}
+
+/// Admits a quarter of the reads for which `is_limited` holds.
+fn create_cluster(
+    shard_count: u32,
+    is_limited: impl Fn(&Call<ReadRequest>) -> bool + Send + Sync + 'static,
+) -> MockCluster {
+    let admission_limit = MAX_ADMISSION_RANK / 4;
+    MockCluster::new(shard_count).script_reads(move |call| {
+        if is_limited(call) && call.request.admission_rank > admission_limit {
+            return Err(Error {
+                admission_limit,
+                ..Error::overloaded("over the limit")
+            });
+        }
+        Ok(ReadResult::Query(QueryResult::default()))
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_queries_are_refused_whole_before_they_reach_any_shard() {
+    const SHARD_COUNT: usize = 8;
+    let (cluster, session) = create_cluster(SHARD_COUNT as u32, |_| true).open_session();
+    let answer_count = send_queries(&session).await;
+    assert!(
+        (READ_COUNT / 5..READ_COUNT / 3).contains(&answer_count),
+        "{answer_count}"
+    );
+    let calls = cluster.reads.lock();
+    let ranks = HashSet::<_>::from_iter(calls.iter().map(|call| call.request.admission_rank));
+    assert!(ranks.len() < answer_count * 3 / 2, "{}", ranks.len());
+    assert!(
+        calls.len() < ranks.len() * SHARD_COUNT * 6 / 5,
+        "{}",
+        calls.len()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_of_one_node_moves_reads_to_the_others() {
+    let (cluster, session) = create_cluster(1, |call| call.node_id == 1).open_session();
+    assert_eq!(send_queries(&session).await, READ_COUNT);
+    assert!(cluster.reads.lock().len() < READ_COUNT * 21 / 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_applies_to_one_tenant_and_ends_unless_it_is_renewed() {
+    let end_time = tokio::time::Instant::now() + Duration::from_millis(READ_COUNT as u64);
+    let is_limited = move |call: &Call<ReadRequest>| {
+        call.arrival_time < end_time && call.request.target.as_ref().unwrap().tenant == "hot"
+    };
+    let (_, session) = create_cluster(1, is_limited).with_tenants().open_session();
+    let (hot, other) = (session.with_tenant("hot"), session.with_tenant("other"));
+    let (hot_count, other_count) = tokio::join!(send_queries(&hot), send_queries(&other));
+    assert!(hot_count < READ_COUNT / 3, "{hot_count}");
+    assert_eq!(other_count, READ_COUNT);
+    sleep(Duration::from_millis(300)).await;
+    assert_eq!(send_queries(&hot).await, READ_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_that_lose_are_a_small_share_of_the_reads() {
+    let mut cluster = create_cluster(1, |_| false);
+    cluster.read_index_delay = Duration::from_secs(2);
+    let (cluster, session) = cluster.open_session();
+    for _ in 0..5 {
+        assert_eq!(send_queries(&session).await, READ_COUNT);
+    }
+    let call_count = cluster.reads.lock().len();
+    assert!(call_count < 5 * READ_COUNT * 23 / 20, "{call_count}");
+}
