@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use raftvec_api::{Error, Result, TenantLayout};
 
 use crate::apply::BulkWrite;
@@ -94,11 +94,17 @@ impl Tenant {
 /// Tenant records by name, in a persistent map that clones in constant time.
 #[derive(Clone, Default)]
 pub(crate) struct TenantTable {
-    pub records: OrdMap<Arc<str>, Arc<Tenant>>,
+    records: OrdMap<Arc<str>, Arc<Tenant>>,
+    /// The records that have an id but no items. It is derived from `records`.
+    emptied_names: OrdSet<Arc<str>>,
     pub last_id: u32,
 }
 
 impl TenantTable {
+    pub fn get_records(&self) -> &OrdMap<Arc<str>, Arc<Tenant>> {
+        &self.records
+    }
+
     pub fn len(&self) -> usize {
         self.records.len()
     }
@@ -126,36 +132,46 @@ impl TenantTable {
 
     /// Creates or replaces a record.
     pub fn insert(&mut self, name: &str, tenant: Tenant) {
-        self.records.insert(name.into(), Arc::new(tenant));
+        self.insert_record(name.into(), Arc::new(tenant));
+    }
+
+    fn insert_record(&mut self, name: Arc<str>, tenant: Arc<Tenant>) {
+        if tenant.item_count == 0 && tenant.id != UNUSED_TENANT_ID {
+            self.emptied_names.insert(name.clone());
+        } else if self.emptied_names.contains(&name) {
+            self.emptied_names.remove(&name);
+        }
+        self.records.insert(name, tenant);
     }
 
     /// Only a restore removes records, before it saves a state without deltas.
     pub fn remove_if_empty(&mut self, name: &str) {
         if self.get(name).is_some_and(|tenant| tenant.item_count == 0) {
-            self.records.remove(name);
+            self.remove(name);
         }
     }
 
     /// The caller must give the record's rows to another record.
     pub fn remove(&mut self, name: &str) -> Option<Arc<Tenant>> {
+        self.emptied_names.remove(name);
         self.records.remove(name)
     }
 
     pub fn update_all(&mut self, update: impl Fn(&mut Tenant)) {
         for (name, mut tenant) in std::mem::take(&mut self.records) {
             update(Arc::make_mut(&mut tenant));
-            self.records.insert(name, tenant);
+            self.insert_record(name, tenant);
         }
     }
 
-    /// Releases and returns the ids of the tenants without items.
+    /// Releases and returns the ids of the tenants without items, in order of names. It visits no
+    /// other tenant.
     pub fn release_unused_ids(&mut self) -> Vec<u32> {
         let mut ids = Vec::new();
-        for (name, tenant) in &self.records.clone() {
-            if tenant.item_count == 0 && tenant.id != UNUSED_TENANT_ID {
-                ids.push(tenant.id);
-                Arc::make_mut(&mut self.records[name]).release_id();
-            }
+        for name in std::mem::take(&mut self.emptied_names) {
+            let tenant = Arc::make_mut(&mut self.records[&name]);
+            ids.push(tenant.id);
+            tenant.release_id();
         }
         ids
     }
@@ -172,5 +188,49 @@ impl TenantTable {
             tenant.id = self.last_id;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn released_ids_equal_those_of_a_scan_of_all_records() {
+        let (mut table, mut rng) = (TenantTable::default(), Xoshiro256PlusPlus::seed_from_u64(1));
+        let list_unused_ids = |table: &TenantTable| {
+            let tenants = table.values().filter(|tenant| tenant.item_count == 0);
+            let ids = tenants.map(|tenant| tenant.id);
+            Vec::from_iter(ids.filter(|&id| id != UNUSED_TENANT_ID))
+        };
+        let mut released_count = 0;
+        for _ in 0..5_000 {
+            let name = rng.random_range(0..20).to_string();
+            match rng.random_range(0..12) {
+                0 => drop(table.remove(&name)),
+                1 => table.remove_if_empty(&name),
+                2 => table.update_all(|tenant| tenant.item_count /= 2),
+                3 => {
+                    let expected_ids = list_unused_ids(&table);
+                    assert_eq!(table.release_unused_ids(), expected_ids);
+                    assert!(list_unused_ids(&table).is_empty());
+                    released_count += expected_ids.len();
+                }
+                _ => {
+                    let mut tenant = (table.get(&name).cloned())
+                        .unwrap_or_else(|| Tenant::new(std::iter::empty()));
+                    tenant.item_count = rng.random_range(0..3);
+                    if tenant.item_count > 0 {
+                        table.assign_id(&mut tenant).unwrap();
+                    }
+                    table.insert(&name, tenant);
+                }
+            }
+            assert_eq!(table.emptied_names.len(), list_unused_ids(&table).len());
+        }
+        assert!(released_count > 100, "released_count={released_count}");
     }
 }

@@ -29,7 +29,8 @@ impl DigestCalculator {
         if view.format_version >= CLUSTER_VERSION_4 {
             words.extend([
                 hash_schema(view),
-                self.tenants.update_sum(&view.tenants.records, hash_tenant),
+                self.tenants
+                    .update_sum(view.tenants.get_records(), hash_tenant),
                 self.placements.update_sum(&view.placements, hash_placement),
             ]);
         }

@@ -71,8 +71,8 @@ impl StoredState {
             dropped_generations: self.dropped_generations.iter().cloned().collect(),
             indexed_keys: (*self.indexed_keys).clone(),
             tenants: list_changes(
-                &previous.tenants.records,
-                &self.tenants.records,
+                previous.tenants.get_records(),
+                self.tenants.get_records(),
                 |name, tenant| encode_tenant(name, tenant.map(Arc::as_ref)),
             ),
             clients: list_changes(
@@ -125,10 +125,13 @@ impl StoredState {
         });
         let generations = generations.collect::<ParseResult<_>>()?;
         for tenant in delta.tenants {
-            let name = tenant.name.as_str().into();
-            let record = decode_tenant(tenant)?.map(Arc::new);
-            apply_change(&mut self.tenants.records, name, record);
+            let name = tenant.name.clone();
+            match decode_tenant(tenant)? {
+                Some(record) => self.tenants.insert(&name, record),
+                None => drop(self.tenants.remove(&name)),
+            }
         }
+        self.tenants.last_id = delta.last_tenant_id;
         for change in delta.absence_markers {
             let markers = Vec::from_iter(change.markers.into_iter().map(decode_marker));
             let markers = (!markers.is_empty()).then_some(markers);
@@ -153,10 +156,7 @@ impl StoredState {
             generations,
             dropped_generations: delta.dropped_generations.into_iter().collect(),
             indexed_keys: Arc::new(delta.indexed_keys),
-            tenants: TenantTable {
-                records: self.tenants.records,
-                last_id: delta.last_tenant_id,
-            },
+            tenants: self.tenants,
             absence_markers: self.absence_markers,
             clients: ClientRecords {
                 clients: self.clients.clients,
