@@ -19,6 +19,7 @@ const MIN_MEASURED_LOG_BYTES: u64 = 1 << 20;
 #[derive(Default)]
 pub(crate) struct SaveHistory {
     pub(super) last_save_duration: Duration,
+    pub(super) last_save_bytes: u64,
     /// The sum of the backlogs that snapshots have replaced.
     pub(super) saved_backlog: Backlog,
     /// A full disk made the last save omit the derived files that an earlier snapshot had.
@@ -57,7 +58,7 @@ impl SaveHistory {
         written_bytes: u64,
         duration: Duration,
     ) {
-        self.last_save_duration = duration;
+        (self.last_save_duration, self.last_save_bytes) = (duration, written_bytes);
         let total = &mut self.saved_backlog;
         total.entry_count += backlog.entry_count;
         total.byte_count += backlog.byte_count;

@@ -20,6 +20,10 @@ const ABSENCE_THRESHOLD: Duration = Duration::from_secs(3);
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// An idle group saves a small amount of work after this many durations of the last save.
 const IDLE_SAVE_FACTOR: u32 = 10;
+/// It also waits for as long as the last save's bytes take at this rate. Each save rewrites the open
+/// segments, which are megabytes however few rows are new.
+const IDLE_SAVE_BYTES_PER_SECOND: f64 = 100e3;
+const MAX_IDLE_SAVE_DELAY: Duration = Duration::from_secs(30);
 /// Entries that were applied in less time cannot have deleted many rows.
 const MIN_BULK_APPLY_DURATION: Duration = Duration::from_millis(5);
 
@@ -58,6 +62,8 @@ pub(super) struct SaveConditions {
     pub budget: Duration,
     pub snapshot_bytes: u64,
     pub last_save_duration: Duration,
+    /// The size of the files that the last save wrote.
+    pub last_save_bytes: u64,
     /// The time since an entry was applied.
     pub idle_duration: Duration,
     pub is_disk_full: bool,
@@ -116,11 +122,18 @@ impl SaveConditions {
             has_pending_work,
         } = self.backlog.derived_work;
         let is_worth_saving = unsaved_duration >= self.last_save_duration
-            || self.idle_duration >= self.last_save_duration * IDLE_SAVE_FACTOR;
+            || self.idle_duration >= self.get_idle_save_delay();
         !has_pending_work
             && !unsaved_duration.is_zero()
             && self.idle_duration >= MIN_IDLE_DURATION
             && is_worth_saving
+    }
+
+    /// Returns the idle time after which work is saved that takes less time to repeat than to save.
+    fn get_idle_save_delay(&self) -> Duration {
+        let seconds = self.last_save_bytes as f64 / IDLE_SAVE_BYTES_PER_SECOND;
+        (Duration::from_secs_f64(seconds).min(MAX_IDLE_SAVE_DELAY))
+            .max(self.last_save_duration * IDLE_SAVE_FACTOR)
     }
 }
 
@@ -177,6 +190,32 @@ mod tests {
         assert!(should_save(MIN_LOG_LIMIT_BYTES, false));
         assert!(!should_save(MIN_LOG_LIMIT_BYTES, true));
         assert!(should_save(MIN_LOG_LIMIT_BYTES + 1, true));
+    }
+
+    #[test]
+    fn pause_between_small_writes_causes_no_large_save() {
+        let should_save = |unsaved_ms, last_save_bytes, idle_s| {
+            SaveConditions {
+                backlog: Backlog {
+                    derived_work: RecoveryWork {
+                        unsaved_duration: Duration::from_millis(unsaved_ms),
+                        has_pending_work: false,
+                    },
+                    ..Backlog::default()
+                },
+                budget: Duration::from_millis(500),
+                last_save_duration: Duration::from_millis(20),
+                last_save_bytes,
+                idle_duration: Duration::from_secs(idle_s),
+                ..SaveConditions::default()
+            }
+            .should_save()
+        };
+        assert!(!should_save(2, 6 << 20, 29));
+        assert!(should_save(2, 6 << 20, 30));
+        assert!(should_save(2, 64 << 10, 1));
+        assert!(should_save(20, 6 << 20, 1));
+        assert!(should_save(501, 6 << 20, 0));
     }
 
     #[test]

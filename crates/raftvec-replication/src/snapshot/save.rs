@@ -82,6 +82,7 @@ impl Instance {
             budget: stagger_budget(self.group.host.config.recovery_budget, rank, voters.len()),
             snapshot_bytes: self.get_snapshot_bytes(),
             last_save_duration: history.last_save_duration,
+            last_save_bytes: history.last_save_bytes,
             idle_duration,
             lacks_derived_files: history.lacks_derived_files,
             is_catching_up: !self.group.gate.is_open() && self.group.get_leader().is_some(),
