@@ -54,6 +54,8 @@ pub(crate) struct Followers {
     pins: Mutex<BTreeMap<NodeId, LogPin>>,
     full_disks: Mutex<BTreeSet<NodeId>>,
     loads: Mutex<LoadReports>,
+    /// Of the last heartbeat that each follower answered.
+    round_trip_times: Mutex<BTreeMap<NodeId, Duration>>,
     first_retained_index: AtomicU64,
     /// Notified when any peer announces that its Raft has started.
     pub start_announcements: Notify,
@@ -69,6 +71,7 @@ impl Followers {
             pins: Mutex::default(),
             full_disks: Mutex::default(),
             loads: Mutex::default(),
+            round_trip_times: Mutex::default(),
             first_retained_index: AtomicU64::new(0),
             start_announcements: Notify::new(),
             failed_requests: Notify::new(),
@@ -98,6 +101,28 @@ impl Followers {
             let reports = self.lock_current_loads();
             (voters.iter()).all(|voter| *voter == leader_id || reports.contains_key(voter))
         }
+    }
+
+    /// `None` excludes the follower from [`Self::find_nearest_partner`] until its next heartbeat.
+    pub fn set_round_trip_time(&self, node_id: NodeId, time: Option<Duration>) {
+        let mut times = self.round_trip_times.lock();
+        match time {
+            Some(time) => times.insert(node_id, time),
+            None => times.remove(&node_id),
+        };
+    }
+
+    /// Returns the follower with the least round-trip time that forms a quorum with `leader_id`, which
+    /// needs one.
+    pub fn find_nearest_partner(&self, leader_id: NodeId) -> Option<(NodeId, Duration)> {
+        let times = self.round_trip_times.lock();
+        self.log.inspect_membership(|stored| {
+            let members = stored.membership();
+            (times.iter().map(|(&node_id, &time)| (node_id, time)))
+                .filter(|&(node_id, _)| members.has_quorum(&[leader_id, node_id]))
+                .min_by_key(|&(_, time)| time)
+                .filter(|_| !members.has_quorum(&[leader_id]))
+        })?
     }
 
     pub fn set_pin(&self, node_id: NodeId, next_index: u64) {

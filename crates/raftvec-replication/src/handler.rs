@@ -13,8 +13,8 @@ use crate::host::GroupTable;
 use crate::instance::Instance;
 use crate::node_watch::NodeWatch;
 use crate::protocol::{
-    AppendRefusal, AppendResponse, Envelope, LONG_POLL_DURATION, PollResponse, RaftRequest,
-    Request, RequestIncarnations,
+    AppendRefusal, AppendResponse, CurrentVote, Envelope, LONG_POLL_DURATION, PollResponse,
+    RaftRequest, Request, RequestIncarnations,
 };
 use crate::raft::{LogId, TypeConfig, Vote, are_consecutive, get_command, get_log_position};
 use crate::recovery::precedes_override;
@@ -172,6 +172,11 @@ impl Instance {
                 }
                 encode_message(&self.answer_read_index(source, vote).await?)
             }
+            // The header comes first, for the same reason as in `handle_append`.
+            RaftRequest::GetVote => encode_message(&CurrentVote {
+                header: self.group.create_header(source),
+                vote: self.get_confirmed_vote(),
+            }),
             RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
             RaftRequest::RequestSnapshot(log_id) => {
                 self.handle_snapshot_request(log_id).await?;

@@ -103,6 +103,15 @@ pub(crate) enum RaftRequest {
         /// Of the leader's node.
         generation: Generation,
     },
+    /// The response is a [`CurrentVote`]. Since cluster version 4.
+    GetVote,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CurrentVote {
+    /// Absent if the replica may have lost a later one.
+    pub vote: Option<Vote>,
+    pub header: Option<IncarnationHeader>,
 }
 
 impl From<RaftRequest> for Request {

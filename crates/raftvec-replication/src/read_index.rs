@@ -4,10 +4,12 @@
 //! after the read arrived, so all reads that arrive during one round share the next.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::ReadPolicy;
+use raftvec_api::CLUSTER_VERSION_4;
 use raftvec_mutation::Mutation;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -15,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::group::{Group, wait_for_value};
 use crate::handler::Rejection;
 use crate::instance::Instance;
-use crate::protocol::RaftRequest;
+use crate::protocol::{CurrentVote, RaftRequest};
 use crate::raft::{LogId, Vote};
 use crate::{NodeId, ReadError, ReadPermit};
 
@@ -23,6 +25,8 @@ use crate::{NodeId, ReadError, ReadPermit};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_INITIAL_LAG: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// A leader sends heartbeats if a follower's vote takes this much longer than two round trips.
+const MIN_HEARTBEAT_FALLBACK_DELAY: Duration = Duration::from_millis(2);
 /// A round costs as much CPU as several queries. After one that this many reads shared, the next
 /// starts after [`BUSY_INTERVAL_FACTOR`] times its duration. Fewer concurrent reads are never delayed.
 const BUSY_READ_COUNT: u64 = 3;
@@ -59,6 +63,8 @@ pub(crate) struct ReadRounds {
     started_count: AtomicU64,
     /// The reads that have arrived since the last round started.
     waiting_count: AtomicU64,
+    /// Makes a leader's next round one of heartbeats, which renew its lease and its followers' timers.
+    is_heartbeat_due: AtomicBool,
     last_completed: watch::Sender<CompletedRound>,
 }
 
@@ -72,6 +78,10 @@ impl ReadRounds {
         wait_for_value(&self.last_completed, |round| round.number > started_count)
             .await
             .read_index
+    }
+
+    fn request_heartbeat(&self) {
+        self.is_heartbeat_due.store(true, Ordering::Relaxed);
     }
 
     pub async fn wait_for_arrival(&self) {
@@ -238,6 +248,7 @@ impl Instance {
     async fn check_leader_contact(&self) -> Infallible {
         loop {
             sleep(REFRESH_INTERVAL).await;
+            self.read_rounds.request_heartbeat();
             self.read_rounds.demand.notify_one();
             self.group.record_phase(self.group.get_phase());
         }
@@ -245,6 +256,7 @@ impl Instance {
 
     /// Waits until everything that was committed before this call is applied.
     pub async fn catch_up_with_leader(&self) {
+        self.read_rounds.request_heartbeat();
         let read_index = self.read_rounds.wait_for_read_index().await;
         self.group.gate.wait_for_applied_index(read_index).await;
     }
@@ -301,11 +313,11 @@ impl Instance {
     async fn request_read_index(&self, leader: NodeId) -> Option<u64> {
         let group = &self.group;
         if leader == group.host.node_id {
-            return Some(self.confirm_read_index().await.ok()?.index);
+            return Some(self.confirm_own_round().await?.index);
         }
         let request = RaftRequest::ReadIndex {
             is_catching_up: !group.gate.is_serving(),
-            vote: self.is_confirmed().then(|| self.log.get_vote()).flatten(),
+            vote: self.get_confirmed_vote(),
         };
         let log_id: LogId = group
             .call_peer(leader, request, group.host.config.get_request_timeout())
@@ -314,6 +326,46 @@ impl Instance {
         // This reply can precede the first append, and the index may be applied in another history.
         self.check_history(log_id.leader_id.term, [log_id]).ok()?;
         Some(log_id.index)
+    }
+
+    /// Returns this replica's vote, unless it may have lost a later one.
+    pub fn get_confirmed_vote(&self) -> Option<Vote> {
+        self.is_confirmed().then(|| self.log.get_vote()).flatten()
+    }
+
+    /// On the leader, returns the log id for its own reads. It asks its nearest follower for its vote,
+    /// which involves Raft's tasks on neither node, and sends heartbeats if that fails or is slow.
+    async fn confirm_own_round(&self) -> Option<LogId> {
+        let is_heartbeat_due = (self.read_rounds.is_heartbeat_due).swap(false, Ordering::Relaxed);
+        let is_supported = self.group.host.cluster_version.get() >= CLUSTER_VERSION_4;
+        let nearest = (is_supported && !is_heartbeat_due)
+            .then(|| self.followers.find_nearest_partner(self.group.host.node_id));
+        let Some((follower, round_trip_time)) = nearest.flatten() else {
+            return self.confirm_read_index().await.ok();
+        };
+        let mut request = std::pin::pin!(self.confirm_by_vote_request(follower).fuse());
+        let delay = round_trip_time * 2 + MIN_HEARTBEAT_FALLBACK_DELAY;
+        if let Ok(Some(log_id)) = timeout(delay, &mut request).await {
+            return Some(log_id);
+        }
+        self.followers.set_round_trip_time(follower, None);
+        tokio::select! {
+            biased;
+            Some(log_id) = request => Some(log_id),
+            result = self.confirm_read_index() => result.ok(),
+        }
+    }
+
+    async fn confirm_by_vote_request(&self, follower: NodeId) -> Option<LogId> {
+        let group = &self.group;
+        let timeout = group.host.config.get_request_timeout();
+        let response = group.call_peer(follower, RaftRequest::GetVote, timeout);
+        let CurrentVote { vote, header } = response.await.ok()?;
+        let check = group.merge_header(follower, header).ok()?;
+        if check.is_sender_replaced || check.is_receiver_replaced || *group.is_replaced.borrow() {
+            return None;
+        }
+        self.confirm_with_follower(follower, vote?).await.ok()?
     }
 
     /// On the leader, returns the log id to read at for `follower`, whose request carried `vote`.
@@ -346,6 +398,9 @@ impl Instance {
             || !self.group.may_count(&self.log, follower)
         {
             return Ok(None);
+        }
+        if let Some(log_id) = self.log.get_committed_end(vote, &[leader, follower]) {
+            return Ok(Some(log_id));
         }
         let log_id = self.raft.with_raft_state(move |state| {
             let membership = state.membership_state.effective().membership();

@@ -150,6 +150,19 @@ impl RaftLog {
         self.summary.lock().get_committed()
     }
 
+    /// Returns the last log id if it is committed and of the term of `vote`, this replica holds `vote`,
+    /// and `node_ids` are a quorum.
+    ///
+    /// The stored commit position may lag behind Raft's. It is exact here, because a leader appends
+    /// each entry to its own log before that entry can be committed.
+    pub fn get_committed_end(&self, vote: Vote, node_ids: &[NodeId]) -> Option<LogId> {
+        let summary = self.summary.lock();
+        let (last, membership) = (summary.last?, summary.memberships.values().next_back()?);
+        let is_current = summary.vote == Some(vote) && last.leader_id.term == vote.leader_id.term;
+        let has_quorum = membership.membership().has_quorum(node_ids);
+        (is_current && has_quorum && summary.committed == Some(last)).then_some(last)
+    }
+
     pub fn assert_committed(&self, log_id: LogId) {
         let end_index = self.max_committed_end.load(Ordering::SeqCst);
         assert!(

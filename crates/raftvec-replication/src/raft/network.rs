@@ -130,6 +130,7 @@ impl PeerClient {
         let failure_count = self.append_failure_count.load(Ordering::Relaxed);
         let transfer_seconds = (byte_count << failure_count) as f64 / APPEND_BYTES_PER_SECOND;
         let leader_commit = request.leader_commit;
+        let heartbeat_start_time = request.entries.is_empty().then(Instant::now);
         let request = RaftRequest::Append {
             request,
             is_pipelined: preceding_count > 0,
@@ -179,6 +180,9 @@ impl PeerClient {
             self.is_catching_up
                 .fetch_and(*matching < leader_commit, Ordering::Relaxed);
             followers.renew_pin(self.target);
+            if let Some(start_time) = heartbeat_start_time {
+                followers.set_round_trip_time(self.target, Some(start_time.elapsed()));
+            }
         }
         Ok(result.map_err(Into::into))
     }
