@@ -217,7 +217,7 @@ impl Instance {
             let refresh = async {
                 gate.open(epoch, self.reduce_lag().await);
                 self.group.record_phase(self.group.get_phase());
-                sleep(REFRESH_INTERVAL).await;
+                self.group.services.wait_for_tick(REFRESH_INTERVAL).await;
                 self.wait_until_active().await;
             };
             gate.run_during_epoch(epoch, refresh).await;
