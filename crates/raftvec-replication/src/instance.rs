@@ -5,7 +5,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use futures::future::{join, join3};
+use futures::future::{BoxFuture, join, join3};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use raftvec_rejoin::Rejoin;
@@ -97,15 +99,15 @@ impl Instance {
 
     /// Runs the background work until Raft or the log store stops.
     pub async fn run_until_failure(&self) -> Failure {
-        tokio::select! {
-            biased;
-            failure = self.track_leader() => failure,
-            never = self.run_read_rounds() => match never {},
-            ((), never) = join(self.announce_start(), self.monitor_leader()) => match never {},
-            never = self.manage_demotions() => match never {},
-            never = self.monitor_disk_health() => match never {},
-            never = self.monitor_inbound_requests() => match never {},
-        }
+        run_until_first_ends([
+            self.track_leader().boxed(),
+            box_endless(self.run_read_rounds()),
+            box_endless(join(self.announce_start(), self.monitor_leader()).map(|(_, never)| never)),
+            box_endless(self.manage_demotions()),
+            box_endless(self.monitor_disk_health()),
+            box_endless(self.monitor_inbound_requests()),
+        ])
+        .await
     }
 
     /// Runs the work that requires a loaded state machine.
@@ -124,14 +126,14 @@ impl Instance {
             .await
             .1)
         };
-        tokio::select! {
-            biased;
-            result = serve => result,
-            never = self.maintain_snapshots() => match never {},
-            never = self.scrub_snapshots() => match never {},
-            never = self.purge_deleted_data() => match never {},
-            failure = self.repair_quarantined_files() => Err(failure),
-        }
+        run_until_first_ends([
+            serve.boxed(),
+            box_endless(self.maintain_snapshots()),
+            box_endless(self.scrub_snapshots()),
+            box_endless(self.purge_deleted_data()),
+            self.repair_quarantined_files().map(Err).boxed(),
+        ])
+        .await
     }
 
     /// Publishes each change of leader until Raft stops.
@@ -179,4 +181,14 @@ impl Instance {
             .position(|&voter| voter == self.group.host.node_id)?;
         Some((self.group.group_id.wrapping_add(index as u64) % voters.len() as u64) as u32)
     }
+}
+
+/// Unlike `select!`, it polls only the futures that were woken. Each read round wakes this task twice.
+async fn run_until_first_ends<T, const COUNT: usize>(futures: [BoxFuture<'_, T>; COUNT]) -> T {
+    let output = FuturesUnordered::from_iter(futures).next().await;
+    output.expect("the array is not empty")
+}
+
+fn box_endless<'a, T>(future: impl Future<Output = Infallible> + Send + 'a) -> BoxFuture<'a, T> {
+    future.map(|never| match never {}).boxed()
 }
