@@ -42,8 +42,8 @@ impl Connection {
             async move {
                 let exchange = async {
                     let stream = connect_stream(&address, class, &config).await?;
-                    exchange_frames(stream, &mut frames, |reader| complete_calls(reader, &calls))
-                        .await
+                    let read_frames = |reader| complete_calls(reader, &calls);
+                    exchange_frames(stream, &mut frames, &Mutex::default(), read_frames).await
                 };
                 if let Err(error) = exchange.await {
                     let mut calls = calls.lock();

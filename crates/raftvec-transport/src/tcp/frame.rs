@@ -1,9 +1,13 @@
 //! The encoding of frames: call id (u64), kind (u8), body length (u32), body. Integers are
 //! little-endian.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
+use std::task::Poll;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use parking_lot::Mutex;
 use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, ReadHalf,
 };
@@ -115,25 +119,36 @@ pub(super) fn check_body_length(length: usize) -> Result<(), TransportError> {
     Ok(())
 }
 
-/// Writes the frames of `outgoing` while `read_frames` runs, until either ends.
+/// Frames that the reading half of a connection passes to the writing half. That needs no wake-up,
+/// because [`exchange_frames`] polls the writing half next.
+pub(super) type LocalFrames = Mutex<VecDeque<Frame>>;
+
+/// Writes the frames of `local_frames` and `outgoing` while `read_frames` runs, until either ends.
 pub(super) async fn exchange_frames<F: Future<Output = io::Result<()>>>(
     stream: PeerStream,
     outgoing: &mut mpsc::Receiver<Frame>,
+    local_frames: &LocalFrames,
     read_frames: impl FnOnce(FrameReader) -> F,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(stream);
     let write_frames = async {
         let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
-        while let Some(frame) = outgoing.recv().await {
+        while let Some(frame) = poll_fn(|context| match local_frames.lock().pop_front() {
+            Some(frame) => Poll::Ready(Some(frame)),
+            None => outgoing.poll_recv(context),
+        })
+        .await
+        {
             frame.write_to(&mut writer).await?;
-            if outgoing.is_empty() {
+            if outgoing.is_empty() && local_frames.lock().is_empty() {
                 writer.flush().await?;
             }
         }
         Ok(())
     };
     tokio::select! {
-        result = write_frames => result,
+        biased;
         result = read_frames(BufReader::with_capacity(BUFFER_BYTES, reader)) => result,
+        result = write_frames => result,
     }
 }

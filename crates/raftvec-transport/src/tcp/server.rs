@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use futures::{Stream, TryStreamExt, future};
+use futures::{FutureExt, Stream, TryStreamExt, future};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
@@ -12,13 +12,16 @@ use tokio_util::sync::CancellationToken;
 
 use super::TcpConfig;
 use super::frame::{
-    Frame, FrameKind, FrameReader, MAX_QUEUED_FRAME_COUNT, check_body_length, exchange_frames,
+    Frame, FrameKind, FrameReader, LocalFrames, MAX_QUEUED_FRAME_COUNT, check_body_length,
+    exchange_frames,
 };
 use super::handshake::{accept_stream, read_preface};
 use crate::{Handler, Service};
 
 /// A connection is not read while this many of its calls are in progress.
 const MAX_CONCURRENT_CALL_COUNT: usize = 4_096;
+/// ReadIndex requests and heartbeats are smaller, and appends of vectors larger.
+const MAX_INLINE_REQUEST_BYTES: usize = 128;
 
 /// Answers the calls of [`crate::TcpTransport`]s.
 pub struct PeerServer {
@@ -82,15 +85,18 @@ impl PeerServer {
     async fn serve_connection(&self, stream: std::net::TcpStream) -> io::Result<()> {
         let stream = accept_stream(TcpStream::from_std(stream)?, &self.config).await?;
         let (responses, mut outgoing) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
-        let dispatch_requests = |reader| self.dispatch_requests(reader, &responses);
-        exchange_frames(stream, &mut outgoing, dispatch_requests).await
+        let local_frames = LocalFrames::default();
+        let dispatch_requests = |reader| self.dispatch_requests(reader, &responses, &local_frames);
+        exchange_frames(stream, &mut outgoing, &local_frames, dispatch_requests).await
     }
 
-    /// Runs each request in a task, which ends with the connection at the latest.
+    /// Runs each request in a task, which ends with the connection at the latest. A small Raft request
+    /// gets one only if it waits, so the responses to those that arrive together share a write.
     async fn dispatch_requests(
         &self,
         mut reader: FrameReader,
         responses: &mpsc::Sender<Frame>,
+        local_frames: &LocalFrames,
     ) -> io::Result<()> {
         let mut tasks = JoinSet::new();
         let mut calls = HashMap::<u64, AbortHandle>::new();
@@ -100,8 +106,22 @@ impl PeerServer {
             match frame.kind {
                 FrameKind::Request(service) => {
                     let handler = self.handlers[service as usize].clone();
-                    let answer = answer_request(handler, frame, responses.clone());
-                    calls.insert(call_id, tasks.spawn(answer));
+                    let is_inline = service == Service::Raft
+                        && frame.body.len() <= MAX_INLINE_REQUEST_BYTES
+                        && local_frames.lock().len() < MAX_QUEUED_FRAME_COUNT;
+                    let mut answer = Box::pin(answer_request(handler, frame));
+                    // The task's first poll replaces the waker that this one registers.
+                    if is_inline && let Some(response) = answer.as_mut().now_or_never() {
+                        local_frames.lock().push_back(response);
+                        continue;
+                    }
+                    let responses = responses.clone();
+                    let task = tasks.spawn(async move {
+                        // An error means that the connection has ended, which the caller observes.
+                        _ = responses.send(answer.await).await;
+                        call_id
+                    });
+                    calls.insert(call_id, task);
                 }
                 FrameKind::Cancellation => {
                     if let Some(task) = calls.remove(&call_id) {
@@ -122,25 +142,17 @@ impl PeerServer {
     }
 }
 
-/// Returns the call id once the response is queued.
-async fn answer_request(
-    handler: Arc<dyn Handler>,
-    Frame { call_id, body, .. }: Frame,
-    responses: mpsc::Sender<Frame>,
-) -> u64 {
+async fn answer_request(handler: Arc<dyn Handler>, Frame { call_id, body, .. }: Frame) -> Frame {
     let result = handler.handle(body).await;
     let (kind, body) = match result.and_then(|body| check_body_length(body.len()).map(|()| body)) {
         Ok(body) => (FrameKind::Response, body),
         Err(error) => (FrameKind::Rejection, error.to_string().into()),
     };
-    let response = Frame {
+    Frame {
         call_id,
         kind,
         body,
-    };
-    // An error means that the connection has ended, which the caller observes.
-    _ = responses.send(response).await;
-    call_id
+    }
 }
 
 fn log_closure(error: &io::Error) {
