@@ -116,10 +116,14 @@ impl Field {
         let block_ids = BTreeSet::from_iter(blocks.iter().map(|block| block.id));
         let _guard = self.claimed_blocks.lock();
         self.refusals.lock().retain(|id, _| block_ids.contains(id));
-        let mut indexes = BlockIndexes::clone(&self.indexes.load());
+        let previous = self.indexes.load_full();
+        let mut indexes = BlockIndexes::clone(&previous);
         indexes
             .retain(|id, index| block_ids.contains(id) || index.rows.applied_index > applied_index);
-        self.indexes.store(Arc::new(indexes));
+        // A store visits the slots of all threads, and each refresh comes here for every field.
+        if indexes.len() < previous.len() {
+            self.indexes.store(Arc::new(indexes));
+        }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
