@@ -35,6 +35,8 @@ pub(crate) struct HostServices {
     pub unwritable_samples: Notify,
     pub fatal_error: SetOnce<String>,
     pub node_watch: Arc<NodeWatch>,
+    /// Held while a scrub reads a file and pauses, so that the rate is that of the whole node.
+    pub scrub_lock: tokio::sync::Mutex<()>,
     start_time: Instant,
 }
 
@@ -114,6 +116,7 @@ impl ReplicaHost {
             unwritable_samples: Notify::new(),
             fatal_error: SetOnce::new(),
             node_watch: NodeWatch::new(options.clone()),
+            scrub_lock: tokio::sync::Mutex::new(()),
             start_time: Instant::now(),
         });
         tokio::spawn(HostServices::sample_disk_health(Arc::downgrade(&services)));

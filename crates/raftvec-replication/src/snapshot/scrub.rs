@@ -14,6 +14,7 @@ use crate::error::Failure;
 use crate::group::Group;
 use crate::instance::Instance;
 
+/// For all replicas of a node together.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
 const QUARANTINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,6 +44,7 @@ impl Instance {
         // The snapshots must be dropped before the loop, or they would pin their files for minutes.
         let files = list_files(&applier.repository.list_snapshots());
         for file in files {
+            let _guard = self.group.services.scrub_lock.lock().await;
             // A damaged file is quarantined. A newer snapshot may also have released the file.
             match applier
                 .access_repository(move |repository| repository.verify_file(&file).map(drop))
