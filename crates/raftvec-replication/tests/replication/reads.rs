@@ -1,9 +1,14 @@
 //! Read consistency and the catch-up gate.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use raftvec_replication::ReadConsistency::{self, Linearizable};
 use raftvec_replication::{ReadError, ReplicaPhase, ReplicationConfig};
+use raftvec_transport::{Handler, Service, TransportError};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, REQUEST_TIMEOUT};
@@ -155,5 +160,78 @@ async fn follower_learns_of_a_commit_during_its_own_fsync() {
             .await;
         assert_eq!(commands.unwrap(), cluster.acknowledged);
         cluster.network.unblock_links();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_leader_that_reaches_its_followers_answers_no_stale_read() {
+    // The election must fall between two heartbeats, either of which would reveal it.
+    for delay_ms in (0..200).step_by(40) {
+        let mut cluster = Cluster::start().await;
+        let [leader, first, second] = cluster.get_roles().await;
+        cluster.write_commands(1).await;
+        sleep(Duration::from_millis(1_000 + delay_ms)).await;
+        cluster.network.remove_handlers(&leader.to_string());
+        let is_leader = |node_id| cluster.get_status(node_id).is_leader;
+        cluster
+            .wait_until("a follower leads", || is_leader(first) || is_leader(second))
+            .await;
+        cluster.write_commands(1).await;
+        if let Ok(commands) = cluster.read_commands(leader, Linearizable).await {
+            assert_eq!(commands, cluster.acknowledged, "delay_ms={delay_ms}");
+        }
+    }
+}
+
+struct CountingHandler(Arc<dyn Handler>, Arc<AtomicU64>);
+
+#[async_trait]
+impl Handler for CountingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn linearizable_read_takes_one_request_on_any_of_three_replicas() {
+    let mut cluster = Cluster::start().await;
+    cluster.write_commands(1).await;
+    sleep(Duration::from_secs(1)).await;
+    let request_count = Arc::new(AtomicU64::new(0));
+    for node_id in 1..=3 {
+        let handler = cluster.get_host(node_id).get_raft_handler();
+        let handler = Arc::new(CountingHandler(handler, request_count.clone()));
+        (cluster.network).register_handler(&node_id.to_string(), Service::Raft, handler);
+    }
+    for node_id in 1..=3 {
+        for _ in 0..100 {
+            let commands = cluster.read_commands(node_id, Linearizable).await;
+            assert_eq!(commands.unwrap(), cluster.acknowledged);
+        }
+        // The periodic requests of 200 ms add a few.
+        let count = request_count.swap(0, Ordering::Relaxed);
+        assert!((100..=115).contains(&count), "node {node_id}: {count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_follower_delays_one_read_of_the_leader() {
+    for role_index in 1..3 {
+        let mut cluster = Cluster::start().await;
+        cluster.write_commands(1).await;
+        sleep(Duration::from_secs(1)).await;
+        let roles = cluster.get_roles().await;
+        cluster.isolate_node(roles[role_index]);
+        let mut durations = Vec::new();
+        for _ in 0..20 {
+            let started_at = Instant::now();
+            let commands = cluster.read_commands(roles[0], Linearizable).await;
+            assert_eq!(commands.unwrap(), cluster.acknowledged);
+            durations.push(started_at.elapsed().as_millis());
+        }
+        durations.sort();
+        // A round trip takes 2 ms of simulated time, and a read may wait for a periodic round.
+        assert!(durations[18] <= 4 && durations[19] <= 12, "{durations:?}");
     }
 }
