@@ -76,6 +76,14 @@ impl<R: Record> Table<R> {
         uncached.map(|segment| segment.get_data_bytes()).sum()
     }
 
+    /// Returns whether every segment has its own copy of its data in memory.
+    pub fn is_fully_cached(&self) -> bool {
+        self.segments.iter().all(|segment| {
+            (segment.rows.load_storage())
+                .is_none_or(|storage| matches!(**storage, Storage::Memory(_)))
+        })
+    }
+
     /// Returns the size of the data of the sealed segments, wherever it is.
     pub fn get_evictable_bytes(&self) -> usize {
         let segments = self.segments.iter().map(|segment| &segment.rows);

@@ -52,7 +52,7 @@ impl Shard {
     /// A part of a generation is not loaded, because the page cache makes better use of that
     /// memory: it keeps the rows that queries read.
     pub fn cache_vectors(&self, available_bytes: &mut usize) -> bool {
-        self.list_generations_by_priority()
+        self.list_generations_by_priority(|generation| !generation.vectors.is_fully_cached())
             .iter()
             .any(|generation| {
                 let remaining_bytes = available_bytes
@@ -69,7 +69,12 @@ impl Shard {
     /// zero. Call it periodically even without an excess, for `on_disk` and to release compacted files.
     pub fn evict_vectors(&self, repository: &Repository, excess_bytes: &mut usize) {
         let mut has_released_files = false;
-        for generation in self.list_generations_by_priority().iter().rev() {
+        let generations = self.list_generations_by_priority(|generation| {
+            *excess_bytes > 0
+                || generation.metadata.spec.on_disk
+                || !generation.vectors.is_fully_cached()
+        });
+        for generation in generations.iter().rev() {
             let mut unlimited_bytes = usize::MAX;
             let excess_bytes = match generation.metadata.spec.on_disk {
                 true => &mut unlimited_bytes,
@@ -143,9 +148,27 @@ impl Shard {
             .sum()
     }
 
+    /// A clone, unlike the published view, does not delay removals while a low-priority thread waits
+    /// for a core. It takes time for each segment, so periodic checks clone only those with work.
+    pub(super) fn clone_generations(
+        &self,
+        has_work: impl Fn(&Generation) -> bool,
+    ) -> Vec<Generation> {
+        let view = self.published_view.load();
+        let generations = view.generations.iter();
+        Vec::from_iter(
+            generations
+                .filter(|generation| has_work(generation))
+                .cloned(),
+        )
+    }
+
     /// Queries use a generation that is being backfilled least.
-    fn list_generations_by_priority(&self) -> Vec<Generation> {
-        let mut generations = self.published_view.load().generations.clone();
+    fn list_generations_by_priority(
+        &self,
+        has_work: impl Fn(&Generation) -> bool,
+    ) -> Vec<Generation> {
+        let mut generations = self.clone_generations(has_work);
         generations.sort_by_key(|generation| !generation.metadata.is_active_by_default);
         generations
     }
