@@ -285,6 +285,11 @@ impl GenerationIndex {
         false
     }
 
+    /// Returns whether [`Self::run_maintenance`] has a tenant to visit.
+    pub fn has_scheduled_tenant(&self) -> bool {
+        !self.maintenance_queue.lock().is_empty()
+    }
+
     /// Returns the counters, in time proportional to the number of tenants.
     pub fn get_statistics(&self) -> IndexStatistics {
         let mut statistics = IndexStatistics {

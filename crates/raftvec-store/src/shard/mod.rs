@@ -204,9 +204,8 @@ impl Shard {
         {
             return true;
         }
-        // A clone, unlike the published view, does not delay removals while this low-priority
-        // thread waits for a core.
-        let generations = self.published_view.load().generations.clone();
+        let generations =
+            self.clone_generations(|generation| generation.index.has_scheduled_tenant());
         let outcomes = generations
             .iter()
             .map(|generation| generation.index.run_maintenance(generation));
