@@ -12,6 +12,7 @@ use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, ReadHalf,
 };
 use tokio::sync::mpsc;
+use tokio::task::yield_now;
 
 use super::handshake::PeerStream;
 use crate::{MAX_MESSAGE_BYTES, Service, TransportError};
@@ -139,7 +140,13 @@ pub(super) async fn exchange_frames<F: Future<Output = io::Result<()>>>(
         })
         .await
         {
+            let is_request = matches!(frame.kind, FrameKind::Request(Service::Raft));
             frame.write_to(&mut writer).await?;
+            // tokio runs a woken task next. The callers that are already runnable go first, so that the
+            // requests of many groups share a write.
+            if is_request && outgoing.is_empty() {
+                yield_now().await;
+            }
             if outgoing.is_empty() && local_frames.lock().is_empty() {
                 writer.flush().await?;
             }
