@@ -1,10 +1,10 @@
 //! Describes a node's replicas to the catalog leader and to operators.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use raftvec_api as api;
-use raftvec_replication::{Replica, ReplicaPhase, StateMachine};
+use raftvec_replication::{Replica, ReplicaPhase, ReplicaStatus, StateMachine};
 
 use crate::member::Member;
 use crate::planner::{Leadership, NodeReport, ReplicaExtension, ReplicaReport, ReportExtension};
@@ -42,7 +42,15 @@ impl<S: ShardMachine> Member<S> {
 
     pub fn create_report(&self) -> NodeReport {
         let view = self.view.load();
-        let replicas = view.list_replicas().into_iter();
+        let mut read_replica_ids = BTreeMap::new();
+        let replicas = view.list_replicas().into_iter().map(|(replica, machine)| {
+            let (group_id, mut status) = (replica.get_group_id(), replica.get_status());
+            if status.is_leader && !status.read_replicas.is_empty() {
+                read_replica_ids.insert(group_id, std::mem::take(&mut status.read_replicas));
+            }
+            (group_id, create_replica_report(replica, status, machine))
+        });
+        let replicas = replicas.collect();
         let deleted_groups = view
             .state
             .tombstones
@@ -59,14 +67,7 @@ impl<S: ShardMachine> Member<S> {
                 .map(|group| group.id)
                 .filter(|&group_id| self.host.get_replica(group_id).is_some())
                 .collect(),
-            replicas: replicas
-                .map(|(replica, machine)| {
-                    (
-                        replica.get_group_id(),
-                        create_replica_report(replica, machine),
-                    )
-                })
-                .collect(),
+            replicas,
             extension: ReportExtension {
                 max_cluster_version: api::MAX_CLUSTER_VERSION,
                 core_count: self.context.config.core_count,
@@ -77,9 +78,11 @@ impl<S: ShardMachine> Member<S> {
                 replicas: view
                     .list_shards()
                     .map(|shard| {
+                        let group_id = shard.replica.get_group_id();
+                        let node_ids = read_replica_ids.remove(&group_id).unwrap_or_default();
                         (
-                            shard.replica.get_group_id(),
-                            create_replica_extension(shard),
+                            group_id,
+                            create_replica_extension(shard, Vec::from_iter(node_ids)),
                         )
                     })
                     .filter(|(_, replica)| *replica != ReplicaExtension::default())
@@ -102,23 +105,24 @@ fn round_capacity(byte_count: u64) -> u64 {
     byte_count / (CAPACITY_UNIT_MIB * MEBIBYTE) * CAPACITY_UNIT_MIB
 }
 
-fn create_replica_extension<S>(shard: &ShardReplica<S>) -> ReplicaExtension {
-    let (load, status) = (shard.load_meter.get_load(), shard.replica.get_status());
+fn create_replica_extension<S>(
+    shard: &ShardReplica<S>,
+    read_replica_ids: Vec<u64>,
+) -> ReplicaExtension {
+    let load = shard.load_meter.get_load();
     ReplicaExtension {
         read_cpu_cores: load.cpu_cores,
         reads_per_s: load.reads_per_s,
         resident_mib: Some(shard.load_meter.get_resident_bytes() / MEBIBYTE).filter(|&mib| mib > 0),
-        read_replica_ids: Vec::from_iter(
-            status
-                .read_replicas
-                .into_iter()
-                .filter(|_| status.is_leader),
-        ),
+        read_replica_ids,
     }
 }
 
-fn create_replica_report(replica: &Replica, machine: &dyn StateMachine) -> ReplicaReport {
-    let status = replica.get_status();
+fn create_replica_report(
+    replica: &Replica,
+    status: ReplicaStatus,
+    machine: &dyn StateMachine,
+) -> ReplicaReport {
     ReplicaReport {
         is_serving: status.phase == ReplicaPhase::Serving,
         size_mib: replica.estimate_size_bytes() / MEBIBYTE,
