@@ -1,0 +1,8 @@
+//! Tests of the public interface.
+
+mod embedding;
+mod files;
+mod memory_store;
+mod model;
+mod search;
+mod validation;
