@@ -50,3 +50,6 @@ They pass with seeds 1001 to 1003 too, at 0.99 or more.
 
 Isolated rows thus add 30 to 110 µs, which should not grow beyond 131,072 rows. That dot data was about as dear as a scan before. Dot data that suited
 the graph loses more, in proportion to its rows. An import's CPU did not change measurably: 327 to 355 µs per row before, and 328 to 347 after.
+
+The second rule, in one run on 100,000 rows, raised `shard` from 97 to 112 µs, which is within the noise, and `topic_sums` from 303 to 633. Data whose topics differ that
+much in density now costs a fixed share of a scan.

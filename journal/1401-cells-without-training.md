@@ -2,7 +2,8 @@
 
 **Problem.** A prototype showed that cells of about 256 rows, with one stopping rule, fix both recall bugs and replace a row some 20 times more
 cheaply than the graph. It had no concurrency, files, merges or growth from an empty table, and needed `target-cpu=native`. `raftvec_index::cells`
-is its product form. Journal 1402 has the plan for using it.
+is its product form. Journal 1402 has the plan for using it. The rule's constants are the prototype's, in which twice the
+permitted misses gave 0.93 for means of two rows.
 
 ## Decisions
 
@@ -28,3 +29,49 @@ is its product form. Journal 1402 has the plan for using it.
 | One dimension had 0.6 at k = 1. | The query's rounding error was parallel to the residuals. | Its step makes the error orthogonal to the query. |
 | With every cell scanned, k = 1 had 0.976 in an isotropic topic. | Bounds of 2.4 standard deviations | 2.3 + 0.6 / √k |
 | After 95% of the rows were deleted, 20 topics had 41 to 48 cells. | A merge made outliers of whole topics, or gave each outlier a cell. | Eight or more stay together, and fewer overflow: 21 cells. |
+
+## Recall
+
+The recall suite ran with seed 1001, which tuning had not used: 23 data sets of 200,000 rows, all kinds of query after replacing half of the rows, and a
+new topic. Of 1,840 means of 250 queries, the lowest was 0.956, and seven were under 0.97. Both recall bugs' inputs are tests, which also pass with two other seeds.
+
+## Cost
+
+```sh
+cargo run --release -p raftvec-index --example recall_suite -- --indexes graph,cells --data shard,shard_768 --row-count 20000 \
+    --seed 1001 --phases fresh,churn --churn-share 0.2 --kinds ordinary --deployment-mix --query-count 300 --query-thread-count 1
+```
+
+The indexes get the same writes, and alternate for each of the mix's 13 requests. Times are µs of thread CPU with AVX2, on an EPYC virtual machine with a load of 40 to 140 on 32
+cores, so compare only within a row. Ranges cover seeds 1001 to 1003, and 1 M rows had one run. The graph includes the scan of isolated rows (journal 1400).
+*Aged* is right after the replacements. The graph may then have up to 1/16 of its rows unlinked, as it does under a write burst, while the cells' far cheaper
+maintenance has finished and is counted. *Text* is documentation passages with real questions, embedded by an int8 build of all-MiniLM-L6-v2.
+
+Each entry is the graph, then cells.
+
+| Data | Rows | Query, fresh | Query, aged | Import per row | Replacement | Bytes per row, aged |
+|---|---|---|---|---|---|---|
+| 128-d | 5,000 | 26–41, 24–32 | 36–60, 24–36 | 189–240, 7–9 | 46–71, 4–6 | 335, 119 |
+| | 20,000 | 48–72, 46–70 | 86–110, 55–61 | 183–222, 8–11 | 87–112, 6–7 | 311, 118 |
+| | 100,000 | 98–157, 128–179 | 254–477, 135–248 | 146–200, 12–13 | 109–177, 9–13 | 304, 118 |
+| | 1 M | 343, 1,363 | 2,975, 1,019 | 285, 40 | 201, 37 | 303, 118 |
+| 768-d | 5,000 | 60–91, 38–53 | 68–113, 39–54 | 513–580, 19–24 | 140–207, 8–11 | 1,231, 279 |
+| | 20,000 | 101–154, 77–109 | 150–206, 74–108 | 541–622, 21–26 | 256–311, 12–17 | 1,120, 275 |
+| | 100,000 | 241–282, 205–215 | 591–696, 214–239 | 484–520, 26–28 | 382–396, 17–19 | 1,083, 275 |
+| Text, 384-d | 56,000 | 153–183, 168–173 | 263–290, 170–183 | 293–333, 15–18 | 182–204, 10–11 | 620, 171 |
+
+The lowest mean recall in those runs was 0.973 for the graph and 0.992 for cells. A fresh graph breaks even at about 20,000 rows at 128-d, 56,000 on
+text, and over 100,000 at 768-d. Up to 100,000 rows cells are never over 1.31 times as dear, and they win at every size under a burst of writes.
+
+## Open
+
+- **The AVX-512 kernels have never run.** This machine lacks it. `cells::kernels::tests` compares them with the definitions wherever it exists.
+- **Queries cost about 1.6 times the prototype's:** 237 against 146 µs for the mix on 200,000 rows, and 207 against 160 without a filter. It had FMA,
+  huge pages and filters in cell order. Huge pages changed nothing at that size, and are untested at 1 M, where a scanned row costs 7 ns instead of 4. The profile's largest
+  parts are the sketches, the list of batches and the translation of filters. The prototype also skipped the exact centroid for cells with few matches.
+- **Some queries read thousands of originals.** Two-axis queries for 100 results took 12 to 17 ms on 200,000 768-d rows, because two bits cannot rank
+  them. Ties do the same. The prototype's figures for such queries were from another machine, so the gain of the sequential refinement is unmeasured.
+- **Outlier cells can be many:** 7,000 instead of 900 for `varied_norms`, and 5,200 for `coordinates`. A replacement then costs 70 to 130 µs.
+- **The rule has little reserve** for new isotropic topics at k = 1, and for negated queries on `topic_sums`. Before it stops, it could compare the exact centroids
+  of the best unscanned cells.
+- **Not measured:** 3 M rows, text above 56,000 rows, the time of a load, the allocator's overhead, the default frame on text, and queries during writes.
