@@ -10,6 +10,7 @@ use raftvec_api::{
 };
 use tokio::time::{Instant, timeout_at};
 
+use crate::attempts::deadline::DeadlineExtension;
 use crate::discovery::topology::{TopologyCache, build_seed};
 use crate::read::Reader;
 use crate::read::admission::{admit_lookup, is_lookup};
@@ -47,6 +48,7 @@ pub struct Client {
     pub(crate) topology: Arc<TopologyCache>,
     pub(crate) request_id: Option<bytes::Bytes>,
     pub(crate) checks_payload_keys: bool,
+    pub(crate) extends_write_timeouts: bool,
 }
 
 impl Client {
@@ -75,6 +77,7 @@ impl Client {
             topology: Arc::new(TopologyCache::new(seeds, connector)),
             request_id: None,
             checks_payload_keys: true,
+            extends_write_timeouts: false,
         }
     }
 
@@ -84,6 +87,16 @@ impl Client {
     pub fn without_payload_key_check(&self) -> Self {
         Self {
             checks_payload_keys: false,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a copy for which the timeout of a write starts again whenever the leader that works on
+    /// it confirms its majority, for up to 10 minutes. A shard without one still fails in time.
+    #[must_use]
+    pub fn with_extended_write_timeouts(&self) -> Self {
+        Self {
+            extends_write_timeouts: true,
             ..self.clone()
         }
     }
@@ -132,7 +145,13 @@ impl Client {
             return Box::pin(self.route_request(target, allows_all_tenants, options, forward))
                 .await;
         }
+        let extension = DeadlineExtension::new(options.timeout.min(MAX_TIMEOUT));
+        let deadline_extension = self.extends_write_timeouts.then_some(&extension);
         self.route_request(target, allows_all_tenants, options, |route| async move {
+            let route = Route {
+                deadline_extension,
+                ..route
+            };
             Writer {
                 route: &route,
                 caller_write_id,

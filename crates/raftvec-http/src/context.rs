@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
@@ -31,7 +30,8 @@ const TENANT_HEADER: &str = "x-raftvec-tenant";
 const ROUTING_HEADER: &str = "x-raftvec-routing";
 const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
-/// Just under the 5 s after which Qdrant's Python client stops waiting.
+/// Just under the 5 s after which Qdrant's Python client stops waiting. For a write, it starts again
+/// while a leader with a majority works on it.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(4_500);
 /// The default timeout grows by a second for this much of the body.
 const BODY_BYTES_PER_EXTRA_SECOND: usize = 1 << 20;
@@ -101,11 +101,17 @@ impl FromRequest<Arc<RouterState>> for Context {
                     "cannot read a body of at most {MAX_MESSAGE_BYTES} bytes: {error}"
                 ))
             })?;
-        let session = open_session(state, &path.collection, &parts.headers)?;
+        let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
+            .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        let session = match parameters.timeout {
+            Some(_) => state.client.open_session(&path.collection),
+            None => (state.client.with_extended_write_timeouts()).open_session(&path.collection),
+        };
+        let session = apply_headers(state, session, &parts.headers)?;
         register_session(&parts.extensions, &session);
         Ok(Self {
             is_get_request: parts.method == Method::GET,
-            session: apply_query_parameters(&session, &parts, body.len())?,
+            session: apply_query_parameters(&session, &parameters, body.len()),
             models: ModelNames::parse(get_header(&parts.headers, MODEL_HEADER)?)?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
@@ -326,23 +332,25 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>>
     }
 }
 
-fn apply_query_parameters(session: &Session, parts: &Parts, body_bytes: usize) -> Result<Session> {
-    let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
-        .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+fn apply_query_parameters(
+    session: &Session,
+    parameters: &QueryParameters,
+    body_bytes: usize,
+) -> Session {
     let session = session.with_timeout(match parameters.timeout {
         Some(seconds) => Duration::from_secs(seconds.get()),
         None => {
             DEFAULT_TIMEOUT + Duration::from_secs((body_bytes / BODY_BYTES_PER_EXTRA_SECOND) as u64)
         }
     });
-    Ok(match parameters.max_staleness_ms {
+    match parameters.max_staleness_ms {
         Some(staleness_ms) => session.with_max_staleness(Duration::from_millis(staleness_ms)),
         None => session,
-    })
+    }
 }
 
-fn open_session(state: &RouterState, collection: &str, headers: &HeaderMap) -> Result<Session> {
-    let session = merge_request_tokens(headers, state.client.open_session(collection))?;
+fn apply_headers(state: &RouterState, session: Session, headers: &HeaderMap) -> Result<Session> {
+    let session = merge_request_tokens(headers, session)?;
     // A response also has old positions of other shards, which must not weaken the next read.
     let session = match session.get_token() {
         Some(token) if !token.positions.is_empty() => {
@@ -394,7 +402,7 @@ mod tests {
             if let Some(token) = header_value {
                 headers.insert("x-raftvec-session", token.to_string().parse().unwrap());
             }
-            let session = open_session(&state, "c", &headers).unwrap();
+            let session = apply_headers(&state, state.client.open_session("c"), &headers).unwrap();
             session.merge_token(&response_token);
             assert_eq!(
                 session.with_tenant("acme").list_read_tokens(),

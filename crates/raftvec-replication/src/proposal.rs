@@ -37,6 +37,18 @@ impl Instance {
         }
     }
 
+    /// Waits for a read index of at least `index`. Heartbeats alone would also succeed while the disks of
+    /// a majority are stalled. Returns false if this replica does not lead.
+    pub async fn confirm_commit(&self, index: u64) -> bool {
+        while self.raft.is_leader() {
+            if (self.confirm_read_index().await).is_ok_and(|id| id.index >= index) {
+                return true;
+            }
+            tokio::time::sleep(self.group.host.config.heartbeat_interval).await;
+        }
+        false
+    }
+
     fn admit_proposal(&self, size: usize) -> Result<SemaphorePermit<'_>, ProposeError> {
         if size > MAX_COMMAND_BYTES {
             return Err(Refusal::TooLarge {

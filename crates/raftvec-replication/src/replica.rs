@@ -45,6 +45,16 @@ impl Replica {
         instance.propose(command, timeout).await
     }
 
+    /// Returns whether, within `timeout`, a majority confirms this leader and has stored all the entries
+    /// that it had at the call. It does not wait for them to apply.
+    pub async fn confirm_leadership(&self, timeout: Duration) -> bool {
+        let Some(instance) = self.group.instance.load_full() else {
+            return false;
+        };
+        let confirmation = instance.confirm_commit(self.get_status().last_log_index);
+        tokio::time::timeout(timeout, confirmation).await == Ok(true)
+    }
+
     /// Resumes a quiescent group, whose leader has only old reports of its followers' memory and disks.
     pub async fn resume_group(&self, timeout: Duration) {
         if let Some(instance) = self.group.instance.load_full() {

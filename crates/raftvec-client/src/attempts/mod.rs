@@ -3,6 +3,7 @@
 pub(crate) mod admission_limits;
 pub(crate) mod batching;
 pub(crate) mod budget;
+pub(crate) mod deadline;
 pub(crate) mod hedging;
 pub(crate) mod latency_estimate;
 pub(crate) mod node_health;

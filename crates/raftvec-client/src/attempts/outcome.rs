@@ -8,6 +8,7 @@ use raftvec_api::{Error, ErrorCode, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::attempts::batching::Dispatch;
+use crate::attempts::deadline::CallDeadline;
 use crate::attempts::retry::ShardCall;
 use crate::attempts::selection::Destination;
 use crate::routing::{Route, ShardState};
@@ -28,6 +29,7 @@ where
     // Attempts that were sent and not refused. While there is one, a write may still apply.
     let unresolved_count = AtomicU32::new(0);
     let running_count = AtomicU32::new(0);
+    let deadline = CallDeadline::new(route, shard.index, destination.is_write());
     let run_attempt = |dispatch: Dispatch| async {
         let host = &dispatch.replica.host;
         if !destination.is_write() && host.is_saturated(destination.class) {
@@ -48,7 +50,12 @@ where
         }
         unresolved_count.fetch_add(1, Relaxed);
         running_count.fetch_add(1, Relaxed);
-        let result = send(dispatch).await;
+        let result = if destination.is_write() {
+            let leader = dispatch.replica.clone();
+            Box::pin(deadline.run_attempt(&leader.host.node, send(dispatch))).await
+        } else {
+            send(dispatch).await
+        };
         running_count.fetch_sub(1, Relaxed);
         if result.as_ref().is_err_and(Error::is_refusal) {
             unresolved_count.fetch_sub(1, Relaxed);
@@ -64,7 +71,7 @@ where
             )
         }) {
             let now = Instant::now();
-            let end_time = now + MAX_HEDGE_WAIT.min((route.deadline - now) / 2);
+            let end_time = now + MAX_HEDGE_WAIT.min((deadline.get() - now) / 2);
             while running_count.load(Relaxed) > 0 && Instant::now() < end_time {
                 sleep(HEDGE_POLL_INTERVAL).await;
             }
@@ -72,7 +79,7 @@ where
         result
     };
     let result = ShardCall::new(route, shard, destination)
-        .run(run_attempt)
+        .run(&deadline, run_attempt)
         .await;
     result.map_err(|mut error| {
         // The flag covers one shard, whereas the caller's write may span several.

@@ -21,6 +21,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::attempts::batching::Dispatch;
+use crate::attempts::deadline::CallDeadline;
 use crate::attempts::hedging::HedgePolicy;
 use crate::attempts::replica::{Health, InFlightRequest, Replica};
 use crate::attempts::selection::Destination;
@@ -105,16 +106,20 @@ impl<'a> ShardCall<'a> {
         }
     }
 
-    pub async fn run<T, F>(mut self, run_attempt: impl Fn(Dispatch) -> F) -> Result<T>
+    pub async fn run<T, F>(
+        mut self,
+        call_deadline: &CallDeadline<'_>,
+        run_attempt: impl Fn(Dispatch) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let deadline = self.route.deadline;
-        let retry_deadline = deadline - MAX_DEADLINE_MARGIN.min((deadline - self.start_time) / 4);
         let mut attempts = Vec::with_capacity(1);
         let mut is_attempt_due = true;
         loop {
-            let now = Instant::now();
+            let (now, deadline) = (Instant::now(), call_deadline.get());
+            let retry_deadline =
+                deadline - MAX_DEADLINE_MARGIN.min((deadline - self.start_time) / 4);
             if self.route.collection.is_deleted.load(Relaxed) && attempts.is_empty() {
                 return Err(Error::new(
                     ErrorCode::StaleTopology,
@@ -151,7 +156,7 @@ impl<'a> ShardCall<'a> {
                     }
                     Err(error) => self.handle_error(&request.replica, error)?,
                 },
-                is_due = self.wait_for_event(now, retry_deadline) => is_attempt_due = is_due,
+                is_due = self.wait_for_event(now, retry_deadline, deadline) => is_attempt_due = is_due,
             }
             if is_attempt_due && self.is_expensive && self.primary.take().is_some() {
                 // Dropping an attempt cancels it, in case its node resumes.
@@ -162,9 +167,14 @@ impl<'a> ShardCall<'a> {
     }
 
     /// Returns true when an attempt is due, or false at the next of the two deadlines.
-    async fn wait_for_event(&mut self, now: Instant, retry_deadline: Instant) -> bool {
+    async fn wait_for_event(
+        &mut self,
+        now: Instant,
+        retry_deadline: Instant,
+        deadline: Instant,
+    ) -> bool {
         if now >= retry_deadline {
-            sleep_until(self.route.deadline).await;
+            sleep_until(deadline).await;
             return false;
         }
         // Most calls end during this sleep, and then need no other timer.
@@ -449,21 +459,29 @@ impl<'a> ShardCall<'a> {
     }
 
     fn build_timeout_error(&self) -> Error {
-        let (code, problem) = match self.destination {
-            _ if self.is_overloaded() => (ErrorCode::Overloaded, "is overloaded"),
-            _ if self.destination.is_write() => (
+        let (code, problem) = match self.pending_replicas.first() {
+            _ if self.is_overloaded() => (ErrorCode::Overloaded, "is overloaded".to_owned()),
+            Some(replica) => (
                 ErrorCode::Unavailable,
-                "has no reachable leader with a majority",
+                format!("has no answer from node {}", replica.get_node_id()),
             ),
-            _ => (
+            None if self.last_error.is_none() => (
                 ErrorCode::Unavailable,
-                "has no reachable replica that is up to date",
+                "was not sent the request".to_owned(),
+            ),
+            None if self.destination.is_write() => (
+                ErrorCode::Unavailable,
+                "has no leader that accepted the write (a leader needs a majority)".to_owned(),
+            ),
+            None => (
+                ErrorCode::Unavailable,
+                "has no replica that served the read".to_owned(),
             ),
         };
-        let cause = self
-            .last_error
-            .as_ref()
-            .map_or("no answer", |error| &error.message);
+        // A follower's pointer to the leader that has the attempt is no cause.
+        let cause = (self.last_error.as_ref())
+            .filter(|error| !error.leader_node_id.is_some_and(|id| self.is_pending(id)))
+            .map_or("the timeout has passed", |error| &error.message);
         let (shard_index, elapsed_ms) = (self.shard.index, self.start_time.elapsed().as_millis());
         Error {
             admission_limit: self

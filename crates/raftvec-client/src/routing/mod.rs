@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::attempts::admission_limits::RankedRead;
+use crate::attempts::deadline::DeadlineExtension;
 use crate::attempts::hedging::HedgePolicy;
 use crate::attempts::replica::{PerClass, Replica, RequestClass};
 use crate::discovery::topology::TopologyCache;
@@ -130,6 +131,8 @@ pub(crate) struct Route<'a> {
     /// The shards that hold the tenant's items.
     pub shard_indexes: Vec<u32>,
     pub deadline: Instant,
+    /// Set for a write whose calls to shards may outlast `deadline`.
+    pub deadline_extension: Option<&'a DeadlineExtension>,
     /// Set for a caller's lookup, which is refused as a whole.
     pub admission_rank: Option<u32>,
     /// Covers the descriptions that the request has read, which its error may reveal.
@@ -153,6 +156,7 @@ impl<'a> Route<'a> {
             layout_version: layout.version,
             shard_indexes: layout.shard_indexes,
             deadline,
+            deadline_extension: None,
             admission_rank: None,
             described_token: Mutex::default(),
         }
@@ -211,7 +215,7 @@ impl<'a> Route<'a> {
 
     /// Returns the `timeout_ms` of a request that is sent now.
     pub fn compute_node_timeout_ms(&self) -> u64 {
-        let timeout = self.deadline - Instant::now();
+        let timeout = self.get_extended_deadline() - Instant::now();
         (timeout - MAX_RESPONSE_MARGIN.min(timeout / 8)).as_millis() as u64
     }
 

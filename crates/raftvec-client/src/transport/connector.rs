@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
-    GetTopologyRequest, Node, PingRequest, ReadRequest, ReadResponse, Result, Topology,
+    GetTopologyRequest, Node, PingRequest, ReadRequest, ReadResponse, Result, ShardRoute, Topology,
     WriteRequest, WriteResponse,
 };
 use tokio::time::Instant;
@@ -55,6 +55,16 @@ pub trait NodeConnector: Send + Sync + 'static {
             Err(status) if status.code() == tonic::Code::Unimplemented => Ok(String::new()),
             response => Ok(convert_response(node, response)?.cluster_id),
         }
+    }
+
+    /// Returns whether `node` leads `shard` and can commit entries. A node of 0.3.0 never confirms it.
+    async fn confirm_leadership(&self, node: &Node, shard: ShardRoute) -> Result<bool> {
+        let request = PingRequest {
+            shard: Some(shard),
+            ..PingRequest::default()
+        };
+        let response = self.get_admin_client(node)?.ping(request).await;
+        Ok(convert_response(node, response)?.leads_shard)
     }
 
     /// Returns whether the nodes may move a caller's write id into its tenant's namespace. A node that

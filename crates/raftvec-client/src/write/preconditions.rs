@@ -102,7 +102,7 @@ pub(crate) async fn describe(route: &Route<'_>) -> Result<Description> {
         if !parts.iter().all(|part| part.lacks_schema) {
             return Ok(merge_descriptions(&parts));
         }
-        if Instant::now() + SCHEMA_POLL_INTERVAL >= route.deadline {
+        if Instant::now() + SCHEMA_POLL_INTERVAL >= route.get_extended_deadline() {
             return Err(Error::unavailable("the tenant is switching shards"));
         }
         sleep(SCHEMA_POLL_INTERVAL).await;

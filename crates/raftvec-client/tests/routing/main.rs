@@ -10,6 +10,7 @@ mod latency;
 mod mock;
 mod overload;
 mod reads;
+mod slow_writes;
 mod tokens;
 mod whole_tenants;
 mod writes;

@@ -47,6 +47,10 @@ pub struct MockCluster {
     pub batch_delay: Duration,
     /// The time that a node evaluates each read. It refuses the hedge of such a read.
     pub evaluation_duration: Duration,
+    /// The time that node 1 works on each write.
+    pub write_duration: Duration,
+    /// Until this time, node 1 confirms that it leads every shard.
+    pub majority_end_time: Instant,
     pub writes: Mutex<Vec<Call<WriteRequest>>>,
     pub reads: Mutex<Vec<Call<ReadRequest>>>,
     pub has_catalog: bool,
@@ -99,6 +103,8 @@ impl MockCluster {
             batch_delay: Duration::ZERO,
             evaluation_duration: Duration::ZERO,
             response_delay: Duration::from_millis(1),
+            write_duration: Duration::ZERO,
+            majority_end_time: Instant::now(),
             writes: Mutex::default(),
             reads: Mutex::default(),
             has_catalog: true,
@@ -190,6 +196,9 @@ impl NodeConnector for MockCluster {
         let (call, token) = self
             .receive_call(&self.writes, node, request.target.clone(), request)
             .await;
+        if node.id == 1 && !self.write_duration.is_zero() {
+            tokio::time::sleep(self.write_duration).await;
+        }
         (self.write_script)(&call)?;
         let layout = match call.request.operation {
             Some(write_request::Operation::DeclareTenant(DeclareTenant {
@@ -271,6 +280,11 @@ impl NodeConnector for MockCluster {
             return Ok(FOREIGN_CLUSTER_ID.into());
         }
         Ok(self.topology.lock().cluster_id.clone())
+    }
+
+    async fn confirm_leadership(&self, node: &Node, _: ShardRoute) -> Result<bool> {
+        self.delay_response(node).await;
+        Ok(node.id == 1 && Instant::now() < self.majority_end_time)
     }
 
     fn has_scoped_write_ids(&self) -> bool {

@@ -1,12 +1,13 @@
 //! Finds the tenant of a request before it is parsed, so that parsing counts toward its share.
 //!
-//! The result only selects a queue. A request in an unusual encoding uses that of the empty tenant.
+//! The result only selects a queue and names a refusal. A request in an unusual encoding uses that of the empty tenant.
 
 use axum::http::request::Parts;
 use bytes::Bytes;
 use memchr::memmem;
 use prost::Message;
 use prost::encoding::decode_varint;
+use raftvec_api::{Error, REPLICA_REFUSALS};
 use raftvec_auth::{Action, Caller};
 
 use crate::scheduler::{Scheduler, TenantKey};
@@ -69,6 +70,13 @@ impl<'a> TenantHint<'a> {
         }
         let own_tenant = caller.get_only_tenant().ok().flatten().unwrap_or_default();
         scheduler.hash_tenant(self.collection, &own_tenant)
+    }
+
+    /// Counts a call that is refused before it is parsed. It names only a tenant that the key covers.
+    pub fn record_refusal(&self, error: &Error, caller: &Caller) {
+        let is_covered = caller.check_action(Action::Read(self.tenant)).is_ok();
+        let tenant = if is_covered { self.tenant } else { "" };
+        REPLICA_REFUSALS.record_error(error, self.collection, tenant);
     }
 
     /// Reads the start of a `ReadRequest` or `WriteRequest`, whose first field is its `Target`.

@@ -1,7 +1,7 @@
 //! The gRPC `Admin` service.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use prost::Message;
@@ -39,6 +39,15 @@ pub async fn read_topology(
         cluster.get_topology()?
     };
     Ok(Arc::unwrap_or_clone(topology))
+}
+
+/// Returns whether this node leads `shard` and can commit entries.
+pub async fn confirm_leadership(cluster: &ClusterNode, shard: &api::ShardRoute) -> bool {
+    const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+    match cluster.get_replica(&shard.collection_uuid, shard.shard_index) {
+        Ok(shard) => shard.replica.confirm_leadership(CONFIRMATION_TIMEOUT).await,
+        Err(_) => false,
+    }
 }
 
 /// Returns the request's message if its sender may take `action`.
@@ -99,6 +108,9 @@ impl Admin for AdminService {
         }
         if request.get_ref().describe_api_key {
             response.api_key_scope = Caller::from_extensions(request.extensions())?.get_scope()?;
+        }
+        if let Some(shard) = &request.get_ref().shard {
+            response.leads_shard = confirm_leadership(&self.cluster, shard).await;
         }
         for detail in (request.get_ref().proxy_refusals.iter()).take(MAX_REPORTED_DETAIL_COUNT) {
             record_proxy_refusals(&Caller::from_extensions(request.extensions())?, detail);

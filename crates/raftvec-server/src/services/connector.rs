@@ -7,15 +7,15 @@ use async_trait::async_trait;
 use prost::Message;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
-    Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, Topology,
-    WriteRequest, WriteResponse,
+    Error, ErrorCode, GetTopologyRequest, Node, ReadRequest, ReadResponse, Result, ShardRoute,
+    Topology, WriteRequest, WriteResponse,
 };
 use raftvec_client::{GrpcChannel, GrpcConnector, NodeConnector};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClusterNode;
 use crate::memory::reserve_response;
-use crate::services::admin_service::read_topology;
+use crate::services::admin_service::{confirm_leadership, read_topology};
 use crate::services::shard_service::ShardService;
 
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -120,6 +120,14 @@ impl NodeConnector for ForwardingConnector {
 
     fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
         self.peers.get_admin_client(node)
+    }
+
+    async fn confirm_leadership(&self, node: &Node, shard: ShardRoute) -> Result<bool> {
+        if self.is_local(node) {
+            Ok(confirm_leadership(&self.cluster, &shard).await)
+        } else {
+            self.peers.confirm_leadership(node, shard).await
+        }
     }
 
     fn is_local(&self, node: &Node) -> bool {

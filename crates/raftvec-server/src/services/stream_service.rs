@@ -139,6 +139,7 @@ impl CallHandler {
             match reserve_request(call.request.len() + CALL_OVERHEAD_BYTES) {
                 Ok(reservation) => Some(self.clone().create_job(call, reservation, arrival_time)),
                 Err(error) => {
+                    self.record_refusal(&call.request, &error);
                     let charge = self.backlog.charge_bytes(REPLY_OVERHEAD_BYTES);
                     call.answer(|_| ready(self.encode_response(Err(error), charge)));
                     None
@@ -168,12 +169,20 @@ impl CallHandler {
                 let _reservation = reservation;
                 let result = match admission {
                     Ok(()) => catch_future_panic(self.run_call(request, arrival_time)).await,
-                    Err(error) => Err(error),
+                    Err(error) => {
+                        self.record_refusal(&request, &error);
+                        Err(error)
+                    }
                 };
                 self.encode_response(result, charge)
             })
         })
         .with_admission_rank(admission_rank)
+    }
+
+    fn record_refusal(&self, request: &[u8], error: &Error) {
+        let (hint, _) = TenantHint::from_stream_call(request);
+        hint.record_refusal(error, &self.caller);
     }
 
     async fn run_call(&self, request: Bytes, arrival_time: Instant) -> Result<data_response::Kind> {

@@ -1,0 +1,43 @@
+"""A write without a timeout parameter, on which its leader works for longer than the default."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import httpx
+from local_cluster import TIMEOUT_S, run_cluster, run_proxy
+
+PATH = "/collections/passages"
+ITEM_COUNT = 95_000
+BATCH_SIZE = 5_000
+
+
+def confine_to_one_core(nodes):
+    core = min(os.sched_getaffinity(0))
+    for node in nodes:
+        for thread in Path(f"/proc/{node.process.pid}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), {core})
+
+
+def test_large_payload_edit_finishes(binary, tmp_path):
+    with (
+        run_cluster(binary, tmp_path) as cluster,
+        run_proxy(binary, tmp_path, cluster.nodes) as proxy,
+        cluster.nodes[0].connect() as client,
+    ):
+        client.put(PATH, json={"vectors": {"size": 1, "distance": "Dot"}}).raise_for_status()
+        payload = {f"field_{index}": "text " * 4 for index in range(20)}
+        for start in range(0, ITEM_COUNT, BATCH_SIZE):
+            ids = range(start, start + BATCH_SIZE)
+            points = [{"id": id_, "vector": [id_], "payload": payload} for id_ in ids]
+            client.put(f"{PATH}/points", json={"points": points}).raise_for_status()
+        confine_to_one_core(cluster.nodes)
+        for server in [cluster.nodes[0], proxy]:
+            edit = {"payload": {"owner": server.name}, "filter": {}}
+            url = f"{server.url}{PATH}/points/payload"
+            response = httpx.post(url, json=edit, timeout=TIMEOUT_S)
+            assert response.status_code == 200, response.text
+            query = {"filter": {"must": [{"key": "owner", "match": {"value": server.name}}]}}
+            response = client.post(f"{PATH}/points/count", json=query)
+            assert response.json()["result"]["count"] == ITEM_COUNT
