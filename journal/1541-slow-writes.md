@@ -24,3 +24,8 @@ a refusal revokes it, and only a success passes it to the request's later steps.
 - The extension ends after 10 minutes.
 - A leader of 0.3.0 ignores the question, so its writes have the fixed timeout.
 - A proxy leaves a tenant key's keyed write to a node's router, with a fixed `timeout_ms`. Extending that needs a further request field.
+
+## Result
+
+One run each, with a debug build on a shared machine. The edit got 200 after 19.3 s, where it had got 504 after 4.5 s. With both followers
+paused or killed, four writes failed after 3.6 to 4.7 s.
