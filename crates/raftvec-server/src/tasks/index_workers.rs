@@ -21,6 +21,9 @@ const LONG_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
 const LONG_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker that has been blocked for this long after doing work moves to a new thread.
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica whose backlog delays writes gets this many steps for each step of another one. With equal
+/// turns, a bulk load would advance at one replica's share of the node's linking rate.
+const THROTTLED_STEP_RATIO: usize = 8;
 
 /// Work that has been pending for this long gets the whole share, so that a lasting overload cannot
 /// defer the calibrations that make queries cheaper.
@@ -111,6 +114,10 @@ fn maintain_indexes(cluster: &ClusterNode, busy_duration: Duration) -> bool {
             replica.machine.is_cold.load(Relaxed) && replica.machine.shard.is_index_in_files()
         },
         |replica| {
+            let machine = &replica.machine;
+            (machine.link_throttle).is_near_limit(machine.shard.count_unlinked_values())
+        },
+        |replica| {
             if is_recovering(&replica.replica) {
                 return false;
             }
@@ -127,21 +134,37 @@ fn maintain_indexes(cluster: &ClusterNode, busy_duration: Duration) -> bool {
 
 /// Runs one step on each replica that is loading its indexes, or on each other one if those have no
 /// work. Readiness waits for the loading, which takes several short steps for each tenant.
+/// Replicas whose writes are throttled get further steps.
 fn run_round<T>(
     replicas: &[T],
     is_loading: impl Fn(&T) -> bool,
+    is_throttled: impl Fn(&T) -> bool,
     mut run_step: impl FnMut(&T) -> bool,
 ) -> bool {
     let (loading, others): (Vec<_>, Vec<_>) =
         replicas.iter().partition(|replica| is_loading(replica));
-    let mut run_steps = |replicas: Vec<&T>| {
-        replicas
-            .into_iter()
-            .filter(|replica| run_step(replica))
-            .count()
-            > 0
-    };
-    run_steps(loading) || run_steps(others)
+    if loading
+        .into_iter()
+        .filter(|replica| run_step(replica))
+        .count()
+        > 0
+    {
+        return true;
+    }
+    let (throttled, others): (Vec<_>, Vec<_>) = others
+        .into_iter()
+        .partition(|replica| is_throttled(replica));
+    let mut did_work = throttled.iter().filter(|replica| run_step(replica)).count() > 0;
+    let mut throttled = throttled.into_iter().cycle();
+    for replica in others {
+        if run_step(replica) {
+            did_work = true;
+            for replica in throttled.by_ref().take(THROTTLED_STEP_RATIO) {
+                run_step(replica);
+            }
+        }
+    }
+    did_work
 }
 
 /// Linking slows `apply`, and a recovering replica serves only once it has applied its backlog.
@@ -183,7 +206,24 @@ mod tests {
             steps.extend(has_work.then_some(index));
             has_work
         };
-        while run_round(&[0, 1, 2], |&index| index == 1, &mut run_step) {}
+        while run_round(&[0, 1, 2], |&index| index == 1, |_| false, &mut run_step) {}
         assert_eq!(steps, [1, 1, 1, 0, 2, 2]);
+    }
+
+    #[test]
+    fn throttled_replicas_share_most_steps_and_no_replica_starves() {
+        let mut step_counts = [0; 12];
+        let replicas = Vec::from_iter(0..step_counts.len());
+        let run_step = |&index: &usize| {
+            step_counts[index] += 1;
+            true
+        };
+        assert!(run_round(
+            &replicas,
+            |_| false,
+            |index| [3, 11].contains(index),
+            run_step
+        ));
+        assert_eq!(step_counts, [1, 1, 1, 41, 1, 1, 1, 1, 1, 1, 1, 41]);
     }
 }

@@ -115,10 +115,7 @@ impl LinkThrottle {
             return Ok(AdmittedWrite::default());
         }
         let get_unlinked_count = || get_unlinked_count() + self.admitted_count.load(Relaxed);
-        let get_local_limit = || match (self.is_overloaded)() {
-            true => limit / OVERLOAD_LIMIT_DIVISOR,
-            false => limit,
-        };
+        let get_local_limit = || self.scale_limit(limit);
         let write = if get_unlinked_count() + load.vector_count > get_local_limit() / 2 {
             self.wait_for_linking(load, get_local_limit, get_unlinked_count)
                 .await?
@@ -137,6 +134,18 @@ impl LinkThrottle {
             MAX_CREDIT.min(credit + load.vector_count)
         });
         Ok(write)
+    }
+
+    /// Returns whether a backlog of `unlinked_value_count` delays writes, or is about to.
+    pub fn is_near_limit(&self, unlinked_value_count: u64) -> bool {
+        unlinked_value_count >= self.scale_limit(UNLINKED_VALUE_LIMIT) / 8 * 7
+    }
+
+    fn scale_limit(&self, limit: u64) -> u64 {
+        match (self.is_overloaded)() {
+            true => limit / OVERLOAD_LIMIT_DIVISOR,
+            false => limit,
+        }
     }
 
     fn count_write(&self, load: VectorLoad) -> AdmittedWrite<'_> {

@@ -80,6 +80,15 @@ impl Shard {
         view.payload_indexes.estimate_unsaved_duration() + durations.sum()
     }
 
+    /// Returns the sum of the dimensions of the vectors that wait to be linked, in constant time.
+    pub fn count_unlinked_values(&self) -> u64 {
+        let view = self.published_view.load();
+        let value_counts = view.generations.iter().map(|generation| {
+            generation.index.get_unlinked_count() * u64::from(generation.metadata.spec.dimension)
+        });
+        value_counts.sum()
+    }
+
     /// Returns the number of vectors that wait to be linked, in constant time.
     pub fn get_unlinked_count(&self) -> u64 {
         let view = self.published_view.load();
