@@ -49,7 +49,7 @@ def test_first_declaration_of_a_recreated_tenant_can_be_repeated_after_a_move(pr
         layouts = http.get(f"{path}/layouts").json()["result"]["tenants"]
         return layouts[0]["move"]["state"] == "finished"
 
-    declaration = {"expected_item_count": 2_000_000}
+    declaration = {"expected_item_count": 6_000_000}
     http.put(f"{path}/tenants/a", json=declaration).raise_for_status()
     wait_until(has_moved)
     move = {"shard_key": "a", "shard_indexes": [0, 1, 2]}

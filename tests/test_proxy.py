@@ -166,7 +166,7 @@ def path(servers: tuple[Node, Server], collection: str) -> str:
     with servers[1].connect("admin-key") as admin:
         body = {"vectors": VECTORS, "sharding_method": "custom", "shard_number": 2}
         admin.put(path, json=body).raise_for_status()
-        body = {"expected_item_count": 2_000_000}
+        body = {"expected_item_count": 6_000_000}
         admin.put(f"/raftvec{path}/tenants/acme", json=body).raise_for_status()
     return path
 

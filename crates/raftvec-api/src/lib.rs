@@ -26,6 +26,7 @@ mod payload_editor;
 mod predicate;
 mod projection;
 mod refusal_counts;
+pub mod shard_sizing;
 pub mod sharding;
 mod slice_exclusion;
 mod stored_message;

@@ -22,8 +22,8 @@ pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_SHARD_COUNT: usize = 1_024;
 /// `CollectionSpec.target_shard_item_count`, unless it is 0.
 pub const MIN_TARGET_SHARD_ITEM_COUNT: u64 = 50;
-/// Its value for a new collection that sets none.
-pub const DEFAULT_TARGET_SHARD_ITEM_COUNT: u64 = 2_000_000;
+/// Its value for a new collection that sets none, unless the nodes' memory requires a lower one.
+pub const DEFAULT_TARGET_SHARD_ITEM_COUNT: u64 = 3_200_000;
 /// Moves of one tenant within the period of deduplication. Each costs a retried write one commit.
 pub const MAX_RECENT_MOVE_COUNT: usize = 16;
 /// Replicas of a shard.

@@ -31,7 +31,6 @@ mod write;
 pub use admin::REQUEST_ID_METADATA_KEY;
 pub use client::{Client, RequestOptions};
 pub use read::fan_out_memory::reserve_read_copies;
-pub use schema::layout_changes::DECLARED_ITEMS_PER_SHARD;
 pub use session::Session;
 pub use shard_caller::ShardCaller;
 pub use transport::connector::NodeConnector;

@@ -268,9 +268,18 @@ impl Session {
     pub async fn declare_tenant(&self, expected_item_count: u64) -> Result<TenantLayout> {
         let declaration = DeclareTenant {
             expected_item_count,
-            shard_indexes: Vec::new(),
-            deleted_layout_version: None,
+            ..DeclareTenant::default()
         };
+        self.send_declaration(declaration).await
+    }
+
+    /// Like [`declare_tenant`](Self::declare_tenant), with a number of shards instead of a size.
+    pub async fn declare_tenant_shards(&self, shard_count: u32) -> Result<TenantLayout> {
+        self.send_declaration(DeclareTenant::with_shard_count(shard_count))
+            .await
+    }
+
+    async fn send_declaration(&self, declaration: DeclareTenant) -> Result<TenantLayout> {
         let response = self
             .write(WriteOperation::DeclareTenant(declaration), None)
             .await?;

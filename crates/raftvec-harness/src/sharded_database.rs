@@ -13,10 +13,12 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 use raftvec_api::limits::MIN_TARGET_SHARD_ITEM_COUNT;
+use raftvec_api::shard_sizing::compute_slice_count;
 use raftvec_api::sharding::{get_home_shard, get_item_shard};
+use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Collection, CollectionSpec, ConfigurePlacementRequest, Describe, Node, ShardPlacement,
-    TenantMoveState,
+    Collection, CollectionSpec, ConfigurePlacementRequest, DeclareTenant, Describe, Node,
+    ShardPlacement, TenantMoveState,
 };
 use raftvec_client::{GrpcConfig, Session};
 
@@ -29,6 +31,8 @@ use crate::{
 /// Tenants declare their size as if a shard had this many rows, so that they span the same number
 /// of shards in a small run as in a full one.
 const FULL_SHARD_ROW_COUNT: u64 = 3_125_000;
+/// A small run gets no larger target than the full one, whose nodes have 8 GB and refuse writes here.
+const FULL_GROWTH_LIMIT_BYTES: u64 = 6_490 << 20;
 const MIN_DECLARED_ROW_COUNT: u64 = 250_000;
 /// Bounds the time in which a client and the nodes agree on a placement that has changed.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,23 +98,38 @@ impl ShardedDatabase {
     /// Declares the large tenants of `dataset`, which must have no rows yet.
     pub async fn declare_tenants(&self, dataset: &Dataset) -> Result<()> {
         let (corpus, shard_count) = (&dataset.corpus, self.get_shard_count() as u64);
+        let spec = self.collection.fetch_collection().await?.spec;
+        let spec = spec.context("the collection has no spec")?;
+        let mut target = spec.target_shard_item_count;
+        ensure!(target > 0, "target_shard_item_count is 0");
+        if corpus.get_total_row_count() < FULL_SHARD_ROW_COUNT * shard_count {
+            target = target.min(spec.compute_default_target(FULL_GROWTH_LIMIT_BYTES));
+        }
         for tenant in 0..corpus.get_tenant_count() {
             let row_count = corpus.get_row_count(tenant) * FULL_SHARD_ROW_COUNT * shard_count
                 / corpus.get_total_row_count();
             if row_count >= MIN_DECLARED_ROW_COUNT {
+                let declaration = Operation::DeclareTenant(DeclareTenant {
+                    expected_item_count: row_count,
+                    shard_count: compute_slice_count(row_count, target) as u32,
+                    ..DeclareTenant::default()
+                });
                 self.open_session(Some(tenant))
-                    .declare_tenant(row_count)
+                    .write(declaration, None)
                     .await?;
             }
         }
         Ok(())
     }
 
-    /// Replaces `target_shard_item_count` by a function of its current value.
+    /// Replaces `target_shard_item_count` by a function of its current value, or of the default for
+    /// the nodes of the full deployment if that is lower.
     pub async fn update_shard_target(&self, update: impl Fn(u64) -> u64) -> Result<()> {
         let spec = self.collection.fetch_collection().await?.spec;
         let spec = spec.context("the collection has no spec")?;
-        let target = update(spec.target_shard_item_count).max(MIN_TARGET_SHARD_ITEM_COUNT);
+        let full_target = spec.compute_default_target(FULL_GROWTH_LIMIT_BYTES);
+        let target =
+            update(spec.target_shard_item_count.min(full_target)).max(MIN_TARGET_SHARD_ITEM_COUNT);
         let request = ConfigurePlacementRequest {
             collection: spec.name,
             target_shard_item_count: Some(target),

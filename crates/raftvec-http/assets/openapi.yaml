@@ -979,7 +979,7 @@ components:
             - {type: object, additionalProperties: {$ref: "#/components/schemas/VectorParameters"}}
         shard_number: {type: integer, minimum: 1, maximum: 1024}
         replication_factor: {type: integer, minimum: 1, maximum: 7}
-        target_shard_item_count: {type: integer, minimum: 50, default: 2000000}
+        target_shard_item_count: {type: integer, minimum: 50, description: "By default 1000000 to 3200000, by the memory of the nodes."}
         sharding_method: {enum: [auto, custom], description: custom gives every item a tenant}
     FieldType: {enum: [keyword, integer, float, bool, uuid, datetime]}
     CreateIndex:

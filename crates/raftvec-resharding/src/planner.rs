@@ -4,19 +4,27 @@
 //! slices of a size that triggers neither, and every other move lowers the sum of the squared shard
 //! sizes. Query load plays no part, because read replicas follow it faster and more cheaply.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use raftvec_api::MoveTenant;
 use raftvec_api::limits::MAX_SHARD_COUNT;
+use raftvec_api::shard_sizing::compute_slice_count;
 
 /// A collection runs this many moves at a time, or more if it has many shards.
 const MIN_CONCURRENT_MOVE_COUNT: usize = 8;
 /// Each move occupies a source and a target, so at most half of the shards take part in one.
 const SHARDS_PER_CONCURRENT_MOVE: usize = 4;
+/// Up to this many nodes, a collection gets one shard for each, so that placement can balance them.
+/// More nodes get one replica each: filling three times as many shards would move most rows.
+const MAX_NODE_COUNT_WITH_OWN_SHARD: usize = 16;
 
 // Shares of the target.
 const SPLIT_SHARE: f64 = 1.5;
 const MERGE_SHARE: f64 = 0.25;
+/// A split adds shards rather than put a slice beside more than this of other tenants. Every read
+/// replica of the slice would have to hold those too.
+const MAX_COLOCATED_SHARE: f64 = 0.25;
 /// The least mean size of the shards that are added to use more nodes.
 const MIN_SHARD_SHARE: f64 = 0.05;
 /// The least imbalance that is worth correcting.
@@ -59,6 +67,15 @@ pub struct TenantLoad {
 impl TenantLoad {
     fn get_slice_size(&self) -> f64 {
         self.item_count as f64 / self.shard_indexes.len() as f64
+    }
+
+    /// Returns the `sizes` of all shards without this tenant.
+    fn subtract_slices(&self, sizes: &[f64]) -> Vec<f64> {
+        let mut other_sizes = sizes.to_vec();
+        for &shard_index in &self.shard_indexes {
+            other_sizes[shard_index as usize] -= self.get_slice_size();
+        }
+        other_sizes
     }
 }
 
@@ -104,6 +121,9 @@ impl CollectionLoad {
         if shard_count > self.shard_count {
             return Plan::AddShards(shard_count as u32);
         }
+        // The largest tenants have the most queries, and their moves grow the fastest with a delay.
+        self.tenants
+            .sort_by_key(|tenant| Reverse(tenant.item_count));
         let tenants = self.tenants.iter();
         let running_count = tenants
             .filter(|tenant| tenant.mobility == Mobility::Moving)
@@ -113,6 +133,13 @@ impl CollectionLoad {
             MIN_CONCURRENT_MOVE_COUNT.max(self.shard_count / SHARDS_PER_CONCURRENT_MOVE);
         for _ in running_count..max_count {
             let sizes = self.sum_shard_sizes();
+            match self.count_missing_shards(&sizes) {
+                0 => {}
+                count if moves.is_empty() => {
+                    return Plan::AddShards((self.shard_count + count) as u32);
+                }
+                _ => break,
+            }
             let Some((index, shard_indexes, reason)) = self
                 .plan_resize(&sizes)
                 .or_else(|| self.plan_balancing(&sizes))
@@ -138,10 +165,10 @@ impl CollectionLoad {
 
     fn compute_slice_count(&self, tenant: &TenantLoad) -> usize {
         let (current_count, slice_size) = (tenant.shard_indexes.len(), tenant.get_slice_size());
-        let fitting_count = tenant.item_count.div_ceil(self.target_item_count) as usize;
+        let fitting_count = compute_slice_count(tenant.item_count, self.target_item_count);
         match tenant.mobility {
             Mobility::Free | Mobility::Pinned if slice_size > self.scale_target(SPLIT_SHARE) => {
-                fitting_count.min(MAX_SHARD_COUNT)
+                fitting_count
             }
             Mobility::Free if slice_size < self.scale_target(MERGE_SHARE) => fitting_count
                 .max(tenant.min_shard_count)
@@ -150,16 +177,34 @@ impl CollectionLoad {
         }
     }
 
-    /// One shard for each node lets placement balance them. No shard is added that nothing could fill.
+    /// No shard is added that nothing could fill.
     fn compute_shard_count(&self) -> usize {
         let item_count: u64 = self.tenants.iter().map(|tenant| tenant.item_count).sum();
         let tenants = self.tenants.iter().filter(|tenant| tenant.item_count > 0);
         let slice_counts = tenants.map(|tenant| self.compute_slice_count(tenant));
         let count_by_size = item_count.div_ceil(self.target_item_count) as usize;
-        let count_by_nodes = (self.node_count)
+        let count_by_nodes = (self.node_count.min(MAX_NODE_COUNT_WITH_OWN_SHARD))
+            .max(self.node_count.div_ceil(self.replication_factor))
             .min((item_count as f64 / self.scale_target(MIN_SHARD_SHARE)) as usize);
         let max_count = slice_counts.clone().sum::<usize>().min(MAX_SHARD_COUNT);
         (count_by_size.max(count_by_nodes).min(max_count)).max(slice_counts.max().unwrap_or(0))
+    }
+
+    /// Returns how many more shards the next split needs, to give each slice one of its own.
+    fn count_missing_shards(&self, sizes: &[f64]) -> usize {
+        let mut tenants = self.tenants.iter();
+        let Some(tenant) =
+            tenants.find(|tenant| self.compute_slice_count(tenant) > tenant.shard_indexes.len())
+        else {
+            return 0;
+        };
+        let max_size = self.scale_target(MAX_COLOCATED_SHARE);
+        let other_sizes = tenant.subtract_slices(sizes).into_iter();
+        let available_count = other_sizes.filter(|&size| size <= max_size).count();
+        (self
+            .compute_slice_count(tenant)
+            .saturating_sub(available_count))
+        .min(MAX_SHARD_COUNT.saturating_sub(self.shard_count))
     }
 
     fn sum_shard_sizes(&self) -> Vec<f64> {
@@ -189,10 +234,7 @@ impl CollectionLoad {
                 std::cmp::Ordering::Less => "merge",
                 std::cmp::Ordering::Equal => return None,
             };
-            let mut other_sizes = sizes.to_vec();
-            for &shard_index in &tenant.shard_indexes {
-                other_sizes[shard_index as usize] -= tenant.get_slice_size();
-            }
+            let other_sizes = tenant.subtract_slices(sizes);
             let mut shard_indexes = self.list_targets(&other_sizes).get(..slice_count)?.to_vec();
             shard_indexes.sort_unstable();
             let reason = format!(
@@ -230,10 +272,10 @@ impl CollectionLoad {
             if candidates.iter().map(|(size, ..)| size).sum::<f64>() < min_imbalance {
                 return None;
             }
-            let (_, index, target) = candidates.into_iter().max_by(|left, right| left.0.total_cmp(&right.0))?;
+            let (size, index, target) = candidates.into_iter().max_by(|left, right| left.0.total_cmp(&right.0))?;
             let shard_indexes = self.tenants[index].shard_indexes.iter();
             let reason = format!(
-                "balance: shard {source} has {:.0} items, shard {target} has {:.0}, and the mean is {mean_size:.0}",
+                "balance: shard {source} has {:.0} items, shard {target} has {:.0}, the mean is {mean_size:.0}, and {size:.0} move",
                 get_size(source),
                 get_size(target)
             );

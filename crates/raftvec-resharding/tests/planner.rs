@@ -3,7 +3,7 @@
 use raftvec_resharding::*;
 use rand::prelude::*;
 
-const TARGET: u64 = raftvec_api::limits::DEFAULT_TARGET_SHARD_ITEM_COUNT;
+const TARGET: u64 = 2_000_000;
 
 /// The tenants have Zipf-distributed sizes, and are spread over the shards in turn.
 fn create_collection(
@@ -157,4 +157,36 @@ fn constraints_of_operators_and_nodes_hold() {
             .all(|tenant| tenant.shard_indexes == [0])
     );
     assert_eq!(collection.tenants[199].shard_indexes.len(), 2);
+}
+
+#[test]
+fn split_adds_shards_for_its_slices_and_begins_with_the_largest_tenant() {
+    let mut collection = create_collection(1, 6, 4, 4);
+    let item_counts = [
+        1_200_000, 1_200_000, 1_200_000, 400_000, 3_100_000, 5_000_000,
+    ];
+    for (tenant, item_count) in collection.tenants.iter_mut().zip(item_counts) {
+        tenant.item_count = item_count;
+    }
+    while let Plan::AddShards(shard_count) = collection.clone().create_plan() {
+        collection.shard_count = shard_count as usize;
+    }
+    let Plan::Moves(moves) = collection.clone().create_plan() else {
+        unreachable!()
+    };
+    assert_eq!(moves[0].0, "6");
+    settle_collection(&mut collection);
+    let sizes = list_shard_sizes(&collection);
+    for tenant in collection
+        .tenants
+        .iter()
+        .filter(|tenant| tenant.item_count > TARGET)
+    {
+        let slice_size = tenant.item_count / tenant.shard_indexes.len() as u64;
+        let mut shard_indexes = tenant.shard_indexes.iter();
+        assert!(
+            shard_indexes.all(|&index| sizes[index as usize] <= slice_size + TARGET / 4),
+            "{tenant:?} {sizes:?}"
+        );
+    }
 }

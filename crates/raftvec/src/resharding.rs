@@ -41,7 +41,7 @@ pub enum ReshardCommand {
         client: AdminClient,
         /// Name of the collection
         collection: String,
-        /// Items on a shard; a new collection has 2000000, and 0 ends automatic resharding
+        /// Items on a shard; a new collection has up to 3200000, and 0 ends automatic resharding
         #[arg(long)]
         target_shard_item_count: u64,
     },

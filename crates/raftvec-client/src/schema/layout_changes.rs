@@ -14,9 +14,6 @@ use crate::routing::Route;
 use crate::write::Writer;
 use crate::write::write_id::scope_to_layout;
 
-/// A declared tenant gets one shard for this many expected items.
-pub const DECLARED_ITEMS_PER_SHARD: u64 = 1_000_000;
-
 /// Returns the version of the route's layout if none of its shards has the explicit tenant.
 async fn find_deleted_layout_version(route: &Route<'_>) -> Result<Option<u64>> {
     let mut is_deleted = true;
@@ -92,10 +89,10 @@ impl Writer<'_> {
                 Error::overloaded("earlier tenant declarations did not finish within the timeout")
             })?;
         if declaration.shard_indexes.is_empty() {
-            declaration.shard_indexes = self
-                .choose_shards(home_shard, declaration.expected_item_count)
-                .await?;
+            let shard_count = self.compute_shard_count(&declaration);
+            declaration.shard_indexes = self.choose_shards(home_shard, shard_count).await?;
         }
+        declaration.shard_count = 0;
         let response = self
             .write_home_shard(&Operation::DeclareTenant(declaration))
             .await?;
@@ -110,8 +107,22 @@ impl Writer<'_> {
         Ok(response)
     }
 
+    /// The route's spec is the first that the router saw, and the target can change.
+    fn compute_shard_count(&self, declaration: &DeclareTenant) -> usize {
+        let Route {
+            topology,
+            collection,
+            ..
+        } = self.route;
+        let topology = topology.get_cached();
+        let mut collections = topology.iter().flat_map(|topology| &topology.collections);
+        let current = collections.find(|current| current.uuid == collection.uuid);
+        let spec = current.and_then(|current| current.spec.as_ref());
+        declaration.compute_shard_count(spec.unwrap_or(&collection.spec))
+    }
+
     /// Chooses the least-loaded shards. A shard's load counts declared items that have yet to arrive.
-    async fn choose_shards(&self, home_shard: u32, expected_item_count: u64) -> Result<Vec<u32>> {
+    async fn choose_shards(&self, home_shard: u32, shard_count: usize) -> Result<Vec<u32>> {
         let all_tenants = Route::new(
             self.route.topology,
             self.route.collection.clone(),
@@ -127,11 +138,7 @@ impl Writer<'_> {
             let declared_count = declared_item_counts.get(shard_index).copied().unwrap_or(0);
             declared_count.max(descriptions[*shard_index as usize].item_count)
         });
-        shard_indexes.truncate(
-            expected_item_count
-                .div_ceil(DECLARED_ITEMS_PER_SHARD)
-                .max(1) as usize,
-        );
+        shard_indexes.truncate(shard_count);
         shard_indexes.sort_unstable();
         Ok(shard_indexes)
     }

@@ -21,7 +21,7 @@ async fn token_of_a_repeated_tenant_deletion_covers_every_shard() {
         )
         .open_session();
     let session = session.with_tenant("acme");
-    session.declare_tenant(2_000_000).await.unwrap();
+    session.declare_tenant_shards(2).await.unwrap();
     let token = session.delete_tenant().await.unwrap().token.unwrap();
     assert_eq!(token.positions, [(0, 77), (1, LOG_INDEX)].into());
 }

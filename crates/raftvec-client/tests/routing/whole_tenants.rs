@@ -32,7 +32,7 @@ async fn open_split_tenant(
     let declaration = Operation::DeclareTenant(DeclareTenant {
         expected_item_count: 0,
         shard_indexes: vec![0, 1],
-        deleted_layout_version: None,
+        ..Default::default()
     });
     session.write(declaration, None).await.unwrap();
     cluster.reads.lock().clear();

@@ -242,7 +242,7 @@ async fn declaration_chooses_the_least_loaded_shards() {
         .open_session();
     let layout = session
         .with_tenant("large")
-        .declare_tenant(1_500_000)
+        .declare_tenant_shards(2)
         .await
         .unwrap();
     assert_eq!(layout.shard_indexes, [1, 3]);

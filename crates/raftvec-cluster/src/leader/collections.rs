@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use raftvec_api::limits::{DEFAULT_TARGET_SHARD_ITEM_COUNT, MAX_SHARD_COUNT};
+use raftvec_api::limits::MAX_SHARD_COUNT;
 use raftvec_api::{CollectionSpec, Error, ErrorCode, Result, check_min_cluster_version};
 use raftvec_replication::{NodeId, ReadConsistency};
 use uuid::Uuid;
@@ -193,10 +193,12 @@ impl CatalogLeader {
             .count();
         // A restored collection keeps its setting, since its clients may be as old as its backup.
         let is_resharded = spec.backup_id.is_empty();
+        let capacity_bytes = self.observe_nodes().find_median_memory_capacity();
+        let default_target = spec.compute_default_target(capacity_bytes.unwrap_or(u64::MAX));
         let spec = fill_defaults(
             spec,
             DEFAULT_REPLICATION_FACTOR.min(node_count as u32),
-            DEFAULT_TARGET_SHARD_ITEM_COUNT * u64::from(is_resharded),
+            default_target * u64::from(is_resharded),
         );
         let placed_spec = CollectionSpec {
             shard_count: spec.shard_count + spec.added_shard_count,

@@ -37,6 +37,20 @@ struct Reservation {
     incoming_mib: u64,
 }
 
+impl Observations {
+    /// Returns the bytes at which the median node refuses writes, unless no node has reported them.
+    pub fn find_median_memory_capacity(&self) -> Option<u64> {
+        let reports = self
+            .nodes
+            .keys()
+            .filter_map(|&node_id| self.get_report(node_id));
+        let mut capacities_mib = Vec::from_iter(reports.map(|report| report.memory_capacity_mib));
+        capacities_mib.sort_unstable();
+        let median_mib = capacities_mib.get(capacities_mib.len().checked_sub(1)? / 2)?;
+        Some(median_mib.saturating_mul(1 << 20))
+    }
+}
+
 pub(super) struct CapacityTable<'a> {
     observations: &'a Observations,
     reservations: BTreeMap<NodeId, Reservation>,

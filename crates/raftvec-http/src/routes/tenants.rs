@@ -5,7 +5,6 @@ use raftvec_api::{
     CreateTenant, DeclareTenant, DeleteTenant, Describe, Description, Error, MergeDeletedTenant,
     Result, TenantPolicy, TenantStatus,
 };
-use raftvec_client::DECLARED_ITEMS_PER_SHARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -26,14 +25,6 @@ struct ShardKeyBody {
     placement: Unsupported,
 }
 
-fn build_declaration(expected_item_count: u64) -> Operation {
-    Operation::DeclareTenant(DeclareTenant {
-        expected_item_count,
-        shard_indexes: Vec::new(),
-        deleted_layout_version: None,
-    })
-}
-
 async fn create_tenant(context: &Context, shard_key: ShardKey) -> Result<()> {
     let creation = Operation::CreateTenant(CreateTenant {});
     context.write(Some(shard_key), creation).await.map(drop)
@@ -43,9 +34,9 @@ async fn create_tenant(context: &Context, shard_key: ShardKey) -> Result<()> {
 async fn create_declared_tenant(
     context: &Context,
     shard_key: ShardKey,
-    expected_item_count: u64,
+    declaration: DeclareTenant,
 ) -> Result<Vec<u32>> {
-    let declaration = build_declaration(expected_item_count);
+    let declaration = Operation::DeclareTenant(declaration);
     let response = context
         .write(Some(ShardKey(shard_key.0.clone())), declaration)
         .await?;
@@ -71,8 +62,8 @@ pub async fn create_shard_key(context: Context) -> HttpResult {
         return Err(Error::invalid_argument(message).into());
     }
     if let Some(shard_count @ 2..) = body.shards_number {
-        let item_count = u64::from(shard_count) * DECLARED_ITEMS_PER_SHARD;
-        create_declared_tenant(&context, body.shard_key, item_count).await?;
+        let declaration = DeclareTenant::with_shard_count(shard_count);
+        create_declared_tenant(&context, body.shard_key, declaration).await?;
     } else {
         if body.shards_number == Some(1) {
             let shard_key = ShardKey(body.shard_key.0.clone());
@@ -106,7 +97,11 @@ pub async fn declare_tenant(context: Context) -> HttpResult {
         expected_item_count,
     } = context.parse_body()?;
     let shard_key = ShardKey(context.path.name.clone());
-    let shard_indexes = create_declared_tenant(&context, shard_key, expected_item_count).await?;
+    let declaration = DeclareTenant {
+        expected_item_count,
+        ..DeclareTenant::default()
+    };
+    let shard_indexes = create_declared_tenant(&context, shard_key, declaration).await?;
     Ok(context.build_response(json!({"shard_indexes": shard_indexes})))
 }
 

@@ -20,6 +20,9 @@ use crate::{ClusterNode, ShardReplica};
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval doubles up to this while nothing needs to change, because each round reads all shards.
 const MAX_INTERVAL: Duration = Duration::from_secs(64);
+/// A growing collection is planned before it has grown by its size divided by this. A tenant that
+/// moves early in a bulk load has few rows to copy.
+const GROWTH_DIVISOR: u64 = 64;
 /// A tenant whose move has failed stays where it is for this long.
 const FAILURE_DELAY: Duration = Duration::from_mins(5);
 /// A node receives no tenant above this share of the memory at which it refuses writes.
@@ -31,8 +34,39 @@ struct Schedule {
     interval: Duration,
     /// The node count, the target, and the bit length of the first shard's item count. A change starts a round.
     trigger: (usize, u64, u32),
+    /// When the last round described the collection, and its item count.
+    last_size: Option<(Instant, u64)>,
+    /// The greatest interval that the growth between the last two rounds allows.
+    max_interval: Duration,
     /// When each failed attempt was first seen, by tenant and layout version.
     failure_times: HashMap<(String, u64), Instant>,
+}
+
+impl Schedule {
+    fn new(trigger: (usize, u64, u32)) -> Self {
+        Self {
+            next_time: Instant::now(),
+            interval: MIN_INTERVAL,
+            trigger,
+            last_size: None,
+            max_interval: MAX_INTERVAL,
+            failure_times: HashMap::new(),
+        }
+    }
+
+    fn record_item_count(&mut self, item_count: u64) {
+        let previous = self.last_size.replace((Instant::now(), item_count));
+        self.max_interval = match previous {
+            Some((time, previous_count)) if item_count > previous_count => {
+                let ratio =
+                    (item_count / GROWTH_DIVISOR) as f64 / (item_count - previous_count) as f64;
+                let interval_s = time.elapsed().as_secs_f64() * ratio;
+                Duration::from_secs_f64(interval_s.min(MAX_INTERVAL.as_secs_f64()))
+                    .max(MIN_INTERVAL)
+            }
+            _ => MAX_INTERVAL,
+        };
+    }
 }
 
 /// Runs until it is dropped.
@@ -87,12 +121,7 @@ impl Round<'_> {
             self.get_target(),
             u64::BITS - item_count.leading_zeros(),
         );
-        let mut schedule = schedule.unwrap_or_else(|| Schedule {
-            next_time: Instant::now(),
-            interval: MIN_INTERVAL,
-            trigger,
-            failure_times: HashMap::new(),
-        });
+        let mut schedule = schedule.unwrap_or_else(|| Schedule::new(trigger));
         let spec = self.collection.spec.clone().unwrap_or_default();
         let is_settled = self.get_target() == 0
             || self.node_count <= spec.replication_factor as usize
@@ -103,7 +132,7 @@ impl Round<'_> {
         }
         schedule.interval = match self.apply_plan(&mut schedule).await {
             Ok(true) => Duration::ZERO,
-            Ok(false) => (2 * schedule.interval).clamp(MIN_INTERVAL, MAX_INTERVAL),
+            Ok(false) => (2 * schedule.interval).clamp(MIN_INTERVAL, schedule.max_interval),
             Err(error) => {
                 tracing::info!(collection = ?spec.name, %error, "resharding is deferred");
                 (2 * schedule.interval).clamp(MIN_INTERVAL, MAX_INTERVAL / 8)
@@ -122,6 +151,7 @@ impl Round<'_> {
         let name = &require_field("spec", self.collection.spec.as_ref())?.name;
         let session = self.router.open_session(name);
         let description = session.describe(Describe { list_tenants: true }).await?;
+        schedule.record_item_count(description.item_count);
         let mut load = self.describe_load(&description, schedule)?;
         if load.clone().create_plan() == Plan::Moves(Vec::new()) {
             return Ok(load
@@ -281,6 +311,22 @@ fn find_full_shards(status: &ClusterStatus, collection: &Collection) -> Result<B
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn interval_is_the_time_in_which_the_collection_grows_by_a_fixed_share() {
+        let mut schedule = Schedule::new(Default::default());
+        for (item_count, expected_interval_s) in
+            [(0, 64), (63_000, 1), (64_000, 8), (64_001, 64), (10, 64)]
+        {
+            tokio::time::advance(Duration::from_secs(8)).await;
+            schedule.record_item_count(item_count);
+            assert_eq!(
+                schedule.max_interval.as_secs(),
+                expected_interval_s,
+                "{item_count}"
+            );
+        }
+    }
 
     #[test]
     fn failed_move_of_an_operator_leaves_the_tenant_pinned() {

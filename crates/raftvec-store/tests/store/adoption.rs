@@ -67,7 +67,7 @@ fn declare_spanning_tenant(home_shard: &mut Replica) -> u64 {
         .write(Write::DeclareTenant(DeclareTenant {
             expected_item_count: 2,
             shard_indexes: vec![0, 1],
-            deleted_layout_version: None,
+            ..Default::default()
         }));
     home_shard.shard.get_applied_index()
 }

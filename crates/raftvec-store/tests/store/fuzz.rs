@@ -41,7 +41,7 @@ fn create_reference(entry_count: usize) -> Replica {
     let declaration = DeclareTenant {
         expected_item_count: 9,
         shard_indexes: vec![0],
-        deleted_layout_version: None,
+        ..Default::default()
     };
     reference
         .replica

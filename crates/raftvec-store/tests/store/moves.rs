@@ -293,7 +293,7 @@ fn activation_of_a_declared_tenant_leaves_its_home_shard_with_it() {
     let declaration = DeclareTenant {
         expected_item_count: 1,
         shard_indexes: vec![0],
-        deleted_layout_version: None,
+        ..Default::default()
     };
     home.write(Write::DeclareTenant(declaration));
     home.select_tenant("")
@@ -385,7 +385,7 @@ fn earlier_shard_without_a_record_purges_the_writes_that_it_refused() {
     collection.shards[home_index as usize].write(Write::DeclareTenant(DeclareTenant {
         shard_indexes: vec![0, 1],
         expected_item_count: 1,
-        deleted_layout_version: None,
+        ..Default::default()
     }));
     let source = collection.shards[source_index].select_route(TENANT, 1);
     source.assert_refused(upsert_ids([1], &[]), ErrorCode::InvalidArgument);

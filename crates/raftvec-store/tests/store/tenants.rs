@@ -13,7 +13,7 @@ fn declare_tenant(expected_item_count: u64, shard_indexes: &[u32]) -> Write {
     Write::DeclareTenant(DeclareTenant {
         expected_item_count,
         shard_indexes: shard_indexes.into(),
-        deleted_layout_version: None,
+        ..Default::default()
     })
 }
 

@@ -46,7 +46,7 @@ pub async fn write_log_archive(release: &str, binary: &Path) -> Result<()> {
     let session = open_session(&cluster)?;
     session
         .with_tenant("spanning")
-        .declare_tenant(3_000_000)
+        .declare_tenant_shards(3)
         .await?;
     for tenant in ["single", "spanning"] {
         let session = session.with_tenant(tenant);

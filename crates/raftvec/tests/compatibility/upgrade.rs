@@ -52,7 +52,7 @@ impl Upgrade {
         load_tenants(&session).await?;
         session
             .with_tenant("client-0")
-            .declare_tenant(3_000_000)
+            .declare_tenant_shards(3)
             .await?;
         wait_until(TIMEOUT, || check_indexed(&cluster)).await?;
         let create_client = |seed| CheckedClient::new(&session, format!("client-{seed}"), seed);

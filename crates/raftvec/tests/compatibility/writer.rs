@@ -100,7 +100,7 @@ async fn write_collection(cluster: &LocalCluster) -> Result<()> {
 /// Declares, fills and deletes a tenant with several shards.
 pub async fn delete_spanning_tenant(session: &Session) -> Result<()> {
     let session = session.with_tenant("deleted");
-    session.declare_tenant(2_000_000).await?;
+    session.declare_tenant_shards(2).await?;
     session.upsert(build_items(0..5, 0, &["v1"])).await?;
     session.delete_tenant().await?;
     Ok(())
@@ -176,7 +176,7 @@ pub async fn load_tenants(session: &Session) -> Result<()> {
         .upsert(build_items(0..GRAPH_ITEM_COUNT, 0, &["v1"]))
         .await?;
     let spanning = session.with_tenant(SPANNING_TENANT);
-    spanning.declare_tenant(3_000_000).await?;
+    spanning.declare_tenant_shards(3).await?;
     spanning.upsert(build_items(0..120, 0, &["v1"])).await?;
     send_identified_write(session).await?;
     session

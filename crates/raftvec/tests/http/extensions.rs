@@ -41,7 +41,7 @@ async fn declared_tenant_is_migrated_to_a_new_generation() {
     let layout = api
         .call(
             "PUT /raftvec/collections/c/tenants/acme",
-            json!({"expected_item_count": 2_000_000}),
+            json!({"expected_item_count": 6_000_000}),
         )
         .await;
     assert_eq!(layout["shard_indexes"].as_array().unwrap().len(), 2);

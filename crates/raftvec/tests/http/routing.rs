@@ -47,7 +47,7 @@ async fn keyed_retry_applies_once_across_a_declaration_and_a_move() {
         json!({"shard_key": "acme", "filter": {}}),
     );
     call_with_key(&api, 0, route, &deletion).await;
-    let declaration = json!({"expected_item_count": 2_000_000});
+    let declaration = json!({"expected_item_count": 6_000_000});
     api.call("PUT /raftvec/collections/c/tenants/acme", declaration)
         .await;
     api.call(UPSERT, build_upsert()).await;

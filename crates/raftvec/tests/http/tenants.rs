@@ -44,7 +44,7 @@ async fn retry_applies_once_across_a_declaration() {
         }
     };
     send_deletions(0).await;
-    let declaration = json!({"expected_item_count": 2_000_000});
+    let declaration = json!({"expected_item_count": 6_000_000});
     api.call(&format!("PUT {R}/tenants/large"), declaration)
         .await;
     upsert_points(&api, "large").await.get_result();
@@ -307,8 +307,8 @@ async fn check_declaration_of_deleted_tenant(is_declared: bool) {
             .await;
     }
     api.call(&format!("DELETE {R}/tenants/a"), "").await;
-    let reported_shards = declare_tenant(2_000_000).await;
+    let reported_shards = declare_tenant(6_000_000).await;
     assert_eq!(reported_shards, json!(wait_for_final_shards(&api).await));
     api.move_tenant("a", &[0, 1, 2]).await;
-    assert_eq!(declare_tenant(2_000_000).await, json!([0, 1, 2]));
+    assert_eq!(declare_tenant(6_000_000).await, json!([0, 1, 2]));
 }

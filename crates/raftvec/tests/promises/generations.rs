@@ -238,7 +238,7 @@ async fn tenants_migrate_independently() {
     let declaration = DeclareTenant {
         expected_item_count: 20,
         shard_indexes,
-        deleted_layout_version: None,
+        ..Default::default()
     };
     early
         .write(write_request::Operation::DeclareTenant(declaration), None)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use raftvec_api::*;
-use raftvec_client::{DECLARED_ITEMS_PER_SHARD, Session};
+use raftvec_client::Session;
 use raftvec_harness::wait_until;
 
 use crate::fixture::*;
@@ -93,7 +93,7 @@ async fn router_discards_the_layouts_that_an_override_has_lost() {
     let tenants = ["kept", "declared", "moved"];
     let sessions = tenants.map(|tenant| fixture.session.with_tenant(tenant));
     let [kept, declared, moved] = &sessions;
-    retry_until_ok(|| kept.declare_tenant(2 * DECLARED_ITEMS_PER_SHARD)).await;
+    retry_until_ok(|| kept.declare_tenant_shards(2)).await;
     upsert_ids(kept, 0..8).await;
     let check_items = || async {
         let replicas = fixture.cluster.nodes[0].get_status().await?.replicas;
@@ -109,7 +109,7 @@ async fn router_discards_the_layouts_that_an_override_has_lost() {
     wait_until(TIMEOUT, check_items).await.unwrap();
     fixture.cluster.nodes[0].kill().unwrap();
 
-    retry_until_ok(|| declared.declare_tenant(2 * DECLARED_ITEMS_PER_SHARD)).await;
+    retry_until_ok(|| declared.declare_tenant_shards(2)).await;
     upsert_ids(moved, 0..1).await;
     let finish_move = || async {
         ensure!(moved.move_tenant(vec![0, 1]).await?.state() == TenantMoveState::Finished);

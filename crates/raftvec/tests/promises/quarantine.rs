@@ -6,7 +6,7 @@ use anyhow::ensure;
 use raftvec_api::generation_change::Kind::{Activate, Add, Deactivate, Drop};
 use raftvec_api::sharding::{get_home_shard, get_item_shard};
 use raftvec_api::*;
-use raftvec_client::{DECLARED_ITEMS_PER_SHARD, Session, ShardCaller};
+use raftvec_client::{Session, ShardCaller};
 use raftvec_harness::{DiskCopy, wait_until};
 use serde_json::Value;
 
@@ -278,7 +278,7 @@ async fn lost_declaration_hides_no_item_and_lets_no_retry_apply_twice() {
         fixture.session.with_tenant("acme"),
         get_home_shard("acme", 3),
     );
-    let layout = retry_until_ok(|| session.declare_tenant(3 * DECLARED_ITEMS_PER_SHARD)).await;
+    let layout = retry_until_ok(|| session.declare_tenant_shards(3)).await;
     write_with_key(&session).await.unwrap();
     session.delete(build_ids(0..30)).await.unwrap();
     let home_node = find_node_index(&fixture, home_shard).await;
@@ -313,7 +313,7 @@ async fn recreated_tenant_is_quarantined_while_an_overridden_shard_has_its_delet
     let mut fixture = start_fixture().await;
     retry_until_ok(|| fixture.session.set_tenant_policy(true)).await;
     let session = fixture.session.with_tenant("acme");
-    let layout = retry_until_ok(|| session.declare_tenant(2 * DECLARED_ITEMS_PER_SHARD)).await;
+    let layout = retry_until_ok(|| session.declare_tenant_shards(2)).await;
     session.delete_tenant().await.unwrap();
     let overridden_shard = layout.shard_indexes[0];
     let disk = copy_disk(&mut fixture, overridden_shard).await;

@@ -67,7 +67,7 @@ async fn tenants_with_the_same_ids_are_isolated() {
 async fn large_tenant_spans_shards_and_routers_without_its_layout_are_corrected() {
     let mut fixture = start_with_tenants().await;
     let session = fixture.session.with_tenant("large");
-    let layout = session.declare_tenant(2_500_000).await.unwrap();
+    let layout = session.declare_tenant_shards(3).await.unwrap();
     assert_eq!(layout.shard_indexes.len(), 3);
 
     let open_session = || fixture.open_new_session().with_tenant("large");
@@ -115,8 +115,31 @@ async fn large_tenant_spans_shards_and_routers_without_its_layout_are_corrected(
     fixture.restart_cluster().await;
     let session = fixture.open_new_session().with_tenant("large");
     assert_eq!(session.count(None).await, Ok(0));
-    assert_eq!(session.declare_tenant(2_500_000).await, Ok(layout));
+    assert_eq!(session.declare_tenant_shards(3).await, Ok(layout));
     assert_error(session.declare_tenant(1).await, ErrorCode::AlreadyExists);
+}
+
+#[tokio::test]
+async fn declaration_takes_one_shard_for_each_current_target_of_items() {
+    let fixture = start_with_tenants().await;
+    let client = fixture.cluster.connect().unwrap();
+    let count_shards = async |tenant: &str| {
+        let session = client
+            .open_session(COLLECTION)
+            .with_timeout(TIMEOUT)
+            .with_tenant(tenant);
+        let layout = session.declare_tenant(3_000_000).await.unwrap();
+        layout.shard_indexes.len()
+    };
+    assert_eq!(count_shards("first").await, 1);
+    let request = ConfigurePlacementRequest {
+        collection: COLLECTION.into(),
+        target_shard_item_count: Some(1_200_000),
+        ..Default::default()
+    };
+    client.configure_placement(request).await.unwrap();
+    client.fetch_current_topology().await.unwrap();
+    assert_eq!(count_shards("second").await, 3);
 }
 
 #[tokio::test]
@@ -128,7 +151,7 @@ async fn declarations_take_the_least_loaded_shards_and_precede_writes() {
             fixture
                 .open_new_session()
                 .with_tenant(tenant)
-                .declare_tenant(2_000_000)
+                .declare_tenant_shards(2)
                 .await
                 .unwrap()
                 .shard_indexes,
@@ -140,7 +163,7 @@ async fn declarations_take_the_least_loaded_shards_and_precede_writes() {
     let session = fixture.session.with_tenant("written");
     session.upsert(build_items([1], 0, &["v1"])).await.unwrap();
     assert_error(
-        session.declare_tenant(2_000_000).await,
+        session.declare_tenant_shards(2).await,
         ErrorCode::FailedPrecondition,
     );
     assert_eq!(session.count(None).await, Ok(1));

@@ -27,7 +27,7 @@ fn configure(cluster: &mut ModelCluster, request: ConfigurePlacementRequest) {
     cluster.apply_command(Command::ConfigurePlacement(Protobuf(request)));
 }
 
-fn count_read_replicas(cluster: &ModelCluster) -> usize {
+pub fn count_read_replicas(cluster: &ModelCluster) -> usize {
     cluster
         .state
         .list_shard_groups()
@@ -44,7 +44,7 @@ fn compute_max_utilization(cluster: &ModelCluster) -> f64 {
 }
 
 /// Returns the utilization of the busiest node after the worst loss of a rack.
-fn compute_outage_utilization(cluster: &mut ModelCluster) -> f64 {
+pub fn compute_outage_utilization(cluster: &mut ModelCluster) -> f64 {
     let nodes = cluster.state.nodes.clone();
     let racks = BTreeSet::from_iter(nodes.values().map(|node| &node.rack));
     let measure_outage = |rack: &String| {

@@ -1,3 +1,4 @@
+mod layout;
 mod load;
 mod model;
 mod model_load;

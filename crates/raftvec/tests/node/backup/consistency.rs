@@ -9,7 +9,7 @@ use raftvec_snapshot::{OsFileSystem, read_record, write_record};
 use super::*;
 
 const SHARD_COUNT: u32 = 3;
-const SPANNING_ITEM_COUNT: u64 = 3_000_000;
+const SPANNED_SHARD_COUNT: u32 = 3;
 
 impl Fixture {
     /// Restores, as `name`, the backup that version 0.1.0 writes if it captures the shards in
@@ -98,7 +98,7 @@ async fn backup_is_the_state_of_all_shards_at_one_instant() -> Result<()> {
     let fixture = Fixture::start(SHARD_COUNT).await?;
     let session = fixture.open_session("passages")?;
     let sequence = session.with_tenant("sequence");
-    sequence.declare_tenant(SPANNING_ITEM_COUNT).await?;
+    sequence.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
     sequence.upsert(create_items(0..1)).await?;
     // Each write begins after the previous one was acknowledged, usually by another shard.
     let write_sequence = async {
@@ -110,7 +110,7 @@ async fn backup_is_the_state_of_all_shards_at_one_instant() -> Result<()> {
     let declare_tenants = async {
         for number in 0.. {
             let tenant = session.with_tenant(format!("tenant{number}"));
-            tenant.declare_tenant(SPANNING_ITEM_COUNT).await?;
+            tenant.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
             tenant.upsert(create_items(0..20)).await?;
         }
         anyhow::Ok(())
@@ -153,7 +153,7 @@ async fn restore_finishes_a_drop_in_progress_and_recognizes_earlier_write_ids() 
     let fixture = Fixture::start(SHARD_COUNT).await?;
     let session = fixture.open_session("passages")?;
     let tenant = session.with_tenant("acme");
-    tenant.declare_tenant(SPANNING_ITEM_COUNT).await?;
+    tenant.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
     session
         .change_generation(Kind::Add(create_generation("v2")))
         .await?;
@@ -197,12 +197,12 @@ async fn old_backup_that_overlaps_a_declaration_revives_no_deleted_item() -> Res
     let fixture = Fixture::start(SHARD_COUNT).await?;
     let session = fixture.open_session("passages")?;
     let earlier = session.with_tenant("earlier");
-    earlier.declare_tenant(SPANNING_ITEM_COUNT).await?;
+    earlier.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
     earlier.upsert(create_items(0..50)).await?;
     let expected_contents = read_contents(&session).await?;
     fixture.run_command("backup passages").await?;
     let tenant = session.with_tenant("acme");
-    tenant.declare_tenant(SPANNING_ITEM_COUNT).await?;
+    tenant.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
     tenant.upsert(create_items(0..50)).await?;
     fixture.run_command("backup passages").await?;
 
@@ -210,7 +210,7 @@ async fn old_backup_that_overlaps_a_declaration_revives_no_deleted_item() -> Res
     let restored = fixture.restore_mixed_backup("copy", &[home_shard]).await?;
     assert!(read_contents(&restored).await? == expected_contents);
     let tenant = restored.with_tenant("acme");
-    tenant.declare_tenant(SPANNING_ITEM_COUNT).await?;
+    tenant.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
     assert_eq!(tenant.count(None).await?, 0);
     Ok(())
 }
@@ -220,7 +220,7 @@ async fn old_backup_that_overlaps_a_migration_keeps_every_vector_and_can_repeat_
     let fixture = Fixture::start(SHARD_COUNT).await?;
     let session = fixture.open_session("passages")?;
     let tenant = session.with_tenant("acme");
-    tenant.declare_tenant(SPANNING_ITEM_COUNT).await?;
+    tenant.declare_tenant_shards(SPANNED_SHARD_COUNT).await?;
     tenant.upsert(create_items(0..60)).await?;
     fixture.run_command("backup passages").await?;
     let migrate = async |session: &Session| {

@@ -70,10 +70,7 @@ async fn export_fails_if_its_generation_is_dropped_on_some_shards() -> Result<()
         fixture.cluster.connect()?,
         fixture.open_session("passages")?,
     );
-    session
-        .with_tenant("acme")
-        .declare_tenant(3_000_000)
-        .await?;
+    session.with_tenant("acme").declare_tenant_shards(3).await?;
     let begin_drop = async move {
         for change in [
             Kind::Add(create_generation("v2")),

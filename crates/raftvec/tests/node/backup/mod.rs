@@ -176,10 +176,7 @@ fn flip_bit(path: &Path) -> Result<()> {
 async fn new_cluster_gets_items_layouts_generations_and_indexes() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let source = fixture.open_session("passages")?;
-    let layout = source
-        .with_tenant("large")
-        .declare_tenant(2_000_000)
-        .await?;
+    let layout = source.with_tenant("large").declare_tenant_shards(2).await?;
     source
         .with_tenant("large")
         .upsert(create_items(0..40_000))
@@ -225,7 +222,7 @@ async fn new_cluster_gets_items_layouts_generations_and_indexes() -> Result<()> 
     assert_eq!(
         restored
             .with_tenant("large")
-            .declare_tenant(2_000_000)
+            .declare_tenant_shards(2)
             .await?,
         layout
     );
@@ -366,10 +363,7 @@ async fn failed_restore_stays_hidden_and_resumes_after_a_full_restart() -> Resul
     let mut fixture = Fixture::start(3).await?;
     assert_command_fails(&fixture.complete_command("restore"), "no complete backup").await;
     let session = fixture.open_session("passages")?;
-    session
-        .with_tenant("acme")
-        .declare_tenant(3_000_000)
-        .await?;
+    session.with_tenant("acme").declare_tenant_shards(3).await?;
     session
         .with_tenant("acme")
         .upsert(create_items(0..500))

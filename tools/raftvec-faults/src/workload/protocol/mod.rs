@@ -101,7 +101,7 @@ pub fn encode_change(tenant: &Tenant, write_id: WriteId, change: &Change) -> Wri
         Change::DeclareTenant => WriteOperation::DeclareTenant(api::DeclareTenant {
             expected_item_count: tenant.id_count,
             shard_indexes: tenant.list_shards(),
-            deleted_layout_version: None,
+            ..Default::default()
         }),
         Change::DeleteTenant => WriteOperation::DeleteTenant(api::DeleteTenant::default()),
         Change::Fence => WriteOperation::DeleteByFilter(api::Filter::or([])),
