@@ -40,6 +40,7 @@ re-embeddings can be the wrong one. All other shards refuse that name, and the o
 A tester showed that this mixes models: after unnamed, "minilm", "e5" and "gte", a query of "e5" got minilm's vectors, and an upsert added
 e5's beside them. Such a shard now keeps its generations. A new name such as "recovered" was rejected, because the other shards would lack it
 among their dropped names for good. Recording the first name at its drop would not cover drops before cluster version 4.
+A restore made the same guess, as in 0.3.0. It repairs all shards, so there the generation does get a new name.
 
 | Event | Effect |
 |---|---|

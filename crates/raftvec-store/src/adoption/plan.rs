@@ -180,12 +180,25 @@ fn find_first_generation(shards: &[ShardMetadata]) -> Option<&String> {
     first.map(|metadata| &metadata.spec.name)
 }
 
-fn finish_rename(shards: &mut [ShardMetadata], repairs: &mut [ShardRepair]) {
+/// Returns the name for the unnamed generation, if a shard has renamed it. No shard records which of
+/// several dropped generations that was, and a wrong name would mix models, so it then gets a new one.
+fn select_first_name(shards: &[ShardMetadata]) -> Option<String> {
+    if let Some(name) = find_first_generation(shards) {
+        return Some(name.clone());
+    }
     // An unnamed generation has id 0. A shard that lacks that id has renamed and dropped it.
-    let is_absent = |name: &&String| shards.iter().all(|s| s.find_generation(name).is_none());
-    let mut dropped_names = shards.iter().flat_map(|shard| &shard.dropped_generations);
-    let name = find_first_generation(shards);
-    let Some(name) = name.or_else(|| dropped_names.find(is_absent)).cloned() else {
+    let is_absent = |name: &String| shards.iter().all(|s| s.find_generation(name).is_none());
+    let dropped_names = shards.iter().flat_map(|shard| &shard.dropped_generations);
+    let dropped_names = BTreeSet::from_iter(dropped_names.filter(|name| is_absent(name)));
+    if dropped_names.len() <= 1 {
+        return dropped_names.into_iter().next().cloned();
+    }
+    let mut new_names = (1..).map(|number| format!("recovered-{number}"));
+    new_names.find(|name| is_absent(name) && !dropped_names.contains(name))
+}
+
+fn finish_rename(shards: &mut [ShardMetadata], repairs: &mut [ShardRepair]) {
+    let Some(name) = select_first_name(shards) else {
         return;
     };
     for (shard, repair) in shards.iter_mut().zip(repairs) {

@@ -129,6 +129,37 @@ fn shards_agree_however_many_steps_of_a_migration_they_are_apart() {
 }
 
 #[test]
+fn unnamed_generation_gets_a_new_name_if_several_have_been_dropped() {
+    let mut shards = create_shards(&[""], false);
+    for shard in &mut shards {
+        shard.write(upsert_ids(0..10, &[""]));
+    }
+    shards[1].write(change_generation(Change::Rename("minilm".into())));
+    for (old_name, name) in [("minilm", "e5"), ("e5", "gte")] {
+        for step in [
+            change_generation(Change::Add(create_spec(name))),
+            upsert_ids(0..10, &[old_name, name]),
+            change_generation(Change::Activate(name.into())),
+            change_generation(Change::Deactivate(old_name.into())),
+            change_generation(Change::Drop(old_name.into())),
+        ] {
+            shards[1].write(step);
+        }
+    }
+    let restored = restore_shards(&shards, false);
+    for (shard, expected_name) in restored.iter().zip(["recovered-1", "gte"]) {
+        let mut names = Vec::from_iter(list_generations(shard).into_iter().map(|(name, _)| name));
+        names.sort();
+        assert_eq!(names, ["gte", "recovered-1"]);
+        let vectors = shard.list_items().into_iter().flat_map(|item| item.vectors);
+        assert_eq!(
+            Vec::from_iter(vectors.map(|vector| vector.generation)),
+            [expected_name; 10]
+        );
+    }
+}
+
+#[test]
 fn undeclared_part_leaves_neither_items_nor_index_entries() {
     let mut shards = create_shards(&["v1"], true);
     shards[1]
