@@ -15,8 +15,8 @@ use raftvec_api::{
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
-use crate::attempts::outcome::convert_to_refusal;
-use crate::discovery::topology::{build_seed, call_with_timeout};
+use crate::routing::topology::{build_seed, call_with_timeout};
+use crate::transport::connector::convert_to_refusal;
 use crate::transport::grpc::convert_response;
 use crate::{Client, GrpcChannel};
 

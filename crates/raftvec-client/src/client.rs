@@ -10,15 +10,15 @@ use raftvec_api::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::attempts::deadline::DeadlineExtension;
-use crate::discovery::topology::{TopologyCache, build_seed};
 use crate::read::Reader;
 use crate::read::admission::{admit_lookup, is_lookup};
+use crate::read::layout_refresh::refresh_layout_in_background;
 use crate::routing::Route;
-use crate::routing::layout_refresh::refresh_layout_in_background;
+use crate::routing::deadline::DeadlineExtension;
+use crate::routing::topology::{TopologyCache, build_seed};
 use crate::write::Writer;
 use crate::write::forwarded_write::forward_write;
-use crate::{GrpcConfig, GrpcConnector, NodeConnector, Session};
+use crate::{GrpcConfig, GrpcConnector, NodeConnector};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps the deadline from overflowing.
@@ -99,11 +99,6 @@ impl Client {
             extends_write_timeouts: true,
             ..self.clone()
         }
-    }
-
-    /// Starts a session on `collection`.
-    pub fn open_session(&self, collection: impl Into<String>) -> Session {
-        Session::new(self.clone(), collection.into())
     }
 
     /// Sends a write to the leaders of its shards, and retries without applying it twice.

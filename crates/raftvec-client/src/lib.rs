@@ -16,13 +16,21 @@
 //! # }
 //! ```
 
+// Each module depends only on those of earlier lines:
+// - transport: one call to one node.
+// - replicas: the observed load, latency and health of each node and replica.
+// - routing: the cached topology and layouts, and the route of one request.
+// - attempts: one request to one shard, with hedges and retries.
+// - read: a read across shards.
+// - write: a write or a schema change across shards.
+// - client: the stateless entry points.
+// - admin, session, shard_caller: the interfaces on top of the client.
 mod admin;
 mod attempts;
 mod client;
-mod discovery;
 mod read;
+mod replicas;
 mod routing;
-mod schema;
 mod session;
 mod shard_caller;
 mod transport;

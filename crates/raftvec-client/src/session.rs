@@ -40,8 +40,15 @@ pub struct Session {
     retained_tokens: Arc<[SessionToken]>,
 }
 
+impl Client {
+    /// Starts a session on `collection`.
+    pub fn open_session(&self, collection: impl Into<String>) -> Session {
+        Session::new(self.clone(), collection.into())
+    }
+}
+
 impl Session {
-    pub(crate) fn new(client: Client, collection: String) -> Self {
+    fn new(client: Client, collection: String) -> Self {
         Self {
             client,
             target: Target {

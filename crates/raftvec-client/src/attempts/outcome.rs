@@ -7,11 +7,12 @@ use std::time::Duration;
 use raftvec_api::{Error, ErrorCode, Result};
 use tokio::time::{Instant, sleep};
 
-use crate::attempts::batching::Dispatch;
-use crate::attempts::deadline::CallDeadline;
 use crate::attempts::retry::ShardCall;
 use crate::attempts::selection::Destination;
+use crate::replicas::batching::Dispatch;
+use crate::routing::deadline::CallDeadline;
 use crate::routing::{Route, ShardState};
+use crate::transport::connector::convert_to_refusal;
 
 const MAX_HEDGE_WAIT: Duration = Duration::from_secs(30);
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -91,13 +92,4 @@ where
             convert_to_refusal(error)
         }
     })
-}
-
-/// Converts the error of a call that had no side effect, and therefore has no unknown outcome.
-pub(crate) fn convert_to_refusal(error: Error) -> Error {
-    if error.code() != ErrorCode::OutcomeUnknown {
-        error
-    } else {
-        Error::unavailable(error.message)
-    }
 }

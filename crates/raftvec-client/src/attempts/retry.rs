@@ -20,11 +20,11 @@ use raftvec_api::{Error, ErrorCode, Result};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::attempts::batching::Dispatch;
-use crate::attempts::deadline::CallDeadline;
-use crate::attempts::hedging::HedgePolicy;
-use crate::attempts::replica::{Health, InFlightRequest, Replica};
 use crate::attempts::selection::Destination;
+use crate::replicas::batching::Dispatch;
+use crate::replicas::hedging::HedgePolicy;
+use crate::replicas::replica::{Health, InFlightRequest, Replica};
+use crate::routing::deadline::CallDeadline;
 use crate::routing::{Route, ShardState};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);

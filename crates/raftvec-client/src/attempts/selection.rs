@@ -5,9 +5,9 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 use crate::NodeConnector;
-use crate::attempts::admission_limits::RankedRead;
-use crate::attempts::batching::{Dispatch, compute_max_delay};
-use crate::attempts::replica::{Health, Replica, RequestClass};
+use crate::replicas::admission_limits::RankedRead;
+use crate::replicas::batching::{Dispatch, compute_max_delay};
+use crate::replicas::replica::{Health, Replica, RequestClass};
 use crate::routing::ShardState;
 
 /// Which replicas may take a request.

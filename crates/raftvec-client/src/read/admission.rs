@@ -4,7 +4,7 @@ use raftvec_api::limits::MAX_ADMISSION_RANK;
 use raftvec_api::read_request::Operation;
 use raftvec_api::{Error, Result};
 
-use crate::attempts::replica::Health;
+use crate::replicas::replica::Health;
 use crate::routing::Route;
 
 /// Returns whether the cost of `operation` does not grow with its tenant.

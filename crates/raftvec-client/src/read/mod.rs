@@ -1,8 +1,10 @@
 //! Fans a read out to its shards.
 
 pub(crate) mod admission;
+pub(crate) mod all_tenants;
 pub(crate) mod fan_out;
 pub(crate) mod fan_out_memory;
+pub(crate) mod layout_refresh;
 pub(crate) mod merge;
 
 use std::collections::HashSet;
@@ -18,14 +20,14 @@ use raftvec_api::{
 };
 use raftvec_resources::Reservation;
 
-use crate::attempts::batching::Dispatch;
 use crate::attempts::outcome::call_shard;
-use crate::attempts::replica::RequestClass;
 use crate::attempts::selection::Destination;
 use crate::read::admission::is_lookup;
 use crate::read::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
 use crate::read::fan_out_memory::reserve_read_copies;
 use crate::read::merge::{extract_count, extract_description, extract_page, merge_read_results};
+use crate::replicas::batching::Dispatch;
+use crate::replicas::replica::RequestClass;
 use crate::routing::Route;
 use crate::transport::response_memory::{reserve_items, reserve_shard_result};
 

@@ -1,7 +1,14 @@
-//! The routing state of a collection, and the route of one request through it.
+//! The cached topology, the routing state of each collection, and the route of one request.
 
+pub(crate) mod any_node;
+pub(crate) mod attempt_budget;
+pub(crate) mod cluster_identity;
+pub(crate) mod deadline;
+pub(crate) mod finished_sequences;
 pub(crate) mod layout_cache;
-pub(crate) mod layout_refresh;
+pub(crate) mod node_monitor;
+pub(crate) mod topology;
+pub(crate) mod write_id_allocator;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,14 +26,14 @@ use raftvec_api::{
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::attempts::admission_limits::RankedRead;
-use crate::attempts::deadline::DeadlineExtension;
-use crate::attempts::hedging::HedgePolicy;
-use crate::attempts::replica::{PerClass, Replica, RequestClass};
-use crate::discovery::topology::TopologyCache;
+use crate::replicas::admission_limits::RankedRead;
+use crate::replicas::hedging::HedgePolicy;
+use crate::replicas::replica::{PerClass, Replica, RequestClass};
+use crate::routing::deadline::DeadlineExtension;
+use crate::routing::finished_sequences::FinishedSequences;
 use crate::routing::layout_cache::LayoutCache;
-use crate::write::sequence_fence::FinishedSequences;
-use crate::write::write_id::WriteIdAllocator;
+use crate::routing::topology::TopologyCache;
+use crate::routing::write_id_allocator::WriteIdAllocator;
 
 /// Calls to one shard that retry `OVERLOADED` at a time. The others return it to their callers, so
 /// that retries do not multiply the load.

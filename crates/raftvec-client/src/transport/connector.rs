@@ -5,8 +5,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::{
-    GetTopologyRequest, Node, PingRequest, ReadRequest, ReadResponse, Result, ShardRoute, Topology,
-    WriteRequest, WriteResponse,
+    Error, ErrorCode, GetTopologyRequest, Node, PingRequest, ReadRequest, ReadResponse, Result,
+    ShardRoute, Topology, WriteRequest, WriteResponse,
 };
 use tokio::time::Instant;
 
@@ -77,5 +77,14 @@ pub trait NodeConnector: Send + Sync + 'static {
     /// Returns whether the client runs inside `node`. A seed has only its addresses set.
     fn is_local(&self, _node: &Node) -> bool {
         false
+    }
+}
+
+/// Converts the error of a call that had no side effect, and therefore has no unknown outcome.
+pub(crate) fn convert_to_refusal(error: Error) -> Error {
+    if error.code() != ErrorCode::OutcomeUnknown {
+        error
+    } else {
+        Error::unavailable(error.message)
     }
 }

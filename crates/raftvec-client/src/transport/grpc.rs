@@ -31,7 +31,7 @@ use tonic::{Code, ConnectError, Request, Response, Status};
 use tower::util::MapResponse;
 
 use crate::NodeConnector;
-use crate::attempts::outcome::convert_to_refusal;
+use crate::transport::connector::convert_to_refusal;
 use crate::transport::response_memory::charge_response_body;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);

@@ -3,8 +3,8 @@
 use raftvec_api::{Result, WriteRequest, WriteResponse};
 
 use crate::attempts::outcome::call_shard;
-use crate::attempts::replica::RequestClass;
 use crate::attempts::selection::Destination;
+use crate::replicas::replica::RequestClass;
 use crate::routing::Route;
 
 /// Sends `request` without a route to the nodes of one of its shards. It must have a write id, which

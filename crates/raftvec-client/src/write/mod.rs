@@ -1,8 +1,9 @@
 //! Splits a write across its shards.
 
-pub(crate) mod doubtful_parts;
+pub(crate) mod failing_parts;
 pub(crate) mod forwarded_write;
 pub(crate) mod preconditions;
+pub(crate) mod schema;
 pub(crate) mod sequence_fence;
 pub(crate) mod write_id;
 pub(crate) mod write_layouts;
@@ -20,8 +21,8 @@ use raftvec_api::{
 use tokio::time::Instant;
 
 use crate::attempts::outcome::call_shard;
-use crate::attempts::replica::RequestClass;
 use crate::attempts::selection::Destination;
+use crate::replicas::replica::RequestClass;
 use crate::routing::{Route, ShardState};
 use crate::write::preconditions::check_preconditions;
 use crate::write::write_id::scope_to_layout;
@@ -68,7 +69,7 @@ impl Writer<'_> {
         if parts.len() > 1 {
             let check_parts = async {
                 check_preconditions(self.route, operation).await?;
-                self.find_doubtful_part(&parts).await
+                self.find_part_failing_precondition(&parts).await
             };
             match check_parts.await {
                 Ok(None) => {}

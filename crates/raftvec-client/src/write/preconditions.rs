@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::read::merge::merge_descriptions;
 use crate::read::{describe_all_tenants, describe_shards};
 use crate::routing::Route;
-use crate::schema::schema_agreement::get_generation_change;
+use crate::write::schema::schema_agreement::get_generation_change;
 
 const SCHEMA_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -43,7 +43,7 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
             check_batch(route, &items, false).await
         }
         _ => match get_generation_change(operation) {
-            Some(Kind::Activate(name)) => check_activation(&describe(route).await?, name),
+            Some(Kind::Activate(name)) => check_activation(&fetch_description(route).await?, name),
             _ => Ok(()),
         },
     }
@@ -96,7 +96,7 @@ fn check_activation(description: &Description, name: &str) -> Result<()> {
 }
 
 /// Waits while all shards of the route are added ones that have yet to switch to its layout.
-pub(crate) async fn describe(route: &Route<'_>) -> Result<Description> {
+pub(crate) async fn fetch_description(route: &Route<'_>) -> Result<Description> {
     loop {
         let parts = describe_shards(route, Describe::default()).await?;
         if !parts.iter().all(|part| part.lacks_schema) {
@@ -127,7 +127,7 @@ async fn check_batch(
     {
         return Ok(());
     }
-    let generations = describe(route).await?.generations;
+    let generations = fetch_description(route).await?.generations;
     items.iter().try_for_each(|&(id, vectors)| {
         check_vectors(&generations, vectors, requires_active_generations).map_err(|error| {
             error.add_context(format_args!("id {}", id.clone().unwrap_or_default()))

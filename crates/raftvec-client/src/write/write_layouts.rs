@@ -13,7 +13,7 @@ use raftvec_api::{Error, ErrorCode, Filter, IdSlices, ItemId, Result, WriteRespo
 use crate::read::fan_out_memory::reserve_write_copies;
 use crate::read::merge::merge_write_results;
 use crate::routing::Route;
-use crate::schema::tenant_agreement::{check_tenant_agreement, find_redundant_result};
+use crate::write::schema::tenant_agreement::{check_tenant_agreement, find_redundant_result};
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {

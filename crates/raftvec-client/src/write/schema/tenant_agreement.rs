@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::read::describe_each_shard;
 use crate::routing::Route;
-use crate::schema::schema_agreement::{create_disagreement_error, get_generation_change};
+use crate::write::schema::schema_agreement::{create_disagreement_error, get_generation_change};
 
 /// Shards that still differ after this time are taken to have no concurrent change in progress.
 const MAX_AGREEMENT_WAIT: Duration = Duration::from_secs(1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use raftvec_api::{Error, Node, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::attempts::timestamp::Timestamp;
+use crate::replicas::timestamp::Timestamp;
 use crate::routing::Route;
 
 /// The time before the first confirmation of a leader, and between two.

@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use raftvec_api::limits::MAX_ADMISSION_RANK;
 use tokio::time::Instant;
 
-use crate::attempts::timestamp::Timestamp;
+use crate::replicas::timestamp::Timestamp;
 
 /// A limit that no response renews doubles in this time, so that reads reach the node again.
 const DOUBLING_INTERVAL: Duration = Duration::from_millis(100);

@@ -13,13 +13,14 @@ use raftvec_api::{
 
 use crate::read::{count_matches, find_existing_ids};
 use crate::routing::Route;
-use crate::write::preconditions::{check_vectors, describe};
+use crate::transport::connector::convert_to_refusal;
+use crate::write::preconditions::{check_vectors, fetch_description};
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {
     /// Returns the index of one of `parts` that its shard will refuse because of the stored items,
     /// unless it repeats a write that has applied.
-    pub(crate) async fn find_doubtful_part(
+    pub(crate) async fn find_part_failing_precondition(
         &self,
         parts: &[(u32, Operation)],
     ) -> Result<Option<usize>> {
@@ -46,7 +47,7 @@ impl Writer<'_> {
         &self,
         parts: &[(u32, Operation)],
     ) -> Result<Option<usize>> {
-        let generations = describe(self.route).await?.generations;
+        let generations = fetch_description(self.route).await?.generations;
         let mut first_index = None;
         for (index, (shard_index, part)) in parts.iter().enumerate() {
             if let Operation::UpdateVectors(update) = part
@@ -77,7 +78,7 @@ impl Writer<'_> {
         match writer.write_shard(shard_index, &dry_run).await {
             Ok(_) => Ok(false),
             Err(error) if is_final_refusal(&error) => Ok(true),
-            Err(error) => Err(crate::attempts::outcome::convert_to_refusal(error)),
+            Err(error) => Err(convert_to_refusal(error)),
         }
     }
 

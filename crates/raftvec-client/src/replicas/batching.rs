@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use raftvec_multiplex::FULL_BATCH_CALL_COUNT;
 use tokio::time::Instant;
 
-use crate::attempts::replica::Replica;
+use crate::replicas::replica::Replica;
 
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const LATENCY_MULTIPLE: u32 = 2;

@@ -7,8 +7,8 @@ use futures::future::select_ok;
 use raftvec_api::{Error, ErrorCode, Node, Result};
 use tokio::time::sleep;
 
-use crate::attempts::outcome::convert_to_refusal;
-use crate::discovery::topology::{TopologyCache, call_with_timeout};
+use crate::routing::topology::{TopologyCache, call_with_timeout};
+use crate::transport::connector::convert_to_refusal;
 
 /// The next node is pinged if no earlier one has answered after this long.
 const PING_INTERVAL: Duration = Duration::from_millis(100);

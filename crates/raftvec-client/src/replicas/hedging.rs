@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::attempts::replica::RequestClass;
+use crate::replicas::replica::RequestClass;
 
 const MEAN_MULTIPLE: u32 = 4;
 /// The factor by which the calls that are in progress at one time can raise a timeout.

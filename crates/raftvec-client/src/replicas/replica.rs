@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use raftvec_api::Node;
 use tokio::time::Instant;
 
-use crate::attempts::admission_limits::{AdmissionLimits, RankedRead};
-use crate::attempts::batching::Batcher;
-use crate::attempts::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
-use crate::attempts::node_health::NodeHealth;
-use crate::attempts::timestamp::Timestamp;
+use crate::replicas::admission_limits::{AdmissionLimits, RankedRead};
+use crate::replicas::batching::Batcher;
+use crate::replicas::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
+use crate::replicas::node_health::NodeHealth;
+use crate::replicas::timestamp::Timestamp;
 
 /// Forwarding costs CPU on two nodes, so the local node is preferred until its load exceeds that of
 /// a remote one by this much.

@@ -12,11 +12,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeConnector;
-use crate::attempts::budget::AttemptBudget;
-use crate::attempts::outcome::convert_to_refusal;
-use crate::attempts::replica::{NodeState, Replica};
-use crate::attempts::timestamp::Timestamp;
+use crate::replicas::replica::{NodeState, Replica};
+use crate::replicas::timestamp::Timestamp;
 use crate::routing::CollectionState;
+use crate::routing::attempt_budget::AttemptBudget;
+use crate::transport::connector::convert_to_refusal;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lookup waits this long for the shards of a deleted collection to stop.

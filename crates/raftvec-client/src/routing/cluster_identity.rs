@@ -9,9 +9,9 @@ use futures::stream::FuturesUnordered;
 use raftvec_api::{Error, Node, Result, Topology};
 use tokio::time::{Instant, timeout_at};
 
-use crate::attempts::outcome::convert_to_refusal;
-use crate::discovery::any_node::PING_TIMEOUT;
-use crate::discovery::topology::{TopologyCache, call_with_timeout};
+use crate::routing::any_node::PING_TIMEOUT;
+use crate::routing::topology::{TopologyCache, call_with_timeout};
+use crate::transport::connector::convert_to_refusal;
 
 /// A new client waits this long for a majority of its seeds, and then counts those that answered.
 const SEED_POLL_TIMEOUT: Duration = Duration::from_millis(500);
