@@ -1,5 +1,5 @@
 //! Backup and restore on a node.
 
 pub(crate) mod capture;
-pub(crate) mod restore_reservation;
+pub(crate) mod restore_memory;
 pub(crate) mod service;

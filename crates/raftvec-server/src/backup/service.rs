@@ -31,7 +31,7 @@ use tonic::{Request, Response, Status, Streaming};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backup::capture::{BackupCapture, get_repository};
-use crate::backup::restore_reservation::reserve_restore_memory;
+use crate::backup::restore_memory::reserve_restore_memory;
 use crate::ingress::admission::{BodyReservation, Protocol, add_admission_layer};
 use crate::ingress::scheduling_layer::add_element_layer;
 use crate::ingress::stream_admission::{receive_message, reserve_file_stream};

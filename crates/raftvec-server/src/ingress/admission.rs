@@ -19,13 +19,11 @@ use tokio::sync::Semaphore;
 
 use crate::ingress::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::ingress::stream_admission::charge_request_stream;
-use crate::memory::request_size::has_request_stream;
+use crate::memory::request_size::{MEMORY_PER_BODY_BYTE, has_request_stream};
 use crate::memory::{create_overload_error, reserve_request};
 
 /// Requests that one port holds at a time.
 const MAX_REQUEST_COUNT: usize = 8_192;
-/// A body is held as received, as parsed, as a log entry and in messages to peers.
-pub const MEMORY_PER_BODY_BYTE: usize = 4;
 /// The entry of a chunk in the lists of a body's chunks, which exceeds a very short chunk.
 pub const MIN_CHUNK_MEMORY_BYTES: usize = 256;
 /// The HTTP/2 stream of an unsent response, and tonic's initial buffer.

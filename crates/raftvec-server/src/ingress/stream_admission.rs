@@ -9,8 +9,8 @@ use raftvec_resources::{Reservation, get_memory_budget};
 use tokio::time::{sleep, timeout};
 use tonic::{Status, Streaming};
 
-use crate::ingress::admission::MEMORY_PER_BODY_BYTE;
-use crate::ingress::tenant_hint::GRPC_FRAME_HEADER_BYTES;
+use crate::grpc_framing::MessageFraming;
+use crate::memory::request_size::MEMORY_PER_BODY_BYTE;
 use crate::memory::{create_overload_error, reserve_request, reserve_response};
 
 /// The state of an open call, and tonic's initial buffers.
@@ -73,31 +73,6 @@ pub async fn reserve_file_stream<T>(
     }
 }
 
-/// Finds the headers of the messages in the chunks of a body.
-#[derive(Default)]
-pub struct MessageFraming {
-    header: [u8; GRPC_FRAME_HEADER_BYTES],
-    header_length: usize,
-    /// Of the current message.
-    remaining_bytes: usize,
-}
-
-impl MessageFraming {
-    /// Advances `data` past the next header, and returns the length that it declares.
-    pub fn find_next_length(&mut self, data: &mut &[u8]) -> Option<usize> {
-        let skipped_bytes = self.remaining_bytes.min(data.len());
-        self.remaining_bytes -= skipped_bytes;
-        *data = &data[skipped_bytes..];
-        while self.header_length < GRPC_FRAME_HEADER_BYTES {
-            self.header[self.header_length] = *data.split_off_first()?;
-            self.header_length += 1;
-        }
-        let [_, length @ ..] = self.header;
-        (self.header_length, self.remaining_bytes) = (0, u32::from_be_bytes(length) as usize);
-        Some(self.remaining_bytes)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
@@ -107,18 +82,6 @@ mod tests {
     use tonic::codec::{DecodeBuf, Decoder};
 
     use super::*;
-
-    #[test]
-    fn lengths_are_found_in_chunks_of_any_size() {
-        let body = [0, 0, 0, 0, 2, 9, 9, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 9];
-        for chunk_bytes in 1..=body.len() {
-            let (mut framing, mut lengths) = (MessageFraming::default(), Vec::new());
-            for mut chunk in body.chunks(chunk_bytes) {
-                lengths.extend(std::iter::from_fn(|| framing.find_next_length(&mut chunk)));
-            }
-            assert_eq!(lengths, [2, 0, 256]);
-        }
-    }
 
     struct ChunkDecoder;
 

@@ -10,12 +10,12 @@ use prost::encoding::decode_varint;
 use raftvec_api::{Error, REPLICA_REFUSALS};
 use raftvec_auth::{Action, Caller};
 
+use crate::grpc_framing::GRPC_FRAME_HEADER_BYTES;
 use crate::scheduler::{Scheduler, TenantKey};
 
 /// The tags of length-delimited protobuf fields 1 and 2.
 const FIRST_FIELD_TAG: u8 = 0x0a;
 const SECOND_FIELD_TAG: u8 = 0x12;
-pub const GRPC_FRAME_HEADER_BYTES: usize = 5;
 const SHARD_KEY_FIELD: &[u8] = b"\"shard_key\"";
 
 #[derive(Debug, Default, PartialEq)]

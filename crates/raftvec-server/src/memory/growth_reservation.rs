@@ -14,9 +14,9 @@ use raftvec_resources::{Reservation, get_memory_budget};
 use tokio::time::{Instant, sleep};
 
 use crate::ShardReplica;
-use crate::memory::announced_growth::hash_tenant;
 use crate::memory::{create_full_error, reserve_growth};
-use crate::services::shard_service::propose_annotated_command;
+use crate::proposals::propose_annotated_command;
+use crate::shard_machine::announced_growth::hash_tenant;
 
 /// A smaller write has applied, and is in the reports, before many others are admitted.
 const MIN_ANNOUNCED_BYTES: u64 = 4 << 20;

@@ -1,23 +1,22 @@
 //! Applies the node's memory budget to requests and writes.
 
-pub(crate) mod announced_growth;
 pub(crate) mod edit_pressure;
 pub(crate) mod growth_reservation;
 pub(crate) mod json_size;
 pub(crate) mod request_size;
 pub(crate) mod vector_cache;
 
-use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, ErrorCode, MemoryUsage, MoveStep, PayloadIndexChange, Result, ShardCommand,
-    WriteRequest, move_step, payload_index_change, shard_command,
+    Error, ErrorCode, MemoryUsage, MoveStep, PayloadIndexChange, Result, WriteRequest, move_step,
+    payload_index_change,
 };
 use raftvec_resources::{MemoryRefusal, Reservation, get_memory_budget};
 use raftvec_store::Shard;
 
 use crate::memory::request_size::estimate_filter_bytes;
+use crate::shard_machine::memory_pressure::adds_data;
 use crate::{ClusterNode, ShardReplica};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -112,23 +111,6 @@ fn estimate_data_bytes(
     Some(estimate_row_bytes(item_count) + shard.machine.shard.estimate_new_index_bytes(tenant))
 }
 
-/// All steps of a migration are exempt, because its end frees a generation.
-fn adds_data(operation: &Operation) -> bool {
-    if let Operation::MoveStep(step) = operation {
-        return matches!(step.kind, Some(move_step::Kind::Import(_)));
-    }
-    !matches!(
-        operation,
-        Operation::Delete(_)
-            | Operation::DeleteByFilter(_)
-            | Operation::DeleteTenant(_)
-            | Operation::RecordRefusal(_)
-            | Operation::MoveTenant(_)
-            | Operation::ChangeGeneration(_)
-            | Operation::ChangePayloadIndex(_)
-    )
-}
-
 /// Reserves memory for a write on this node, if it also fits into `follower_bytes`.
 pub fn reserve_growth(
     shard: &ShardReplica,
@@ -195,20 +177,4 @@ pub fn check_restore_memory(
     });
     let follower_bytes = shard.replica.get_follower_memory_bytes();
     reserve_growth(shard, byte_count * replicas.len() as u64, follower_bytes).map(drop)
-}
-
-/// Returns whether this node can apply a command that commits without it.
-pub fn has_memory_for_command(command: &bytes::Bytes) -> bool {
-    let is_growth = || {
-        let request = match ShardCommand::decode(command.clone()).map(|command| command.kind) {
-            Ok(Some(shard_command::Kind::Write(request))) => Some(request),
-            Ok(Some(shard_command::Kind::PlannedWrite(write))) => write.request,
-            _ => None,
-        };
-        request
-            .and_then(|request| request.operation)
-            .as_ref()
-            .is_some_and(adds_data)
-    };
-    !get_memory_budget().get_status().is_exhausted() || !is_growth()
 }

@@ -12,9 +12,10 @@ use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, FILE_DESCRIPTOR_SET, Filter, PayloadEdit, Result};
 use raftvec_store::Shard;
 
-use crate::ingress::admission::MEMORY_PER_BODY_BYTE;
-use crate::ingress::stream_admission::MessageFraming;
+use crate::grpc_framing::MessageFraming;
 
+/// A body is held as received, as parsed, as a log entry and in messages to peers.
+pub const MEMORY_PER_BODY_BYTE: usize = 4;
 /// An element as decoded, with the spare capacity of its list, as validated and as routed.
 pub const MEMORY_PER_ELEMENT_BYTES: usize = 224;
 /// The same for one byte of a packed list of numbers.

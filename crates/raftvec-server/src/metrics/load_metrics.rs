@@ -74,7 +74,7 @@ fn register_shard_voters(registry: &mut Registry, cluster: &ClusterNode) {
 
 fn register_tenant_moves(registry: &mut Registry, cluster: &ClusterNode) {
     let moves = GaugeFamily::default();
-    for home in crate::tasks::leader_tasks::list_led_shards(cluster) {
+    for home in crate::proposals::list_led_shards(cluster) {
         let collection = home.collection.spec.as_ref().map_or("", |spec| &spec.name);
         for (state, move_count) in home.machine.shard.count_moves_by_state() {
             let labels = vec![("collection", collection.to_owned()), ("state", state)];

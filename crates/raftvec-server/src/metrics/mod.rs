@@ -1,6 +1,5 @@
 //! Prometheus metrics.
 
-pub(crate) mod latency_counts;
 pub(crate) mod load_metrics;
 pub(crate) mod monitoring_routes;
 pub(crate) mod refusal_metrics;

@@ -2,4 +2,3 @@
 
 pub(crate) mod cost_table;
 pub(crate) mod read_executor;
-pub(crate) mod read_usage;

@@ -14,7 +14,7 @@ use raftvec_client::Client;
 use raftvec_resharding::{CollectionLoad, Mobility, Plan, TenantLoad};
 use tokio::time::Instant;
 
-use crate::tasks::leader_tasks::list_led_shards;
+use crate::proposals::list_led_shards;
 use crate::{ClusterNode, ShardReplica};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(1);

@@ -28,7 +28,7 @@ pub use self::override_recovery::{find_pending_override, wait_for_override_recov
 pub use self::quarantine::{Quarantine, QuarantinedTenant};
 use self::row_copier::RowCopier;
 use self::shards::{MoveShards, RoutedShards};
-use crate::tasks::leader_tasks::list_led_shards;
+use crate::proposals::list_led_shards;
 use crate::{ClusterNode, ShardReplica};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

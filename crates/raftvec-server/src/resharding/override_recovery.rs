@@ -18,8 +18,7 @@ use raftvec_cluster::ShardMachine as _;
 
 use super::quarantine::Quarantine;
 use super::{POLL_INTERVAL, wait_for_move};
-use crate::services::shard_service::{get_format_version, propose_command};
-use crate::tasks::leader_tasks::list_led_shards;
+use crate::proposals::{get_format_version, list_led_shards, propose_command};
 use crate::{ClusterNode, ShardReplica};
 
 /// Delays are random up to a limit that doubles to this, since concurrent comparisons fail each other.

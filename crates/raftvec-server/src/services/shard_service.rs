@@ -4,23 +4,22 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{
-    Error, ErrorCode, ReadRequest, ReadResponse, Result, SessionToken, ShardCommand,
-    ShardCommandResult, Target, WriteRequest, WriteResponse, generation_change, read_request,
-    read_response, shard_command, shard_command_result, write_request,
+    Error, ReadRequest, ReadResponse, Result, SessionToken, Target, WriteRequest, WriteResponse,
+    generation_change, read_request, read_response, write_request,
 };
 use raftvec_mutation::Mutation;
 use raftvec_replication::{DEFAULT_MAX_STALENESS, ProposeError, ReadConsistency, Refusal};
 
 use crate::metrics::{RequestKind, RequestMetrics};
+use crate::proposals::{convert_propose_error, get_format_version};
 use crate::read::read_executor::{ReadExecutor, ReadyRead};
 use crate::resharding::{
     admit_move_request, find_pending_override, wait_for_move, wait_for_override_recovery,
 };
 use crate::scheduler::Scheduler;
-use crate::write::command_scope::get_read_scope;
+use crate::shard_machine::command_scope::get_read_scope;
 use crate::write::deleted_writes::check_deleted_writes;
 use crate::write::record_quota::check_record_quota;
 use crate::write::vector_load::measure_vector_load;
@@ -29,8 +28,6 @@ use crate::{ClusterNode, ShardReplica};
 
 /// Time that a read waits for its replica to catch up before it is refused.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Time that a write waits for a majority before its outcome is reported as unknown.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ShardService {
     cluster: ClusterNode,
@@ -204,70 +201,6 @@ impl ShardService {
 
 fn get_collection_name(shard: &ShardReplica) -> &str {
     (shard.collection.spec.as_ref()).map_or("", |spec| &spec.name)
-}
-
-/// Returns the `format_version` of the shard's next command. A node may learn of a new cluster
-/// version from the shard's log before it does from the catalog.
-pub fn get_format_version(shard: &ShardReplica) -> u32 {
-    let cluster_version = shard.replica.get_cluster_version();
-    cluster_version.max(shard.machine.shard.get_format_version())
-}
-
-/// Replicates a command and returns the result of applying it.
-pub async fn propose_command(
-    shard: &ShardReplica,
-    kind: shard_command::Kind,
-) -> Result<WriteResponse> {
-    propose_annotated_command(shard, kind, None).await
-}
-
-/// Like [`propose_command`], with an announcement for the replicas' memory budgets.
-pub async fn propose_annotated_command(
-    shard: &ShardReplica,
-    kind: shard_command::Kind,
-    growth_announcement: Option<raftvec_api::GrowthAnnouncement>,
-) -> Result<WriteResponse> {
-    let mut command = ShardCommand {
-        format_version: get_format_version(shard),
-        kind: Some(kind),
-    }
-    .encode_to_vec();
-    command.extend(
-        raftvec_api::CommandAnnotations {
-            growth_announcement,
-        }
-        .encode_to_vec(),
-    );
-    // The leader may have derived the command from its rows.
-    raftvec_snapshot::confirm_loaded_files();
-    shard.machine.write_pause.wait_until_resumed().await;
-    let result = shard
-        .replica
-        .propose(command.into(), COMMIT_TIMEOUT)
-        .await
-        .map_err(convert_propose_error)?;
-    match ShardCommandResult::decode(result).map(|result| result.kind) {
-        Ok(Some(shard_command_result::Kind::Applied(response))) => Ok(response),
-        Ok(Some(shard_command_result::Kind::Refused(error))) => {
-            Err(error.add_token(&shard.machine.shard.create_token()))
-        }
-        _ => Err(Error::outcome_unknown("the shard returned no result")),
-    }
-}
-
-fn convert_propose_error(error: ProposeError) -> Error {
-    let (code, leader_node_id) = match error {
-        ProposeError::NotLeader { leader } => (ErrorCode::NotLeader, leader),
-        ProposeError::Refused(Refusal::NoMajority) => (ErrorCode::Unavailable, None),
-        ProposeError::Refused(Refusal::Overloaded) => (ErrorCode::Overloaded, None),
-        ProposeError::Refused(Refusal::DiskFull) => (ErrorCode::DiskFull, None),
-        ProposeError::Refused(Refusal::TooLarge { .. }) => (ErrorCode::InvalidArgument, None),
-        ProposeError::Unknown(_) => (ErrorCode::OutcomeUnknown, None),
-    };
-    Error {
-        leader_node_id,
-        ..Error::new(code, error.to_string())
-    }
 }
 
 fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsistency {

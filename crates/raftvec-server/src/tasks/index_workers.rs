@@ -13,7 +13,7 @@ use raftvec_resources::get_background_thread_count;
 use tokio_util::sync::CancellationToken;
 
 use crate::ClusterNode;
-use crate::write::link_throttle::get_urgent_value_count;
+use crate::shard_machine::link_throttle::get_urgent_value_count;
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without work, polls are [`LONG_IDLE_INTERVAL`] apart.

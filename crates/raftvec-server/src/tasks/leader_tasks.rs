@@ -4,9 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftvec_api::shard_command;
-
-use crate::services::shard_service::propose_command;
+use crate::proposals::{list_led_shards, propose_expiry, propose_noop};
 use crate::write::write_driver::resume_bulk_writes;
 use crate::{ClusterNode, ShardReplica};
 
@@ -107,24 +105,6 @@ async fn expire_announcements(cluster: &ClusterNode) {
                 .announced_growth
                 .update_reservations(&shard.machine.shard);
         }
-    }
-}
-
-pub fn list_led_shards(cluster: &ClusterNode) -> Vec<Arc<ShardReplica>> {
-    let mut shards = cluster.list_replicas();
-    shards.retain(|shard| shard.replica.get_leader() == cluster.get_node_id());
-    shards
-}
-
-/// An expiry through index 0 expires no client.
-pub async fn propose_noop(shard: &ShardReplica) {
-    propose_expiry(shard, 0).await;
-}
-
-async fn propose_expiry(shard: &ShardReplica, through_index: u64) {
-    let command = shard_command::Kind::ExpireClientsThroughIndex(through_index);
-    if let Err(error) = propose_command(shard, command).await {
-        tracing::debug!(group_id = shard.replica.get_group_id(), %error, "a leader task is deferred");
     }
 }
 

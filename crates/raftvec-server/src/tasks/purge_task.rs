@@ -7,8 +7,7 @@ use raftvec_api::MIN_CLUSTER_VERSION;
 
 use crate::ClusterNode;
 use crate::memory::should_reclaim_memory;
-use crate::services::shard_service::propose_command;
-use crate::tasks::leader_tasks::list_led_shards;
+use crate::proposals::{list_led_shards, propose_command};
 
 /// A step rewrites about one segment, so this limits a shard's purge to about 32 MB/s.
 const STEP_INTERVAL: Duration = Duration::from_millis(500);

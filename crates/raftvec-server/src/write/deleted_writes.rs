@@ -2,13 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
-use prost::Message;
-use raftvec_api::shard_command::Kind;
 use raftvec_api::sharding::get_tenant;
-use raftvec_api::{ALLOCATED_ID_PREFIX, Error, Result, ShardCommand, WriteRequest};
+use raftvec_api::{ALLOCATED_ID_PREFIX, Error, Result, WriteRequest};
 use raftvec_client::scope_to_layout;
-use raftvec_cluster::WriteIdChange;
 
 use crate::{ClusterNode, ShardReplica};
 
@@ -44,22 +40,4 @@ pub async fn check_deleted_writes(
         }
     }
     Ok(())
-}
-
-/// Returns what `command` would change in the deduplication table.
-pub fn decode_write_id_change(command: Bytes) -> Option<WriteIdChange> {
-    let request = match ShardCommand::decode(command).ok()?.kind? {
-        Kind::Write(request) => request,
-        Kind::PlannedWrite(write) => write.request?,
-        Kind::ExpireClientsThroughIndex(index) => return Some(WriteIdChange::Expiry(index)),
-        _ => return None,
-    };
-    let (target, write_id) = request.target.zip(request.write_id)?;
-    Some(WriteIdChange::from_write(
-        (
-            &write_id.list_record_ids(&target.tenant)[0],
-            write_id.sequence,
-        ),
-        (&target.tenant, target.get_layout_version()),
-    ))
 }

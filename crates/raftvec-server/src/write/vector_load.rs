@@ -8,7 +8,7 @@ use raftvec_api::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardReplica;
-use crate::write::link_throttle::VectorLoad;
+use crate::shard_machine::link_throttle::VectorLoad;
 
 pub fn measure_vector_load(shard: &ShardReplica, request: &WriteRequest) -> VectorLoad {
     use write_request::Operation;

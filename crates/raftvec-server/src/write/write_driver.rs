@@ -15,11 +15,9 @@ use crate::memory::edit_pressure::wait_for_step_memory;
 use crate::memory::growth_reservation::{GrowthReservation, reserve_on_voters};
 use crate::memory::request_size::estimate_planning_bytes;
 use crate::memory::{estimate_growth_bytes, reserve_request};
+use crate::proposals::{get_format_version, list_led_shards, propose_command, propose_noop};
 use crate::scheduler::{Flow, Scheduler, Work};
-use crate::services::shard_service::{get_format_version, propose_command};
-use crate::tasks::leader_tasks::list_led_shards;
-use crate::tasks::leader_tasks::propose_noop;
-use crate::write::tenant_locks::TenantGuard;
+use crate::shard_machine::tenant_locks::TenantGuard;
 use crate::{ClusterNode, ShardReplica};
 
 /// Time that a write waits for a large write of its tenant before it is refused.

@@ -1,72 +1,12 @@
-//! The memory that a voter holds for a shard of a restore, until it has loaded that shard.
+//! Reserves the memory for all of a node's shards of a restore, or refuses the restore.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use raftvec_api::{Error, ErrorCode, Result};
-use raftvec_resources::{Reservation, get_memory_budget};
-use raftvec_store::Shard;
+use raftvec_resources::get_memory_budget;
 
 use crate::ShardReplica;
-
-/// How long the vector cache leaves memory to a refused reservation, for its retry.
-const EVICTION_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-
-enum Claim {
-    /// The reservation fits once cached vectors have been evicted.
-    EvictionRequest {
-        byte_count: u64,
-        expiry_time: Instant,
-    },
-    Held(Reservation<'static>),
-}
-
-/// The deletion of the collection drops it with its replica.
-#[derive(Default)]
-pub struct RestoreReservation(Mutex<Option<Claim>>);
-
-impl RestoreReservation {
-    pub fn is_held(&self) -> bool {
-        matches!(*self.0.lock(), Some(Claim::Held(_)))
-    }
-
-    /// Returns the memory that cached vectors must leave to the restore.
-    pub fn get_claimed_bytes(&self) -> u64 {
-        match *self.0.lock() {
-            Some(Claim::Held(ref reservation)) => reservation.get_byte_count(),
-            Some(Claim::EvictionRequest {
-                byte_count,
-                expiry_time,
-            }) if Instant::now() < expiry_time => byte_count,
-            _ => 0,
-        }
-    }
-
-    pub fn release_memory(&self) {
-        self.0.lock().take();
-    }
-
-    /// A load publishes its state before it releases the memory, so no reservation outlasts it.
-    fn hold_until_loaded(&self, shard: &Shard, reservation: Reservation<'static>) {
-        let mut claim = self.0.lock();
-        *claim = (!is_loaded(shard)).then_some(Claim::Held(reservation));
-    }
-
-    fn request_eviction(&self, byte_count: u64) {
-        let mut claim = self.0.lock();
-        if !matches!(*claim, Some(Claim::Held(_))) {
-            *claim = Some(Claim::EvictionRequest {
-                byte_count,
-                expiry_time: Instant::now() + EVICTION_REQUEST_LIFETIME,
-            });
-        }
-    }
-}
-
-fn is_loaded(shard: &Shard) -> bool {
-    shard.get_applied_index() > 0
-}
+use crate::shard_machine::restore_reservation::is_loaded;
 
 /// Reserves the byte count of each of `shards` that is neither reserved nor loaded, or nothing. If they
 /// fit only without `cached_vector_bytes`, it requests an eviction and fails with `OVERLOADED`.

@@ -1,4 +1,16 @@
-//! Connects a shard's store to the replication and cluster layers.
+//! Connects a shard's store to the replication and cluster layers, and holds each replica's state
+//! outside the store.
+
+pub(crate) mod announced_growth;
+pub(crate) mod command_scope;
+pub(crate) mod latency_counts;
+pub(crate) mod link_throttle;
+pub(crate) mod memory_pressure;
+pub(crate) mod read_usage;
+pub(crate) mod restore_reservation;
+pub(crate) mod tenant_locks;
+mod write_id_change;
+pub(crate) mod write_pause;
 
 use std::panic::resume_unwind;
 use std::sync::atomic::AtomicBool;
@@ -14,16 +26,16 @@ use raftvec_resources::get_background_thread_count;
 use raftvec_snapshot::{Manifest, Repository};
 use raftvec_store::{RecordedWrites, Shard, ShardConfig};
 
-use crate::backup::restore_reservation::RestoreReservation;
-use crate::memory::announced_growth::AnnouncedGrowth;
-use crate::memory::edit_pressure::apply_entries;
-use crate::metrics::latency_counts::LatencyCounts;
-use crate::read::read_usage::{ReadUsage, Usage};
-use crate::write::command_scope::get_command_scope;
-use crate::write::deleted_writes::decode_write_id_change;
-use crate::write::link_throttle::LinkThrottle;
-use crate::write::tenant_locks::TenantLocks;
-use crate::write::write_pause::WritePause;
+use crate::shard_machine::announced_growth::AnnouncedGrowth;
+use crate::shard_machine::command_scope::get_command_scope;
+use crate::shard_machine::latency_counts::LatencyCounts;
+use crate::shard_machine::link_throttle::LinkThrottle;
+use crate::shard_machine::memory_pressure::{apply_entries, has_memory_for_command};
+use crate::shard_machine::read_usage::{ReadUsage, Usage};
+use crate::shard_machine::restore_reservation::RestoreReservation;
+use crate::shard_machine::tenant_locks::TenantLocks;
+use crate::shard_machine::write_id_change::decode_write_id_change;
+use crate::shard_machine::write_pause::WritePause;
 
 /// Queries scan this many vectors in under a millisecond, until the background threads have linked
 /// them.
@@ -134,7 +146,7 @@ impl StateMachine for ShardMachine {
     }
 
     fn has_memory_for_command(&self, command: &Bytes) -> bool {
-        crate::memory::has_memory_for_command(command)
+        has_memory_for_command(command)
     }
 
     fn can_recompute_lost_files(&self) -> bool {
