@@ -14,7 +14,7 @@ CRATE_DIRECTORIES = sorted(
 CYCLIC_CRATES = {"raftvec"} | {
     f"raftvec-{name}"
     for name in (
-        *("api", "backup", "bench", "bulk", "cluster", "harness", "http", "log"),
+        *("api", "backup", "bench", "bulk", "harness", "http", "log"),
         *("priority", "rejoin", "replication", "server", "simulation", "store", "transfer"),
     )
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftvec_api::limits::MAX_NAME_BYTES;
-use raftvec_api::{Collection, Error, Result};
+use raftvec_api::{Error, Result};
 use raftvec_log::LogStore;
-use raftvec_replication::{ReplicationConfig, StateMachine};
+use raftvec_replication::ReplicationConfig;
 use raftvec_snapshot::FileSystem;
 use raftvec_transfer::BlockingExecutor;
 use raftvec_transport::Transport;
 
-use crate::ReadTotals;
+use crate::ShardFactory;
 use crate::catalog::NodeRecord;
 
 /// The settings of one node.
@@ -83,51 +83,6 @@ impl ClusterConfig {
         }
     }
 }
-
-/// The state machine of one shard replica.
-pub trait ShardMachine: StateMachine {
-    /// Returns a status with only the fields that the state machine knows, such as `item_count`.
-    /// It is called on async threads.
-    fn describe_contents(&self) -> raftvec_api::ReplicaStatus;
-
-    /// Returns whether reads are slow until a restored state has been loaded into memory. The replica
-    /// serves meanwhile, but its node is not ready.
-    fn is_cold(&self) -> bool {
-        false
-    }
-
-    /// Returns whether the state has yet to recover from the override with `epoch`.
-    fn is_override_pending(&self, _epoch: u64) -> bool {
-        false
-    }
-
-    /// Returns the size of the data that must be in memory, which excludes caches.
-    fn measure_resident_bytes(&self) -> u64;
-
-    /// Returns the totals of all reads since the replica was opened, in constant time.
-    fn get_read_totals(&self) -> ReadTotals;
-
-    /// Returns the totals of each tenant that had a read recently.
-    fn list_tenant_read_totals(&self) -> Vec<(String, ReadTotals)>;
-
-    /// Returns a log index and the ids of the recent writes through it, from `machine` or the newest
-    /// snapshot, whichever is later. It may block.
-    fn collect_write_ids(
-        _machine: Option<&Self>,
-        _repository: &raftvec_snapshot::Repository,
-    ) -> raftvec_snapshot::Result<(u64, crate::WriteIdSet)> {
-        Ok(Default::default())
-    }
-
-    /// Returns how `command` changes those ids. It may block.
-    fn decode_write_id_change(_command: bytes::Bytes) -> Option<crate::WriteIdChange> {
-        None
-    }
-}
-
-/// Creates the empty state machine for a collection and a shard index. The collection's
-/// `shard_count` and `replication_factor` are never 0.
-pub type ShardFactory<S> = Arc<dyn Fn(&Collection, u32) -> Arc<S> + Send + Sync>;
 
 /// The storage and network of a node, real or simulated.
 pub struct NodeResources<S> {

@@ -2,29 +2,14 @@
 //! memory that the replica needs.
 
 use std::collections::{BTreeMap, HashMap};
-use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftvec_api::ReadLoad;
-use tokio::time::{Instant, sleep};
 
-use crate::ShardMachine;
-use crate::member::Member;
+use crate::{ReadTotals, ShardMachine};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
-/// Listing the tenants takes time in proportion to their number, so it happens less often.
-const SAMPLES_PER_TENANT_SAMPLE: u64 = 3;
 const REPORTED_TENANT_COUNT: usize = 5;
-
-/// Cumulative totals of reads.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct ReadTotals {
-    /// The CPU time that they took.
-    pub cpu_time: Duration,
-    /// Their number.
-    pub read_count: u64,
-}
 
 impl ReadTotals {
     /// A counter that has restarted gives a rate of 0 for one interval.
@@ -71,13 +56,17 @@ impl LoadMeter {
         self.0.lock().resident_bytes
     }
 
-    fn sample_replica(&self, machine: &impl ShardMachine, elapsed: Duration) {
+    pub(crate) fn set_resident_bytes(&self, resident_bytes: u64) {
+        self.0.lock().resident_bytes = resident_bytes;
+    }
+
+    pub(crate) fn sample_replica(&self, machine: &impl ShardMachine, elapsed: Duration) {
         let (mut state, totals) = (self.0.lock(), machine.get_read_totals());
         state.load = totals.compute_rate(state.totals, elapsed);
         state.totals = totals;
     }
 
-    fn sample_tenants(&self, machine: &impl ShardMachine, elapsed: Duration) {
+    pub(crate) fn sample_tenants(&self, machine: &impl ShardMachine, elapsed: Duration) {
         let mut state = self.0.lock();
         if state.totals_at_tenant_sample == state.totals {
             return state.busiest_tenants.clear();
@@ -97,25 +86,5 @@ impl LoadMeter {
         state.busiest_tenants = busiest.map(|(name, load)| (name.clone(), load)).collect();
         state.tenant_totals = totals;
         state.totals_at_tenant_sample = state.totals;
-    }
-}
-
-pub(crate) async fn run_load_meters<S: ShardMachine>(member: &Member<S>) -> Infallible {
-    let (mut sample_time, mut tenant_sample_time) = (Instant::now(), Instant::now());
-    loop {
-        for _ in 0..SAMPLES_PER_TENANT_SAMPLE {
-            sleep(SAMPLE_INTERVAL).await;
-            let elapsed = std::mem::replace(&mut sample_time, Instant::now()).elapsed();
-            for shard in member.view.load().list_shards() {
-                shard.load_meter.sample_replica(&*shard.machine, elapsed);
-            }
-        }
-        let elapsed = std::mem::replace(&mut tenant_sample_time, Instant::now()).elapsed();
-        for shard in member.view.load().list_shards() {
-            shard.load_meter.sample_tenants(&*shard.machine, elapsed);
-            let is_serving = shard.replica.is_serving();
-            let resident_bytes = u64::from(is_serving) * shard.machine.measure_resident_bytes();
-            shard.load_meter.0.lock().resident_bytes = resident_bytes;
-        }
     }
 }

@@ -11,10 +11,9 @@ use parking_lot::Mutex;
 use raftvec_api::{Collection, Error, ErrorCode, Result, Topology};
 use raftvec_replication::{GroupId, NodeId, Replica, ReplicaHost, StateMachine};
 
-use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState};
-use crate::context::{CatalogVerificationLevel, NodeContext};
+use crate::catalog::{CATALOG_GROUP_ID, CatalogReplica, CatalogState};
+use crate::context::{CatalogVerificationLevel, NodeContext, REMOVAL_CHECK_MESSAGE};
 use crate::leader::{CatalogLeader, LeaderState};
-use crate::membership::REMOVAL_CHECK_MESSAGE;
 use crate::planner::Instruction;
 use crate::{LoadMeter, ShardMachine};
 
@@ -41,12 +40,6 @@ pub struct ShardReplica<S> {
     /// Set while readiness does not cover the replica, and afterwards until it has been warm. An
     /// activation or a promotion does not wait for that, and must not make a ready node unready.
     pub(crate) may_be_cold: AtomicBool,
-}
-
-#[derive(Clone)]
-pub(crate) struct CatalogReplica {
-    pub replica: Replica,
-    pub machine: Arc<CatalogMachine>,
 }
 
 pub(crate) struct HostedShard<S> {

@@ -4,7 +4,7 @@ use raftvec_api::{GroupOutage, NodeStatus, ReplicaStatus};
 use raftvec_replication::ReplicaPhase;
 
 use crate::catalog::{CatalogState, Group};
-use crate::membership::REMOVAL_CHECK_MESSAGE;
+use crate::context::REMOVAL_CHECK_MESSAGE;
 
 const RECOVER_COMMAND: &str = "`raftvec cluster recover --no-disk-restored`";
 

@@ -1,5 +1,6 @@
 //! The requests between nodes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,17 +9,21 @@ use raftvec_replication::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::arbiter::IncarnationRecord;
-use crate::catalog::{CatalogState, Command, NodeRecord, RequestId};
+use crate::catalog::{CatalogState, Command, IncarnationRecord, NodeRecord, RequestId};
 use crate::encoding::Protobuf;
-use crate::force_rejoin::ReplicaHolders;
-use crate::membership::PeerIdentity;
 use crate::planner::{Instruction, NodeReport};
 
 /// Timeout of a request that the peer answers from memory.
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Timeout of a request that may wait for a commit or for other nodes.
 pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Addresses that one probe round takes from one list. A longer list is used in rotation, so traffic
+/// is not all-to-all even if every node lists every other as a join address.
+pub(crate) const MAX_ADDRESSES_PER_LIST: usize = 8;
+
+/// For each group, the running nodes that have a replica of it.
+pub(crate) type ReplicaHolders = BTreeMap<GroupId, BTreeSet<NodeId>>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope<R> {
@@ -116,4 +121,19 @@ pub(crate) struct Registration {
     pub process_id: Uuid,
     pub catalog_version: u64,
     pub node: NodeRecord,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PeerIdentity {
+    pub name: String,
+    pub peer_address: String,
+    pub process_id: Uuid,
+    pub member: Option<MemberIdentity>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MemberIdentity {
+    pub cluster_id: Uuid,
+    pub node_id: NodeId,
+    pub catalog_version: u64,
 }

@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 use raftvec_replication::{GroupId, NodeId, ReplicaHost};
 use tokio::time::timeout;
 
-use crate::catalog::{CATALOG_GROUP_ID, CatalogMachine, CatalogState, CollectionRecord, Group};
-use crate::context::{CatalogCopy, CatalogVerificationLevel};
+use crate::catalog::{
+    CATALOG_GROUP_ID, CatalogMachine, CatalogReplica, CatalogState, CollectionRecord, Group,
+};
+use crate::context::{CatalogCopy, CatalogVerificationLevel, NodeFile, StoredNode};
 use crate::creation_pacer::{CreationPacer, PACING_INTERVAL};
 use crate::deleted_writes::list_deleted_groups;
-use crate::member::{CatalogReplica, HostedCollection, HostedShard, LocalView, Member};
-use crate::membership::{NodeFile, StoredNode};
+use crate::member::{HostedCollection, HostedShard, LocalView, Member};
 use crate::warnings::log_new_warnings;
 use crate::{ShardFactory, ShardMachine, ShardReplica};
 

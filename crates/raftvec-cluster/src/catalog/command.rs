@@ -62,7 +62,7 @@ pub(crate) enum Command {
     Keyed(super::KeyedCommand),
     /// Removes the retry records of this and earlier catalog versions.
     ExpireRetryRecords(u64),
-    RecordIncarnation(crate::arbiter::IncarnationRecord),
+    RecordIncarnation(super::IncarnationRecord),
 }
 
 impl Command {

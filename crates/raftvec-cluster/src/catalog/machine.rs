@@ -6,7 +6,7 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftvec_api::{ApplyError, Error, MAX_CLUSTER_VERSION, Result};
-use raftvec_replication::{SnapshotWriter, StateMachine};
+use raftvec_replication::{Replica, SnapshotWriter, StateMachine};
 use raftvec_snapshot::{Manifest, Repository, SnapshotContents};
 use raftvec_transport::{decode_message, encode_message};
 
@@ -123,4 +123,10 @@ mod tests {
             assert_eq!(machine.get_state().unwrap().version, 2);
         }
     }
+}
+
+#[derive(Clone)]
+pub(crate) struct CatalogReplica {
+    pub replica: Replica,
+    pub machine: Arc<CatalogMachine>,
 }

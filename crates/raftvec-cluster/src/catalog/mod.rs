@@ -2,6 +2,7 @@
 
 mod command;
 mod conversions;
+mod demotions;
 mod format;
 mod group;
 mod legacy;
@@ -14,8 +15,9 @@ mod state;
 mod update;
 
 pub(crate) use command::Command;
+pub(crate) use demotions::IncarnationRecord;
 pub(crate) use group::{Group, MoveReason, ReadReplica, ReplicaMove};
-pub(crate) use machine::CatalogMachine;
+pub(crate) use machine::{CatalogMachine, CatalogReplica};
 pub(crate) use new_shards::ShardAddition;
 pub use retry_records::RequestId;
 pub(crate) use retry_records::{DeletedShard, KeyedCommand, RequestRecord, RetryRecords};

@@ -1,10 +1,8 @@
 //! The catalog leader's side of the protocol.
 
 mod collections;
-mod executor;
 mod forced_upgrade;
 mod move_log;
-mod record_expiry;
 mod tracker;
 
 use std::sync::Arc;
@@ -18,15 +16,12 @@ use raftvec_replication::{ProposeError, ReadConsistency};
 use raftvec_transport::encode_message;
 use tokio::sync::Notify;
 
-use crate::arbiter::IncarnationRecord;
-use crate::catalog::{CatalogState, CatalogUpdate, Command};
+use crate::catalog::{CatalogReplica, CatalogState, CatalogUpdate, Command, IncarnationRecord};
 use crate::context::NodeContext;
 use crate::encoding::{decode_result, encode_result};
-use crate::member::CatalogReplica;
 use crate::planner::{HEARTBEAT_TIMEOUT, Observations};
 use crate::protocol::{Heartbeat, LeaderRequest, Registration};
 use crate::retry::wait_until;
-pub(crate) use executor::run_executor;
 pub(crate) use move_log::list_moves;
 use tracker::HeartbeatTracker;
 
@@ -34,7 +29,7 @@ const READ_TIMEOUT: Duration = Duration::from_millis(800);
 const PROPOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Shows without a round trip that a majority followed this leader recently.
-const RECENT_READ: ReadConsistency = ReadConsistency::Session {
+pub(crate) const RECENT_READ: ReadConsistency = ReadConsistency::Session {
     index: 0,
     max_staleness: Duration::from_millis(1_500),
 };
@@ -45,7 +40,7 @@ pub(crate) struct LeaderState {
     tracker: Mutex<HeartbeatTracker>,
     /// Makes each new collection's placement account for the previous one's.
     placement_lock: tokio::sync::Mutex<()>,
-    executor_wakeup: Notify,
+    pub executor_wakeup: Notify,
     pub move_log: Mutex<move_log::MoveLog>,
     /// [`crate::planner::Plan::unplaceable_count`] of the last plan.
     pub unplaceable_count: AtomicUsize,
@@ -190,7 +185,7 @@ impl CatalogLeader {
         .await;
     }
 
-    fn observe_nodes(&self) -> Observations {
+    pub fn observe_nodes(&self) -> Observations {
         let state = self.context.get_state();
         state
             .map(|state| self.state.tracker.lock().observe_nodes(&state))
@@ -202,7 +197,7 @@ impl CatalogLeader {
     ///
     /// The first read after an override commits the skip of the versions that it may have lost. An
     /// override that forms no quorum therefore changes no copy.
-    async fn read_state(&self, consistency: ReadConsistency) -> Result<Arc<CatalogState>> {
+    pub async fn read_state(&self, consistency: ReadConsistency) -> Result<Arc<CatalogState>> {
         let own_copy = self.context.get_state()?;
         let override_epoch = self.catalog.replica.get_override_epoch();
         let consistency = if own_copy.precedes_override(override_epoch) {
@@ -242,7 +237,7 @@ impl CatalogLeader {
         self.commit_command(&command).await
     }
 
-    async fn commit_command(&self, command: &Command) -> Result<Arc<CatalogState>> {
+    pub async fn commit_command(&self, command: &Command) -> Result<Arc<CatalogState>> {
         command.check_cluster_version(self.context.cluster_version.get())?;
         let override_epoch = self.catalog.replica.get_override_epoch();
         if !matches!(command, Command::Import(_))

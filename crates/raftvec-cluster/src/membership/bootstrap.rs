@@ -13,12 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
 use uuid::Uuid;
 
-use super::contacts::ContactKind;
 use super::join::JOIN_INTERVAL;
 use super::join_addresses::describe_missing_join_address;
 use super::probe::create_duplicate_name_error;
 use crate::catalog::NodeRecord;
-use crate::context::NodeContext;
+use crate::context::{ContactKind, NodeContext};
 use crate::planner::{HEARTBEAT_TIMEOUT, plan_cluster};
 use crate::protocol::{COMMIT_TIMEOUT, PEER_TIMEOUT, Request};
 use crate::retry::wait_until;

@@ -6,9 +6,8 @@ use std::time::Duration;
 use raftvec_api::{Error, Result};
 use tokio::time::timeout;
 
-use super::{NodeFile, StoredNode};
 use crate::catalog::CatalogState;
-use crate::context::{CatalogVerificationLevel, NodeContext};
+use crate::context::{CatalogVerificationLevel, NodeContext, NodeFile, StoredNode};
 use crate::protocol::{LeaderRequest, Registration};
 use crate::retry::is_retryable;
 

@@ -9,10 +9,9 @@ use futures::future::join_all;
 use raftvec_api::{CLUSTER_VERSION_4, Error, Result};
 use tokio::time::sleep;
 
-use super::contacts::ContactKind;
 use super::heartbeat::HEARTBEAT_INTERVAL;
 use crate::catalog::CatalogState;
-use crate::context::NodeContext;
+use crate::context::{ContactKind, NodeContext};
 use crate::planner::Observations;
 
 pub(super) fn describe_missing_join_address(name: &str) -> String {

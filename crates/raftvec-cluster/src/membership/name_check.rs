@@ -3,87 +3,19 @@
 //! Its own copy of the catalog cannot show that. A poll from its replicas would start an incarnation,
 //! and so revoke the replacement's intact disk.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use raftvec_api::{Error, Result};
 use raftvec_replication::{AddressResolver, NodeId};
-use tokio::time::Instant;
 
-use super::StoredNode;
-use super::probe::MAX_ADDRESSES_PER_LIST;
 use crate::catalog::{CatalogState, NodeRecord};
 use crate::context::{CatalogVerificationLevel, NodeContext};
 
 /// How long the replicas wait for the rest of a probe round after its first response. That response
 /// may be from another replaced machine, and the last may never arrive.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(100);
-
-/// A replaced machine takes its name back after its replacement has answered no probe for this long.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
-
-#[derive(Default)]
-pub(crate) struct NameCheck {
-    first_contact_at: OnceLock<Instant>,
-    is_complete: AtomicBool,
-    /// Peers that may know of a replacement, and have not compared their copies with this node's.
-    unchecked_peer_ids: Mutex<BTreeSet<NodeId>>,
-    /// The address in this node's record at its start, or that of a replacement that timed out.
-    former_address: Mutex<String>,
-    /// The replacement's address, and the time of the first probe that it missed.
-    first_missed_probe: Mutex<Option<(String, Instant)>>,
-}
-
-impl NameCheck {
-    pub(super) fn record_own_address(&self, node: &StoredNode) {
-        if let Some(record) = node.state.nodes.get(&node.node_id) {
-            self.former_address.lock().clone_from(&record.peer_address);
-        }
-    }
-
-    /// Keeps the replicas from each peer until it has been in contact. It covers only as many peers
-    /// as every probe round can include, the catalog's nodes first.
-    pub(super) fn require_peer_contact(&self, node: &StoredNode) {
-        let mut peer_ids = self.unchecked_peer_ids.lock();
-        for peer_id in node.state.list_peers(node.node_id) {
-            if peer_ids.len() < MAX_ADDRESSES_PER_LIST {
-                peer_ids.insert(peer_id);
-            }
-        }
-    }
-
-    /// Records that the copy of the catalog on `node_id` is not newer than this node's.
-    pub(super) fn record_contact(&self, node_id: NodeId) {
-        self.first_contact_at.get_or_init(Instant::now);
-        self.unchecked_peer_ids.lock().remove(&node_id);
-    }
-
-    pub(super) fn mark_complete(&self) {
-        self.is_complete.store(true, Ordering::Relaxed);
-    }
-
-    fn record_missed_probe(&self, replacement_address: String) {
-        let mut first_missed_probe = self.first_missed_probe.lock();
-        match &*first_missed_probe {
-            Some((address, missed_at)) if *address == replacement_address => {
-                if missed_at.elapsed() >= REPLACEMENT_TIMEOUT {
-                    *self.former_address.lock() = replacement_address;
-                }
-            }
-            _ => {
-                tracing::warn!(
-                    replacement_address,
-                    timeout = ?REPLACEMENT_TIMEOUT,
-                    "another machine has taken this node's name; waiting for its response"
-                );
-                *first_missed_probe = Some((replacement_address, Instant::now()));
-            }
-        }
-    }
-}
 
 impl NodeContext {
     fn find_record_with_other_address<'a>(

@@ -11,29 +11,13 @@ use raftvec_replication::{AddressResolver, NodeId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::contacts::{ChangedAddress, ContactKind};
 use crate::catalog::{CatalogState, NodeRecord};
-use crate::context::{CatalogCopy, CatalogVerificationLevel, NodeContext};
-use crate::protocol::{PEER_TIMEOUT, Request};
-
-/// Addresses that one round takes from one list. A longer list is used in rotation, so traffic
-/// is not all-to-all even if every node lists every other as a join address.
-pub(super) const MAX_ADDRESSES_PER_LIST: usize = 8;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PeerIdentity {
-    name: String,
-    peer_address: String,
-    process_id: Uuid,
-    member: Option<MemberIdentity>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct MemberIdentity {
-    cluster_id: Uuid,
-    node_id: NodeId,
-    catalog_version: u64,
-}
+use crate::context::{
+    CatalogCopy, CatalogVerificationLevel, ChangedAddress, ContactKind, NodeContext,
+};
+use crate::protocol::{
+    MAX_ADDRESSES_PER_LIST, MemberIdentity, PEER_TIMEOUT, PeerIdentity, Request,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ProbeResponse {

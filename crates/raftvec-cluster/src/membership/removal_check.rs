@@ -15,10 +15,7 @@ use raftvec_replication::{NodeId, ReplicaPhase};
 
 use super::probe::{ProbeRound, select_addresses};
 use crate::catalog::CatalogState;
-use crate::context::{CatalogVerificationLevel, NodeContext};
-
-pub(crate) const REMOVAL_CHECK_MESSAGE: &str =
-    "waiting for the catalog's nodes to confirm that this node has not been removed";
+use crate::context::{CatalogVerificationLevel, NodeContext, REMOVAL_CHECK_MESSAGE};
 
 /// After this time from the node's start, the status asks for an operator.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);

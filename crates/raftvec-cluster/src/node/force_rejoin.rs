@@ -1,6 +1,6 @@
 //! The operator override of the rejoin rule.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use raftvec_replication::{AddressResolver, GroupId, NodeId, OverridePlacement};
 
 use crate::catalog::{CatalogState, CollectionRecord, Group};
 use crate::member::Member;
-use crate::protocol::{LeaderRequest, PEER_TIMEOUT, Request};
+use crate::protocol::{LeaderRequest, PEER_TIMEOUT, ReplicaHolders, Request};
 use crate::retry::retry_until;
 use crate::{ClusterNode, ShardMachine};
 
@@ -20,9 +20,6 @@ use crate::{ClusterNode, ShardMachine};
 const OPEN_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the command waits for a catalog leader to raise the cluster version.
 const VERSION_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// For each group, the running nodes that have a replica of it.
-pub(crate) type ReplicaHolders = BTreeMap<GroupId, BTreeSet<NodeId>>;
 
 impl<S: ShardMachine> ClusterNode<S> {
     /// Lets waiting replicas rejoin without the voters that do not answer. Writes that only those

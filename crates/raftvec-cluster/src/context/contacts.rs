@@ -51,7 +51,7 @@ impl<K: Ord + Clone, V: Clone> ExpiringMap<K, V> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum ContactKind {
+pub(crate) enum ContactKind {
     /// It has not joined a cluster.
     Waiting,
     /// It has a newer copy of the catalog than this node had.
@@ -59,7 +59,7 @@ pub(super) enum ContactKind {
 }
 
 #[derive(Clone)]
-pub(super) struct ChangedAddress {
+pub(crate) struct ChangedAddress {
     pub peer_address: String,
     /// The node itself reported it. Only these are relayed, so an obsolete one cannot circulate.
     pub is_direct: bool,
@@ -73,34 +73,34 @@ pub(crate) struct Contacts {
     /// changed their addresses could never elect the leader that records the change.
     changed_addresses: ExpiringMap<NodeId, ChangedAddress>,
     /// The first member of a cluster that probed this node before it had joined one.
-    pub(super) first_member_address: OnceLock<String>,
+    pub first_member_address: OnceLock<String>,
     /// Addresses at which this process itself has answered.
     own_addresses: Mutex<BTreeSet<String>>,
     /// Join addresses at which another process has answered.
-    pub(super) answered_join_addresses: Mutex<BTreeSet<String>>,
+    pub answered_join_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Contacts {
-    pub(super) fn add_own_address(&self, address: &str) {
+    pub fn add_own_address(&self, address: &str) {
         self.own_addresses.lock().insert(address.to_owned());
     }
 
-    pub(super) fn is_own_address(&self, address: &str) -> bool {
+    pub fn is_own_address(&self, address: &str) -> bool {
         self.own_addresses.lock().contains(address)
     }
 
-    pub(super) fn add_sender(&self, peer_address: String, kind: ContactKind) {
+    pub fn add_sender(&self, peer_address: String, kind: ContactKind) {
         self.senders.insert(peer_address, kind);
     }
 
-    pub(super) fn list_senders(&self, kind: ContactKind) -> Vec<String> {
+    pub fn list_senders(&self, kind: ContactKind) -> Vec<String> {
         let senders = self.senders.list_entries().into_iter();
         senders
             .filter_map(|(address, sender_kind)| (sender_kind == kind).then_some(address))
             .collect()
     }
 
-    pub(super) fn add_changed_address(&self, node_id: NodeId, address: ChangedAddress) {
+    pub fn add_changed_address(&self, node_id: NodeId, address: ChangedAddress) {
         let has_direct_entry = self
             .changed_addresses
             .get(&node_id)
@@ -114,7 +114,7 @@ impl Contacts {
         Some(self.changed_addresses.get(&node_id)?.peer_address)
     }
 
-    pub(super) fn list_direct_addresses(&self) -> Vec<(NodeId, String)> {
+    pub fn list_direct_addresses(&self) -> Vec<(NodeId, String)> {
         let entries = self.changed_addresses.list_entries().into_iter();
         entries
             .filter_map(|(node_id, entry)| entry.is_direct.then_some((node_id, entry.peer_address)))

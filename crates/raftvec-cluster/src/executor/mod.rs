@@ -1,5 +1,7 @@
 //! Runs the planner on the catalog leader and carries out its plans.
 
+mod record_expiry;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
@@ -11,14 +13,14 @@ use raftvec_replication::{AddressResolver, GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::record_expiry::RecordExpiry;
-use super::{CatalogLeader, RECENT_READ};
 use crate::ShardMachine;
 use crate::catalog::Command;
+use crate::leader::{CatalogLeader, RECENT_READ};
 use crate::member::Member;
 use crate::membership::{HEARTBEAT_INTERVAL, REPORT_INTERVAL};
 use crate::planner::{Observations, PlannedMove, Planner, Task};
 use crate::protocol::{COMMIT_TIMEOUT, Request};
+use record_expiry::RecordExpiry;
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits the rate of plans while changes arrive continuously.

@@ -4,33 +4,31 @@
 //! and the catalog lists the voters until the ids expire. Those voters, the catalog's members and
 //! the successor's nodes then each save the complete set.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod stopped_replica;
+
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
-use parking_lot::Mutex;
 use raftvec_api::{Error, Result};
 use raftvec_replication::{GroupId, NodeId, ReplicationError};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
 
 use crate::catalog::{CatalogState, DeletedShard};
 use crate::context::NodeContext;
 use crate::member::Member;
 use crate::protocol::{PEER_TIMEOUT, Request};
 use crate::retry::wait_until;
-use crate::write_id_set::{WriteIdSet, collect_write_ids};
-use crate::{ClusterNode, ShardMachine};
+use crate::{ShardMachine, WriteIdSet};
+use stopped_replica::collect_write_ids;
 
 const FILE_PREFIX: &str = "deleted-writes-";
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_COPY_COUNT: usize = 4;
-
-pub(crate) type DeletedWriteCache = Mutex<BTreeMap<GroupId, Arc<OnceCell<Arc<WriteIdSet>>>>>;
 
 /// Which of a shard's acknowledged writes a saved set is known to include.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,29 +80,24 @@ fn format_file_name(group_id: GroupId) -> String {
     format!("{FILE_PREFIX}{group_id}")
 }
 
-impl<S: ShardMachine> ClusterNode<S> {
-    /// Returns the write ids of each shard of the recently deleted collections named `collection`.
+impl NodeContext {
     pub async fn fetch_deleted_writes(&self, collection: &str) -> Result<Vec<Arc<WriteIdSet>>> {
-        let context = self.get_context();
-        let state = &*context.get_state()?;
+        let state = &*self.get_state()?;
         let Some(shards) = state.extension.retry_records.deleted_shards.get(collection) else {
             return Ok(Vec::new());
         };
         try_join_all(shards.iter().map(|shard| async move {
-            let cache = &context.deleted_write_cache;
+            let cache = &self.deleted_write_cache;
             let cell = cache.lock().entry(shard.group_id).or_default().clone();
             let fetch = || {
-                context
-                    .fetch_write_ids(state, collection, shard)
+                self.fetch_write_ids(state, collection, shard)
                     .map_ok(Arc::new)
             };
             cell.get_or_try_init(fetch).await.cloned()
         }))
         .await
     }
-}
 
-impl NodeContext {
     /// Merges the nodes' sets. Fails if they may lack an id that an unreachable node has.
     async fn fetch_write_ids(
         &self,

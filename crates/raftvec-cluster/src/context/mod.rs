@@ -1,20 +1,34 @@
 //! The state that a node has from its start, before it has joined a cluster.
 
+mod contacts;
+mod name_check;
+mod node_file;
+
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use raftvec_api::{CLUSTER_VERSION_1, ClusterVersion, Error, Result};
-use raftvec_replication::{AddressResolver, NodeId};
+use raftvec_replication::{AddressResolver, GroupId, NodeId};
 use raftvec_transport::Transport;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::ClusterConfig;
 use crate::catalog::CatalogState;
-use crate::deleted_writes::DeletedWriteCache;
-use crate::membership::{Contacts, NameCheck, NodeFile};
+use crate::write_id_set::WriteIdSet;
+use contacts::Contacts;
+pub(crate) use contacts::{ChangedAddress, ContactKind};
+use name_check::NameCheck;
+pub(crate) use node_file::{NodeFile, StoredNode};
+
+/// Why a node below [`CatalogVerificationLevel::MembershipVerified`] serves no client.
+pub(crate) const REMOVAL_CHECK_MESSAGE: &str =
+    "waiting for the catalog's nodes to confirm that this node has not been removed";
+
+type DeletedWriteCache = Mutex<BTreeMap<GroupId, Arc<OnceCell<Arc<WriteIdSet>>>>>;
 
 /// What this process has done to check that its copy of the catalog is not from an old disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,5 +1,11 @@
 //! Starts and stops a node, and gives access to its replicas.
 
+mod admin;
+mod force_rejoin;
+mod handler;
+mod keyed_overrides;
+mod recover;
+
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -12,15 +18,15 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::context::{CatalogVerificationLevel, NodeContext};
-use crate::handler::PeerHandler;
-use crate::leader::run_executor;
-use crate::load_meter::run_load_meters;
+use crate::context::{CatalogVerificationLevel, NodeContext, NodeFile, StoredNode};
+use crate::executor::run_executor;
+use crate::load_sampler::run_load_meters;
 use crate::member::Member;
-use crate::membership::{NodeFile, ReplicaAddressResolver, StoredNode};
+use crate::membership::ReplicaAddressResolver;
 use crate::reconciler::Reconciler;
 use crate::status::describe_shard;
-use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica};
+use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica, WriteIdSet};
+use handler::PeerHandler;
 
 /// One node of a cluster. Clones refer to the same node.
 pub struct ClusterNode<S> {
@@ -151,6 +157,11 @@ impl<S: ShardMachine> ClusterNode<S> {
     ) -> Result<Option<Arc<ShardReplica<S>>>> {
         let view = self.get_member()?.view.load();
         view.get_restore_target(collection_uuid, shard_index)
+    }
+
+    /// Returns the write ids of each shard of the recently deleted collections named `collection`.
+    pub async fn fetch_deleted_writes(&self, collection: &str) -> Result<Vec<Arc<WriteIdSet>>> {
+        self.get_context().fetch_deleted_writes(collection).await
     }
 
     /// Lists this node's shard replicas.

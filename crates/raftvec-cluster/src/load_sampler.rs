@@ -1,0 +1,33 @@
+//! Updates the load meters of a node's replicas periodically.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::ShardMachine;
+use crate::member::Member;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Listing the tenants takes time in proportion to their number, so it happens less often.
+const SAMPLES_PER_TENANT_SAMPLE: u64 = 3;
+
+pub(crate) async fn run_load_meters<S: ShardMachine>(member: &Member<S>) -> Infallible {
+    let (mut sample_time, mut tenant_sample_time) = (Instant::now(), Instant::now());
+    loop {
+        for _ in 0..SAMPLES_PER_TENANT_SAMPLE {
+            sleep(SAMPLE_INTERVAL).await;
+            let elapsed = std::mem::replace(&mut sample_time, Instant::now()).elapsed();
+            for shard in member.view.load().list_shards() {
+                shard.load_meter.sample_replica(&*shard.machine, elapsed);
+            }
+        }
+        let elapsed = std::mem::replace(&mut tenant_sample_time, Instant::now()).elapsed();
+        for shard in member.view.load().list_shards() {
+            shard.load_meter.sample_tenants(&*shard.machine, elapsed);
+            let is_serving = shard.replica.is_serving();
+            let resident_bytes = u64::from(is_serving) * shard.machine.measure_resident_bytes();
+            shard.load_meter.set_resident_bytes(resident_bytes);
+        }
+    }
+}
