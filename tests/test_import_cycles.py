@@ -15,7 +15,7 @@ CYCLIC_CRATES = {"raftvec"} | {
     f"raftvec-{name}"
     for name in (
         *("api", "backup", "bench", "bulk", "harness", "http", "log"),
-        *("priority", "rejoin", "replication", "server", "simulation", "store", "transfer"),
+        *("priority", "rejoin", "replication", "simulation", "store", "transfer"),
     )
 }
 
