@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::calibration::{Calibrations, Difficulty, SearchEffort};
+use crate::calibration::{Calibrations, QueryFeatures, SearchEffort};
 use crate::collector::{Collector, Scan};
 use crate::filter::RowFilter;
 use crate::graph::{BeamSearch, Graph, PossibleMatches};
@@ -221,7 +221,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             .estimate_scan_cost(slot_count as usize, candidate_count)
     }
 
-    fn get_calibrated_effort(&self, rank: usize, difficulty: Difficulty) -> Option<SearchEffort> {
+    fn get_calibrated_effort(&self, rank: usize, features: QueryFeatures) -> Option<SearchEffort> {
         let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
         let change_count = self.counters.change_count;
         let get_effort = if self.effective_k < self.k {
@@ -230,7 +230,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             Calibrations::get_effort
         };
         let effective_rank = self.compute_effective_rank(rank);
-        let mut effort = get_effort(self.calibrations, effective_rank, difficulty, change_count)?;
+        let mut effort = get_effort(self.calibrations, effective_rank, features, change_count)?;
         effort.mean_width = effort.mean_width.max(rank as f32);
         Some(effort.scale_margin(factor))
     }
@@ -243,7 +243,7 @@ impl<R: RowSource> TableSearch<'_, R> {
     /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper
     /// than what remains of it for a beam that already has `width` nodes.
     fn find_effort(&self, rank: usize, width: usize) -> Option<SearchEffort> {
-        let effort = self.get_calibrated_effort(rank, Difficulty::default())?;
+        let effort = self.get_calibrated_effort(rank, QueryFeatures::default())?;
         self.cost_model
             .is_graph_cheaper(effort.mean_width - width as f32, self.get_scan_cost(), rank)
             .then_some(effort)
@@ -254,11 +254,11 @@ impl<R: RowSource> TableSearch<'_, R> {
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<usize> {
         self.find_effort(rank, search.get_width())?;
         // A later expansion may have the ratio that stands for a filter's distant matches.
-        let (is_first, difficulty) = (search.get_width() == 0, search.assess_query());
-        if is_first && difficulty.distance_ratio > MAX_DISTANCE_RATIO {
+        let (is_first, features) = (search.get_width() == 0, search.assess_query());
+        if is_first && features.distance_ratio > MAX_DISTANCE_RATIO {
             return None;
         }
-        let effort = self.get_calibrated_effort(rank, difficulty)?;
+        let effort = self.get_calibrated_effort(rank, features)?;
         let cost_model = self.cost_model;
         let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
         let max_width = max_width.min(effort.max_width);

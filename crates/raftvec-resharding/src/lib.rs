@@ -11,5 +11,5 @@ mod quarantine;
 
 pub use coordinator::{Action, Coordinator};
 pub use placement::{Access, Effect, Placement, StepContext, StoredPlacement};
-pub use planner::{CollectionLoad, Mobility, Plan, TenantLoad};
+pub use planner::{CollectionLoad, MoveEligibility, Plan, TenantLoad};
 pub use quarantine::{CopyPart, TenantCopy, TenantShards, group_by_tenant, merge_schemas};

@@ -36,7 +36,7 @@ const MIN_BALANCED_SHARE: f64 = 0.5;
 
 /// What the planner may do with a tenant.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Mobility {
+pub enum MoveEligibility {
     /// Anything.
     Free,
     /// An operator has placed it, so it moves only if it must be split.
@@ -61,7 +61,7 @@ pub struct TenantLoad {
     /// A merge leaves at least this many shards, which a user has asked for.
     pub min_shard_count: usize,
     /// What the planner may do with it.
-    pub mobility: Mobility,
+    pub move_eligibility: MoveEligibility,
 }
 
 impl TenantLoad {
@@ -126,7 +126,7 @@ impl CollectionLoad {
             .sort_by_key(|tenant| Reverse(tenant.item_count));
         let tenants = self.tenants.iter();
         let running_count = tenants
-            .filter(|tenant| tenant.mobility == Mobility::Moving)
+            .filter(|tenant| tenant.move_eligibility == MoveEligibility::Moving)
             .count();
         let mut moves = Vec::new();
         let max_count =
@@ -147,7 +147,8 @@ impl CollectionLoad {
                 break;
             };
             let tenant = &mut self.tenants[index];
-            (tenant.shard_indexes, tenant.mobility) = (shard_indexes.clone(), Mobility::Moving);
+            (tenant.shard_indexes, tenant.move_eligibility) =
+                (shard_indexes.clone(), MoveEligibility::Moving);
             let request = MoveTenant {
                 shard_indexes,
                 reason,
@@ -166,11 +167,13 @@ impl CollectionLoad {
     fn compute_slice_count(&self, tenant: &TenantLoad) -> usize {
         let (current_count, slice_size) = (tenant.shard_indexes.len(), tenant.get_slice_size());
         let fitting_count = compute_slice_count(tenant.item_count, self.target_item_count);
-        match tenant.mobility {
-            Mobility::Free | Mobility::Pinned if slice_size > self.scale_target(SPLIT_SHARE) => {
+        match tenant.move_eligibility {
+            MoveEligibility::Free | MoveEligibility::Pinned
+                if slice_size > self.scale_target(SPLIT_SHARE) =>
+            {
                 fitting_count
             }
-            Mobility::Free if slice_size < self.scale_target(MERGE_SHARE) => fitting_count
+            MoveEligibility::Free if slice_size < self.scale_target(MERGE_SHARE) => fitting_count
                 .max(tenant.min_shard_count)
                 .clamp(1, current_count),
             _ => current_count,
@@ -257,7 +260,7 @@ impl CollectionLoad {
         sources.sort_by(|&left, &right| get_size(right).total_cmp(&get_size(left)));
         sources.into_iter().find_map(|source| {
             let candidates = self.tenants.iter().enumerate().filter_map(|(index, tenant)| {
-                let is_movable = tenant.mobility == Mobility::Free && tenant.shard_indexes.contains(&source);
+                let is_movable = tenant.move_eligibility == MoveEligibility::Free && tenant.shard_indexes.contains(&source);
                 let mut targets = targets.iter().filter(|_| is_movable);
                 let &target = targets.find(|target| !tenant.shard_indexes.contains(target))?;
                 let is_unbalanced = get_size(source) > MAX_BALANCED_SHARE * mean_size

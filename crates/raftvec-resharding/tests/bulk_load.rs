@@ -80,7 +80,7 @@ impl BulkLoad {
             shard_indexes: vec![get_home_shard(&index.to_string(), INITIAL_SHARD_COUNT)],
             layout_version: 0,
             min_shard_count: 1,
-            mobility: Mobility::Free,
+            move_eligibility: MoveEligibility::Free,
         };
         let mut collection = CollectionLoad {
             tenants: (0..sizes.len()).map(create_tenant).collect(),

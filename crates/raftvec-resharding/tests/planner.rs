@@ -19,7 +19,7 @@ fn create_collection(
         shard_indexes: vec![rank % shard_count],
         layout_version: 0,
         min_shard_count: 1,
-        mobility: Mobility::Free,
+        move_eligibility: MoveEligibility::Free,
     };
     CollectionLoad {
         tenants: (1..=tenant_count).map(create_tenant).collect(),
@@ -142,8 +142,8 @@ fn tenant_splits_and_merges_with_hysteresis() {
 fn constraints_of_operators_and_nodes_hold() {
     let mut collection = create_collection(1_000_000, 200, 1, 9);
     collection.full_shards = [1].into();
-    collection.tenants[0].mobility = Mobility::Pinned;
-    collection.tenants[1].mobility = Mobility::Blocked;
+    collection.tenants[0].move_eligibility = MoveEligibility::Pinned;
+    collection.tenants[1].move_eligibility = MoveEligibility::Blocked;
     collection.shard_count = 4;
     (
         collection.tenants[199].shard_indexes,

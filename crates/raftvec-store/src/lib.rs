@@ -5,8 +5,8 @@
 //! replicas, and they never decide which items are visible. `docs/storage.md` describes the
 //! structure and the file formats.
 
-mod adoption;
 mod apply;
+mod backup_restore;
 mod config;
 mod deduplication;
 mod describe;
@@ -35,7 +35,7 @@ mod view;
 mod worker;
 mod write_plan;
 
-pub use adoption::{Adoption, ShardMetadata, adopt_snapshot, plan_repairs};
+pub use backup_restore::{Adoption, ShardMetadata, adopt_snapshot, plan_repairs};
 pub use config::ShardConfig;
 pub use shard::{RecordedWrites, Shard, ShardStatistics};
 pub use snapshot::{CapturedSnapshot, estimate_loaded_file_bytes, read_purged_index};

@@ -82,7 +82,7 @@ impl ProbeCurves<'_> {
     /// least far margin that compensates for it.
     fn list_profiles(&self) -> Option<Vec<MarginProfile>> {
         let min_margin = self.find_min_margin();
-        let mut ratios = Vec::from_iter(self.rows.iter().map(|row| row.difficulty.distance_ratio));
+        let mut ratios = Vec::from_iter(self.rows.iter().map(|row| row.features.distance_ratio));
         ratios.sort_unstable_by(f32::total_cmp);
 
         let mut profiles = Vec::new();
@@ -143,7 +143,7 @@ pub(crate) fn fit_region_margin(
     signal_index: usize,
     max_width: usize,
 ) -> f32 {
-    rows.sort_by_key(|row| OrderedFloat(-row.difficulty.get_region_signals()[signal_index]));
+    rows.sort_by_key(|row| OrderedFloat(-row.features.get_region_signals()[signal_index]));
     let extreme_rows = &rows[..rows.len() / ROWS_PER_EXTREME_ROW];
     let is_sufficient = |margin| {
         let (margins, max_width) = (MarginProfile::from_constant(margin), max_width as f32);
@@ -172,12 +172,12 @@ pub(crate) fn get_quantile(sorted_values: &[f32], share: f32) -> Option<f32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::calibration::{Difficulty, Observation, fit_follow_ups, fit_margin_factor};
+    use crate::calibration::{Observation, QueryFeatures, fit_follow_ups, fit_margin_factor};
 
-    fn create_difficulty(distance_ratio: f32) -> Difficulty {
-        Difficulty {
+    fn create_query_features(distance_ratio: f32) -> QueryFeatures {
+        QueryFeatures {
             distance_ratio,
-            ..Difficulty::default()
+            ..QueryFeatures::default()
         }
     }
 
@@ -200,7 +200,7 @@ mod tests {
             leading_recall: recall,
         });
         let curve = RecallCurve {
-            difficulty: create_difficulty(distance_ratio),
+            features: create_query_features(distance_ratio),
             observations: observations.into(),
             is_saturated: true,
             distance_growth: Default::default(),
@@ -213,7 +213,7 @@ mod tests {
     fn only_distant_queries_get_the_margin_of_a_hard_distant_set() {
         let sets = [create_curves(2.0, 0.3), create_curves(2.0, 0.9)];
         let margins = fit_margins(&create_curves(1.0, 0.2), &sets);
-        let get_margin = |ratio| margins.get_margin(create_difficulty(ratio));
+        let get_margin = |ratio| margins.get_margin(create_query_features(ratio));
         assert!((0.199..0.22).contains(&get_margin(1.0)), "{margins:?}");
         for ratio in [2.0, f32::NAN] {
             assert!((0.899..1.1).contains(&get_margin(ratio)), "{margins:?}");
@@ -245,7 +245,7 @@ mod tests {
         rows[..14].clone_from_slice(&create_curves(1.0, 0.9)[..14]);
         rows[..14]
             .iter_mut()
-            .for_each(|row| row.difficulty.flatness = 20.0);
+            .for_each(|row| row.features.flatness = 20.0);
         rows.reverse();
         assert!(fit_region_margin(&mut rows, 1, 1000) > 0.891);
     }

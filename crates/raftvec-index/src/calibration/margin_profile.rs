@@ -1,8 +1,8 @@
-//! The margin of a search as a function of its query's [`Difficulty`].
+//! The margin of a search as a function of its query's [`QueryFeatures`].
 
 use serde::{Deserialize, Serialize};
 
-use super::{Difficulty, REGION_SIGNAL_COUNT};
+use super::{QueryFeatures, REGION_SIGNAL_COUNT};
 
 /// The share by which the far margin is raised from twice the end of its ramp on.
 const MAX_RESERVE: f32 = 0.3;
@@ -38,9 +38,9 @@ impl Ramp {
 pub(crate) struct MarginProfile {
     /// The margin of a query whose signals are below all ramps.
     pub near_margin: f32,
-    /// For [`Difficulty::distance_ratio`].
+    /// For [`QueryFeatures::distance_ratio`].
     pub far: Ramp,
-    /// One per [`Difficulty::get_region_signals`].
+    /// One per [`QueryFeatures::get_region_signals`].
     pub regions: [Ramp; REGION_SIGNAL_COUNT],
 }
 
@@ -52,25 +52,25 @@ impl MarginProfile {
         }
     }
 
-    pub fn get_margin(&self, difficulty: Difficulty) -> f32 {
-        let pairs = self.regions.iter().zip(difficulty.get_region_signals());
+    pub fn get_margin(&self, features: QueryFeatures) -> f32 {
+        let pairs = self.regions.iter().zip(features.get_region_signals());
         pairs
-            .chain([(&self.far, difficulty.distance_ratio)])
+            .chain([(&self.far, features.distance_ratio)])
             .map(|(ramp, signal)| ramp.get_margin(self.near_margin, signal))
             .fold(0.0, f32::max)
     }
 
     /// Like `get_margin`, with a reserve that grows with the distance beyond the rows' own ratios.
     /// The probes cover few of the possible queries at such ratios, and ordinary queries are unaffected.
-    pub fn get_margin_with_reserve(self, mut difficulty: Difficulty) -> f32 {
+    pub fn get_margin_with_reserve(self, mut features: QueryFeatures) -> f32 {
         let mut distant_factor = 1.0;
-        if difficulty.distance_ratio > MAX_RAMP_DISTANCE_RATIO {
-            (difficulty.distance_ratio, distant_factor) = (f32::MAX, DISTANT_MARGIN_FACTOR);
+        if features.distance_ratio > MAX_RAMP_DISTANCE_RATIO {
+            (features.distance_ratio, distant_factor) = (f32::MAX, DISTANT_MARGIN_FACTOR);
         }
-        let excess = difficulty.distance_ratio / self.far.end.max(f32::MIN_POSITIVE) - 1.0;
+        let excess = features.distance_ratio / self.far.end.max(f32::MIN_POSITIVE) - 1.0;
         let factor = 1.0 + MAX_RESERVE * excess.clamp(0.0, 1.0);
         self.with_far_margin(self.far.margin.max(self.near_margin) * factor)
-            .get_margin(difficulty)
+            .get_margin(features)
             * distant_factor
     }
 
@@ -126,9 +126,9 @@ mod tests {
             ..MarginProfile::from_constant(0.25)
         };
         let margins = [1.0, 2.1].map(|distance_ratio| {
-            profile.get_margin_with_reserve(Difficulty {
+            profile.get_margin_with_reserve(QueryFeatures {
                 distance_ratio,
-                ..Difficulty::default()
+                ..QueryFeatures::default()
             })
         });
         assert_eq!(margins, [0.25, (1.0 + MAX_RESERVE) * DISTANT_MARGIN_FACTOR]);

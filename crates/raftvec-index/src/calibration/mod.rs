@@ -5,13 +5,13 @@
 //! on and for any mix of queries. Sampled queries can only raise it: easy and hard queries can look
 //! alike, so a period of easy ones says nothing about those that follow.
 
-mod difficulty;
 mod evaluation;
 mod factor_fit;
 mod fit;
 mod growth_limit;
 mod margin_profile;
 mod merged_fit;
+mod query_features;
 mod recall_curve;
 mod released_profiles;
 
@@ -19,8 +19,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use difficulty::SPARSENESS_INDEX;
-pub(crate) use difficulty::{Difficulty, DistanceGrowth, REGION_SIGNAL_COUNT, TailLimits};
 use evaluation::Evaluation;
 pub(crate) use factor_fit::{fit_follow_ups, fit_margin_factor, fit_recent_rows, fit_unusual_rows};
 pub(crate) use fit::{ExtremeRows, fit_profile, fit_region_margin, get_quantile};
@@ -28,6 +26,8 @@ pub(crate) use growth_limit::DistantGrowthLimit;
 use growth_limit::fit_growth_limit;
 pub(crate) use margin_profile::{MarginProfile, Ramp};
 pub(crate) use merged_fit::MergedCurves;
+use query_features::SPARSENESS_INDEX;
+pub(crate) use query_features::{DistanceGrowth, QueryFeatures, REGION_SIGNAL_COUNT, TailLimits};
 pub(crate) use recall_curve::{Observation, RecallCurve};
 
 use crate::workload::Workload;
@@ -243,27 +243,27 @@ impl Calibrations {
     pub fn get_effort(
         &self,
         k: usize,
-        difficulty: Difficulty,
+        features: QueryFeatures,
         change_count: u64,
     ) -> Option<SearchEffort> {
-        self.compute_effort(k, difficulty, change_count, 1.0)
+        self.compute_effort(k, features, change_count, 1.0)
     }
 
     /// Like `get_effort`, if the nearest `k` rows are merged with other shards' into ten or more.
     pub fn get_merged_effort(
         &self,
         k: usize,
-        difficulty: Difficulty,
+        features: QueryFeatures,
         change_count: u64,
     ) -> Option<SearchEffort> {
         let base_k = CALIBRATED_KS[SAMPLED_K_INDEX];
         if k > MERGED_K {
-            return self.get_effort(k.max(base_k), difficulty, change_count);
+            return self.get_effort(k.max(base_k), features, change_count);
         }
         let factor = self.probes.as_ref()?.merged_factor;
         Some(SearchEffort {
             rank: MERGED_K,
-            ..self.compute_effort(base_k, difficulty, change_count, factor)?
+            ..self.compute_effort(base_k, features, change_count, factor)?
         })
     }
 
@@ -271,7 +271,7 @@ impl Calibrations {
     fn compute_effort(
         &self,
         k: usize,
-        difficulty: Difficulty,
+        features: QueryFeatures,
         change_count: u64,
         inner_factor: f32,
     ) -> Option<SearchEffort> {
@@ -290,7 +290,7 @@ impl Calibrations {
             let margins = profile.margins.scale_region_margins(region_factor);
             margins
                 .scale_inner_margins(inner_factor)
-                .get_margin_with_reserve(difficulty)
+                .get_margin_with_reserve(features)
         };
         let mut effort = SearchEffort {
             rank,

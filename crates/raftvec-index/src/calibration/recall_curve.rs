@@ -1,6 +1,6 @@
 //! One query's recall at every beam width, from which a search with any margins can be replayed.
 
-use super::{Difficulty, DistanceGrowth, MarginProfile, estimate_width_factor};
+use super::{DistanceGrowth, MarginProfile, QueryFeatures, estimate_width_factor};
 
 /// The state of a search for one k at one beam width.
 #[derive(Clone, Copy)]
@@ -23,7 +23,7 @@ pub(crate) struct Outcome {
 
 #[derive(Clone)]
 pub(crate) struct RecallCurve {
-    pub(super) difficulty: Difficulty,
+    pub(super) features: QueryFeatures,
     /// In ascending order of width and margin. The first has the least width for this k.
     pub(super) observations: Vec<Observation>,
     /// Whether the observations end because the search has found the nearest rows. Otherwise a
@@ -36,9 +36,9 @@ pub(crate) struct RecallCurve {
 }
 
 impl RecallCurve {
-    pub fn new(difficulty: Difficulty) -> Self {
+    pub fn new(features: QueryFeatures) -> Self {
         Self {
-            difficulty,
+            features,
             observations: Vec::new(),
             is_saturated: false,
             distance_growth: DistanceGrowth::default(),
@@ -75,7 +75,7 @@ impl RecallCurve {
             width: max_width + points.last().map_or(0.0, |last| last.width),
             recall: 1.0,
         };
-        let margin = margins.get_margin(self.difficulty);
+        let margin = margins.get_margin(self.features);
         let index = points.partition_point(|point| point.margin < margin);
         let Some(before) = points.get(index.saturating_sub(1)) else {
             return scan;

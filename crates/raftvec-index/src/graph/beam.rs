@@ -11,7 +11,7 @@ use super::entry::{Entry, Status};
 use super::frontier::{Extent, Frontier, MEAN_SAMPLE_COUNT, Neighborhood};
 use super::visited_set::VisitedSet;
 use super::{Graph, MAX_DEGREE};
-use crate::calibration::Difficulty;
+use crate::calibration::QueryFeatures;
 use crate::query::{EncodedQuery, Estimates};
 use crate::record::Precision;
 use crate::record_batch::{BATCH_LENGTH, RecordBatch};
@@ -57,7 +57,7 @@ pub(crate) struct BeamSearch<'a> {
     neighborhood: Option<Neighborhood>,
     has_visited_entry_points: bool,
     /// The result of `assess_query`.
-    difficulty: Option<Difficulty>,
+    features: Option<QueryFeatures>,
     /// See `reassess_tail`.
     tail_weight: f32,
     /// See `reassess_norms`.
@@ -88,7 +88,7 @@ impl<'a> BeamSearch<'a> {
             frontier,
             neighborhood: None,
             has_visited_entry_points: false,
-            difficulty: None,
+            features: None,
             tail_weight: 0.0,
             min_distance: None,
             reflected_slot: None,

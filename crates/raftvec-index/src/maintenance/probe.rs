@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use crate::calibration::{CALIBRATED_KS, Difficulty, MERGED_K, Observation, RecallCurve};
+use crate::calibration::{CALIBRATED_KS, MERGED_K, Observation, QueryFeatures, RecallCurve};
 use crate::collector::{Collector, Scan};
 use crate::graph::{BeamSearch, get_min_beam_width};
 use crate::metric::Neighbor;
@@ -155,7 +155,7 @@ impl Probe {
         let Some(excluded_slots) = self.list_excluded_slots() else {
             // A curve without observations stands for a scan.
             return ProbeResult {
-                curves: vec![RecallCurve::new(Difficulty::default()); self.k_count],
+                curves: vec![RecallCurve::new(QueryFeatures::default()); self.k_count],
                 near_slots: Vec::new(),
             };
         };

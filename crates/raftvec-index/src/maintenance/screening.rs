@@ -35,13 +35,13 @@ impl Screening {
         process_within_budget(&mut self.pending_slots, |slot| {
             if let Some(query) = ProbeQuery::from_slot(table, rows, slot) {
                 let encoded_query = table.quantizer.encode_query(&query.vector);
-                let difficulty = BeamSearch::new(&graph, &encoded_query, &[slot]).assess_query();
-                let [sparseness, flatness] = difficulty.get_region_signals();
+                let features = BeamSearch::new(&graph, &encoded_query, &[slot]).assess_query();
+                let [sparseness, flatness] = features.get_region_signals();
                 let links = graph.compute_link_statistics(slot);
                 let signals = [
                     sparseness,
                     flatness,
-                    difficulty.distance_ratio,
+                    features.distance_ratio,
                     -(links.local_degree as f32),
                     links.mean_edge_length,
                 ];

@@ -8,8 +8,8 @@ use super::data::Generator;
 use super::fixture::Fixture;
 use crate::Metric;
 use crate::calibration::{
-    CALIBRATED_KS, Calibrations, Difficulty, FittedProfile, GraphVersion, MarginProfile,
-    ProbeCalibration, QueryCalibration, QuerySource,
+    CALIBRATED_KS, Calibrations, FittedProfile, GraphVersion, MarginProfile, ProbeCalibration,
+    QueryCalibration, QueryFeatures, QuerySource,
 };
 use crate::maintenance::link_batch;
 use crate::write_pacer::LinkSample;
@@ -80,8 +80,8 @@ fn new_topic_gives_every_search_the_margin_with_which_it_was_measured() {
         };
         calibrations.set_query_calibration(QuerySource::UnusualRows, result);
         let efforts = [
-            calibrations.get_merged_effort(2, Difficulty::default(), 0),
-            calibrations.get_effort(100, Difficulty::default(), 0),
+            calibrations.get_merged_effort(2, QueryFeatures::default(), 0),
+            calibrations.get_effort(100, QueryFeatures::default(), 0),
         ];
         assert_eq!(efforts.map(|effort| effort.unwrap().margin), expected);
     }

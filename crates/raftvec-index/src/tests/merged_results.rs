@@ -3,7 +3,7 @@
 use super::data::Generator;
 use super::fixture::{Fixture, MIN_RECALL, TENANT};
 use super::recall::sample_means;
-use crate::calibration::Difficulty;
+use crate::calibration::QueryFeatures;
 use crate::{Metric, Neighbor, ResultCount, RowFilter};
 
 const SHARD_COUNT: usize = 9;
@@ -68,16 +68,16 @@ fn only_queries_that_resemble_rows_get_less_effort_for_a_share() {
     let table = Fixture::build(Metric::Cosine, vectors).get_current_table();
     let state = table.state.lock();
     let [near, far] = [0.0, 5.0].map(|distance_ratio| {
-        let difficulty = Difficulty {
+        let features = QueryFeatures {
             distance_ratio,
-            ..Difficulty::default()
+            ..QueryFeatures::default()
         };
         let merged = state
             .calibrations
-            .get_merged_effort(2, difficulty, state.change_count);
+            .get_merged_effort(2, features, state.change_count);
         let whole = state
             .calibrations
-            .get_effort(10, difficulty, state.change_count);
+            .get_effort(10, features, state.change_count);
         merged.unwrap().margin / whole.unwrap().margin
     });
     assert!(near < 1.0, "near={near}");

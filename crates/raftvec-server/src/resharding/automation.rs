@@ -11,7 +11,7 @@ use raftvec_api::{
     Result, TenantMove, TenantMoveState, TenantPlacement, require_field,
 };
 use raftvec_client::Client;
-use raftvec_resharding::{CollectionLoad, Mobility, Plan, TenantLoad};
+use raftvec_resharding::{CollectionLoad, MoveEligibility, Plan, TenantLoad};
 use tokio::time::Instant;
 
 use crate::proposals::list_led_shards;
@@ -157,7 +157,7 @@ impl Round<'_> {
             return Ok(load
                 .tenants
                 .iter()
-                .any(|tenant| tenant.mobility == Mobility::Moving));
+                .any(|tenant| tenant.move_eligibility == MoveEligibility::Moving));
         }
         // The status asks every node, so only a round that changes something reads it.
         let status = self.cluster.get_cluster_status().await?;
@@ -209,12 +209,12 @@ impl Round<'_> {
                 tenant_move,
             } = placement;
             let layout = layout.unwrap_or_default();
-            let (mobility, shard_indexes) = match tenant_move {
+            let (move_eligibility, shard_indexes) = match tenant_move {
                 Some(latest) if latest.is_running() => {
-                    (Mobility::Moving, latest.target_shard_indexes)
+                    (MoveEligibility::Moving, latest.target_shard_indexes)
                 }
                 _ if layout.previous.len() >= MAX_RECENT_MOVE_COUNT => {
-                    (Mobility::Blocked, layout.shard_indexes)
+                    (MoveEligibility::Blocked, layout.shard_indexes)
                 }
                 Some(latest) if latest.state() == TenantMoveState::Failed => {
                     let key = (tenant.clone(), latest.layout_version);
@@ -224,12 +224,12 @@ impl Round<'_> {
                         .unwrap_or_else(Instant::now);
                     schedule.failure_times.insert(key, time);
                     (
-                        select_idle_mobility(Some(&latest), Some(time.elapsed())),
+                        select_idle_move_eligibility(Some(&latest), Some(time.elapsed())),
                         layout.shard_indexes,
                     )
                 }
                 latest => (
-                    select_idle_mobility(latest.as_ref(), None),
+                    select_idle_move_eligibility(latest.as_ref(), None),
                     layout.shard_indexes,
                 ),
             };
@@ -250,7 +250,7 @@ impl Round<'_> {
                 item_count,
                 shard_indexes,
                 layout_version: layout.version,
-                mobility,
+                move_eligibility,
             });
         }
         Ok(CollectionLoad {
@@ -266,14 +266,14 @@ impl Round<'_> {
 
 /// Only the latest move is recorded. An operator's failed move may have replaced the record of a
 /// finished one, so it pins the tenant too.
-fn select_idle_mobility(
+fn select_idle_move_eligibility(
     latest_move: Option<&TenantMove>,
     failure_age: Option<Duration>,
-) -> Mobility {
+) -> MoveEligibility {
     match latest_move {
-        _ if failure_age.is_some_and(|age| age < FAILURE_DELAY) => Mobility::Blocked,
-        Some(latest) if !latest.is_automatic => Mobility::Pinned,
-        _ => Mobility::Free,
+        _ if failure_age.is_some_and(|age| age < FAILURE_DELAY) => MoveEligibility::Blocked,
+        Some(latest) if !latest.is_automatic => MoveEligibility::Pinned,
+        _ => MoveEligibility::Free,
     }
 }
 
@@ -331,9 +331,9 @@ mod tests {
     #[test]
     fn failed_move_of_an_operator_leaves_the_tenant_pinned() {
         for (is_automatic, failure_age, expected) in [
-            (false, Duration::ZERO, Mobility::Blocked),
-            (false, FAILURE_DELAY, Mobility::Pinned),
-            (true, FAILURE_DELAY, Mobility::Free),
+            (false, Duration::ZERO, MoveEligibility::Blocked),
+            (false, FAILURE_DELAY, MoveEligibility::Pinned),
+            (true, FAILURE_DELAY, MoveEligibility::Free),
         ] {
             let latest = TenantMove {
                 is_automatic,
@@ -341,7 +341,7 @@ mod tests {
                 ..TenantMove::default()
             };
             assert_eq!(
-                select_idle_mobility(Some(&latest), Some(failure_age)),
+                select_idle_move_eligibility(Some(&latest), Some(failure_age)),
                 expected
             );
         }

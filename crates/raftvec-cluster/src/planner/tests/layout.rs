@@ -3,7 +3,7 @@
 
 use raftvec_api::limits::DEFAULT_TARGET_SHARD_ITEM_COUNT;
 use raftvec_api::sharding::get_home_shard;
-use raftvec_resharding::{self as resharding, CollectionLoad, Mobility, TenantLoad};
+use raftvec_resharding::{self as resharding, CollectionLoad, MoveEligibility, TenantLoad};
 
 use super::load::{compute_outage_utilization, count_read_replicas};
 use super::*;
@@ -29,7 +29,7 @@ fn settle_layout(target_item_count: u64, shard_count: usize) -> CollectionLoad {
         shard_indexes: vec![get_home_shard(&index.to_string(), 48)],
         layout_version: 0,
         min_shard_count: 1,
-        mobility: Mobility::Free,
+        move_eligibility: MoveEligibility::Free,
     };
     let mut collection = CollectionLoad {
         tenants: weights.enumerate().map(create_tenant).collect(),

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 use super::{BeamSearch, Entry, Extent, get_min_beam_width};
-use crate::calibration::{Difficulty, DistanceGrowth, TailLimits};
+use crate::calibration::{DistanceGrowth, QueryFeatures, TailLimits};
 use crate::graph::frontier::{MAX_OUTLIER_COUNT, MEAN_SAMPLE_COUNT, Margin};
 use crate::graph::{Edge, MAX_DEGREE};
 use crate::query::{EncodedQuery, Estimates};
@@ -18,10 +18,10 @@ const MAX_MATCH_DISTANCE_RATIO: f32 = 1.5;
 
 impl BeamSearch<'_> {
     /// Runs the first, narrow search, unless it has run, and returns what it has observed.
-    pub fn assess_query(&mut self) -> Difficulty {
-        self.difficulty.unwrap_or_else(|| {
+    pub fn assess_query(&mut self) -> QueryFeatures {
+        self.features.unwrap_or_else(|| {
             self.expand_beam(get_min_beam_width(1));
-            *self.difficulty.insert(self.compute_difficulty())
+            *self.features.insert(self.compute_query_features())
         })
     }
 
@@ -32,7 +32,7 @@ impl BeamSearch<'_> {
         let nearest_distance = neighborhood.get_margin_unit(self.frontier.compute_mean_distance(1));
         let match_distance =
             neighborhood.get_margin_unit(self.frontier.beam[match_index].get_distance());
-        let ratio = &mut self.difficulty.get_or_insert_default().distance_ratio;
+        let ratio = &mut self.features.get_or_insert_default().distance_ratio;
         match_distance > MAX_MATCH_DISTANCE_RATIO * nearest_distance
             && std::mem::replace(ratio, f32::MAX) != f32::MAX
     }
@@ -79,7 +79,7 @@ impl BeamSearch<'_> {
     /// square of the growth limit on. It also hides that the query is distant from its other results, so
     /// the distance ratio is measured again there.
     pub fn reassess_tail(&mut self, rank: usize, limits: TailLimits) -> bool {
-        let (growth, mut difficulty) = (self.compute_distance_growth(rank), self.assess_query());
+        let (growth, mut features) = (self.compute_distance_growth(rank), self.assess_query());
         let growth_limit = limits
             .distant_growth
             .map_or(limits.distance_growth, |distant| {
@@ -89,7 +89,7 @@ impl BeamSearch<'_> {
             compute_tail_weight(growth.from_nearest, growth_limit.from_nearest),
             compute_tail_weight(growth.from_mean, growth_limit.from_mean),
         );
-        let is_ordinary = weight == 0.0 && difficulty.sparseness <= limits.sparseness;
+        let is_ordinary = weight == 0.0 && features.sparseness <= limits.sparseness;
         if is_ordinary || rank < MEAN_SAMPLE_COUNT {
             return false;
         }
@@ -99,9 +99,9 @@ impl BeamSearch<'_> {
         if let Some((tail_ratio, _)) = self.compute_distance_ratio(rank, distance) {
             // The ratio of every query grows with the rank, and the margins cover that much.
             let ratio = (tail_ratio / growth_limit.from_nearest).min(f32::MAX);
-            is_raised |= ratio > difficulty.distance_ratio;
-            difficulty.distance_ratio = ratio.max(difficulty.distance_ratio);
-            self.difficulty = Some(difficulty);
+            is_raised |= ratio > features.distance_ratio;
+            features.distance_ratio = ratio.max(features.distance_ratio);
+            self.features = Some(features);
         }
         is_raised
     }
@@ -164,17 +164,17 @@ impl BeamSearch<'_> {
         (last - mean) / (unit * self.frontier.compute_decay(rank))
     }
 
-    fn compute_difficulty(&self) -> Difficulty {
+    fn compute_query_features(&self) -> QueryFeatures {
         let distance = (self.get_width() > 0).then(|| self.frontier.compute_mean_distance(1));
         let result = distance.and_then(|distance| self.compute_distance_ratio(0, distance));
         let Some((ratio, squared_distance)) = result else {
-            return Difficulty {
+            return QueryFeatures {
                 distance_ratio: f32::MAX,
-                ..Difficulty::default()
+                ..QueryFeatures::default()
             };
         };
         // `min` also replaces NaN.
-        Difficulty {
+        QueryFeatures {
             distance_ratio: ratio.min(f32::MAX),
             sparseness: squared_distance.min(f32::MAX),
             flatness: (self.compute_margin(1) * ratio).recip().min(f32::MAX),

@@ -4,14 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use super::DistantGrowthLimit;
 
-/// The length of [`Difficulty::get_region_signals`].
+/// The length of [`QueryFeatures::get_region_signals`].
 pub(crate) const REGION_SIGNAL_COUNT: usize = 2;
 pub(super) const SPARSENESS_INDEX: usize = 0;
 
 /// The signals from which a [`MarginProfile`](super::MarginProfile) derives a margin. None is NaN,
 /// and greater values are harder. The default is the easiest query.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Difficulty {
+pub(crate) struct QueryFeatures {
     /// The query's distance from its nearest nodes over their *radius*, which is their distance from
     /// their own neighbors. It is near 1 for a query that could be a row. The edges were chosen for
     /// such queries: the nearest nodes of any other are rarely linked to each other.
@@ -24,7 +24,7 @@ pub(crate) struct Difficulty {
     pub flatness: f32,
 }
 
-impl Difficulty {
+impl QueryFeatures {
     /// Returns the signals that identify a topic that is harder than the other rows.
     pub fn get_region_signals(self) -> [f32; REGION_SIGNAL_COUNT] {
         [self.sparseness, self.flatness]
@@ -58,6 +58,6 @@ pub(crate) struct TailLimits {
     /// See [`FittedProfile::growth_limit`](super::FittedProfile::growth_limit).
     pub distance_growth: DistanceGrowth,
     pub distant_growth: Option<DistantGrowthLimit>,
-    /// For [`Difficulty::sparseness`].
+    /// For [`QueryFeatures::sparseness`].
     pub sparseness: f32,
 }
