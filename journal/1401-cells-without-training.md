@@ -58,10 +58,13 @@ Each entry is the graph, then cells.
 | 768-d | 5,000 | 60–91, 38–53 | 68–113, 39–54 | 513–580, 19–24 | 140–207, 8–11 | 1,231, 279 |
 | | 20,000 | 101–154, 77–109 | 150–206, 74–108 | 541–622, 21–26 | 256–311, 12–17 | 1,120, 275 |
 | | 100,000 | 241–282, 205–215 | 591–696, 214–239 | 484–520, 26–28 | 382–396, 17–19 | 1,083, 275 |
+| | 1 M | 756, 1,467 | 5,782, 1,532 | 952, 66 | 623, 61 | 1,075, 274 |
 | Text, 384-d | 56,000 | 153–183, 168–173 | 263–290, 170–183 | 293–333, 15–18 | 182–204, 10–11 | 620, 171 |
 
 The lowest mean recall in those runs was 0.973 for the graph and 0.992 for cells. A fresh graph breaks even at about 20,000 rows at 128-d, 56,000 on
 text, and over 100,000 at 768-d. Up to 100,000 rows cells are never over 1.31 times as dear, and they win at every size under a burst of writes.
+At 1 M rows a fresh graph wins by 2 to 4 times. Its aged figures there overstate steady writes: the tool writes as fast as the backlog allows, and searches probably scan the
+unscreened rows too, since they were no cheaper once all rows were linked. I did not run release 0.3.0 under that load, so the share of journal 1400's checks is unknown.
 
 ## Open
 
