@@ -72,6 +72,9 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    // With RUST_BACKTRACE set, each failed request would capture a backtrace, under one global lock.
+    // SAFETY: No other thread exists yet.
+    unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
