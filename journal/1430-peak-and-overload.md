@@ -46,6 +46,28 @@ Undeclared, the load aborted after 130 s: one shard stayed at the limit, with 19
 CPU per query at 10,000/s is 1,793 µs, against about 1,320 in `scale`. TLS, eight clients and aging were added together, and are not separated.
 768 dimensions were not measured.
 
+## a0923e06, and its client on 0.3.0's server
+
+One run each, one after the other on one machine, with `--first-rate 15000 --max-rate-count 3` and the tool of a0923e06. **The second column is no baseline:**
+that client has the attempt budget, and declares fewer shards for a tenant.
+
+| | a0923e06, undeclared | 5ae5eb9, declared |
+|---|---|---|
+| Wait for the host's CPUs, s | 78 | 6 |
+| Shards; shard requests per query | 56; 1.57 | 48; 2.04 |
+| Acknowledged, indexed, aged, s | 61, 144, 200 | 31, 89, 144 |
+| Steady: valid; invalid (failed queries) | 15,000, 22,500; 33,700 (10,479) | 15,000, 22,500; 33,700 (9,823) |
+| CPU per query at 15,000 and 22,500, µs | 1,038, 908 | 1,111, 900 |
+| Outages: valid | 14,900 | None of those tried |
+| Empty return: invalid | 18,200 (4,912; served after 23 s), 22,400 (12,150) | 9,930 (58 ms), 14,900 (73 ms), 22,400 (22,416) |
+| 3 times: goodput, time until valid, attempts, send lag | 49,425, 1 s, 1.07, 28 ms | 14,558, 1 s, 1.20, 250 ms |
+| One tenant: p99 of busy tenants and of the rest, their failures, attempts, send lag | 91 ms, 68 ms, 0, 1.03, 39 ms | 520 ms, 30 ms, 42, 1.05, 6 ms |
+| Write burst: failed queries, failed writes, attempts, index cores | 3,978, 0, 1.03, 7.1 | 7,040, 3, 1.11, 8.4 |
+| Checked answers, violations | 4,243,726, 0 | 3,243,369, 0 |
+
+The old server reaches the same coarse capacity with the new client, so these runs attribute no steady gain to the server. That the fan-out
+of 1.57 is at least the planner's at full size was not checked.
+
 ## The load generator
 
 It was meant to offer 100,000 queries/s on eight cores, and **does not**. With 300,000 rows and 2.2 shard requests per query:
@@ -60,5 +82,5 @@ have under a tenth of it, and the rest is the client library, its allocations an
 
 Under one tenant's overload, the lag reached 1.9 s with only 5.6 cores busy. The first guess was one saturated client, but all eight threads were equally
 busy, with futex wake-ups and `_Unwind_Find_FDE` at the top. `RUST_BACKTRACE` was set, so `anyhow` captured a backtrace for each failed query, under the standard
-library's global lock. The tool now turns that off. Every figure above with many failures per second was measured with that fault, so the two query overloads
-overstate 0.3.0's latency by an unknown amount.
+library's global lock. The tool now turns that off, and the lag was then 6 and 39 ms at 85,000 offered queries/s. 0.3.0's two runs and the table above
+were measured with that fault, so their figures with many failures overstate the latency by an unknown amount.
