@@ -56,3 +56,15 @@ of the 1,983 s is memory that the VM touched for the first time, as it does in C
 In the second full run, `concurrent_appends_of_many_groups_share_fsync` counted three fsyncs where it allows two. The first guess,
 a periodic flush, was wrong. The count included the fsync of opening the log, so the test passed only if the writer woke after the
 last append. It now counts from the first append, and passed 300 runs with a delay between the appends.
+
+## Whole runs
+
+`.ci/run` in a fresh clone on 32 cores, both times beside other builds and clusters:
+
+| Load average | Tests built | Lints ended | Ended | Rust tests | Disk |
+|---|---|---|---|---|---|
+| 40 to 150 | 337 s | 570 s | 1,076 s, passed | 1,540 | 2.1 GB of build output |
+| 40 to 65 | 200 s | 360 s | 756 s, passed | 1,625 | 2.9 GB with the clone and Python's packages |
+
+Those sizes are after the lints' output and the previous release's build were deleted. The peak, and the tests' data in tmpfs, were not measured.
+The tests wait for the lints, which run at a lower priority; that cost 160 to 230 s under this load.

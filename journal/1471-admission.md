@@ -77,6 +77,9 @@ The first version never became valid again because its limit ended only after 0.
 The runs of the small tenant's flood are unusable: the load generator captured a backtrace for each refusal, under a global lock, and lagged by
 up to 1.9 s.
 
+With the new layout and undeclared tenants ([1430](1430-peak-and-overload.md)), one run had a goodput of 49,400 at three times 22,500, and was valid
+again after 1 s. Beside the flood, with that lock removed, the other tenants' p99 was 68 to 91 ms, of which about 39 ms was the generator's lag.
+
 The gains of the budget and of the weights were not measured separately on real processes.
 
 ## Not solved
