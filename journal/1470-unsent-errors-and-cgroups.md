@@ -20,6 +20,10 @@ that reads, so it is a third state, and a limit of 16,384 streams bounds what ca
 The reproduction script now ends after 42,539 calls with a closed connection and a running node. Its
 control, which reads the errors, completes 300,000 calls.
 
+**The fix is incomplete.** A tester aborted a full node of 1 GiB with 48 such connections, in all three runs that passed a million calls.
+With 4, 8 and 24 connections it held. The cause is unconfirmed. The likely one is the third state: each connection can hold 16,384 streams,
+about 32 MB, before anything is charged or closed. A second fix has not been tried.
+
 ## Control groups
 
 The limit is now the lower of `memory.max` and `memory.high`. With a mock cgroup of 512 MiB in
