@@ -19,6 +19,7 @@ const JSON_MESSAGES: &[&str] = &[
     "RecoverClusterResponse",
     "RefusalDetail",
     "ShardPlacement",
+    "SparseFieldSpec",
 ];
 
 /// Messages in the state of a tenant's move. Snapshots store the first three with postcard, so a new
@@ -61,6 +62,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".raftvec.v1.DataRequest.kind.write")
         .boxed(".raftvec.v1.Error.layout")
         .boxed(".raftvec.v1.Query.search_after")
+        .boxed(".raftvec.v1.Query.sparse_vector")
+        .boxed(".raftvec.v1.QueryResult.statistics")
         .boxed(".raftvec.v1.ShardCommand.kind.planned_write")
         .boxed(".raftvec.v1.Error.token")
         .boxed(".raftvec.v1.MoveStep.kind.recover")

@@ -29,6 +29,7 @@ mod refusal_counts;
 pub mod shard_sizing;
 pub mod sharding;
 mod slice_exclusion;
+mod sparse;
 mod stored_message;
 mod stored_payload;
 mod tenant_move;

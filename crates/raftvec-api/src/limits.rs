@@ -30,6 +30,12 @@ pub const MAX_RECENT_MOVE_COUNT: usize = 16;
 pub const MAX_REPLICATION_FACTOR: usize = 7;
 /// Generations that a collection has at one time.
 pub const MAX_GENERATION_COUNT: usize = 8;
+/// Sparse fields of a collection.
+pub const MAX_SPARSE_FIELD_COUNT: usize = 8;
+/// Indices in a sparse vector.
+pub const MAX_SPARSE_TERM_COUNT: usize = 1 << 16;
+/// Magnitude of a value in a sparse vector. Below it, no score overflows a float32.
+pub const MAX_SPARSE_VALUE: f32 = 1e15;
 /// Nesting of `and`, `or` and `not` in a filter. Protobuf decoders stop at 100 nested messages,
 /// and each level takes two.
 pub const MAX_FILTER_DEPTH: usize = 40;

@@ -92,6 +92,7 @@ impl Row {
                 vectors: row.vector.map(|vectors| vectors.0).unwrap_or_default(),
                 payload: Bytes::copy_from_slice(payload.as_bytes()),
                 version: row.version.unwrap_or_default(),
+                sparse_vectors: Vec::new(),
             },
         })
     }

@@ -22,6 +22,7 @@ fn build_item(id: u32, dimension: u32) -> Item {
         vectors: vec![Vector::new(GENERATION, &values)],
         payload: build_payload().to_string().into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     }
 }
 

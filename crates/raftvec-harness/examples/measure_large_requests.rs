@@ -43,6 +43,7 @@ fn create_item(id: u64) -> Item {
         vectors: vec![create_vector(id, 128)],
         payload: payload.to_string().into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     }
 }
 
@@ -230,6 +231,7 @@ async fn fill_memory(cluster: &mut LocalCluster, session: &Session) -> Result<()
                 .to_string()
                 .into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         };
         session.upsert(
             (first_id..first_id + BATCH_ITEM_COUNT)

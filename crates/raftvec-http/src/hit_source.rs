@@ -225,6 +225,7 @@ impl HitSource {
                         ..cursor.position.clone()
                     })
                 }),
+                ..Default::default()
             };
             let result = session.query(query).await?;
             let (metric, mut hits) = (result.metric(), result.hits);

@@ -133,6 +133,7 @@ impl Testbed {
             vectors: vec![Vector::new("", &values)],
             payload: payload.to_string().into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         }
     }
 
@@ -185,6 +186,7 @@ impl Testbed {
             exact,
             effective_k: None,
             search_after: None,
+            ..Default::default()
         })
     }
 

@@ -150,6 +150,7 @@ impl View {
             metric: generation.metadata.spec.metric,
             hits: hits.collect(),
             has_id_order: query.exact || query.search_after.is_some(),
+            statistics: None,
         })
     }
 

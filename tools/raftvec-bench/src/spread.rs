@@ -124,6 +124,7 @@ impl Data {
             vectors: vec![Vector::new("", &self.model.embed(&latent))],
             payload: format!(r#"{{"revision":{revision}}}"#).into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         }
     }
 }

@@ -18,6 +18,7 @@ impl read_request::Operation {
         let feature = match self {
             Self::Query(query) if query.search_after.is_some() => "search_after",
             Self::Query(query) if has_model(&query.vector) => MODEL_FEATURE,
+            Self::Query(query) if query.sparse_vector.is_some() => "a sparse vector",
             _ => return Ok(()),
         };
         check_cluster_version(feature, CLUSTER_VERSION_4, cluster_version)

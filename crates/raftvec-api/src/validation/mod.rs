@@ -3,12 +3,14 @@
 mod cluster_version;
 mod field_checks;
 mod resharding;
+mod sparse;
 
 use prost::Message;
 
 pub(crate) use self::field_checks::check_range;
 pub use self::field_checks::require_field;
 use self::field_checks::{check_batch, check_distinct, check_enum, check_name};
+use self::sparse::check_sparse_vectors;
 use crate::item::normalize_uuid;
 use crate::limits::*;
 use crate::{
@@ -80,13 +82,7 @@ impl ReadRequest {
             0..=MAX_REQUEST_BYTES,
         )?;
         match require_field("operation", self.operation.as_ref())? {
-            Operation::Query(query) => {
-                require_field("query vector", query.vector.as_ref())?.validate()?;
-                check_range("k", query.k as usize, 1..=MAX_K)?;
-                query.projection.iter().try_for_each(Projection::validate)?;
-                (query.search_after.iter()).try_for_each(|cursor| cursor.validate())?;
-                check_filter(query.filter.as_ref())
-            }
+            Operation::Query(query) => query.validate(),
             Operation::Get(get) => {
                 get.projection.iter().try_for_each(Projection::validate)?;
                 check_batch("ids", &get.ids, ItemId::validate)
@@ -105,6 +101,28 @@ impl ReadRequest {
             Operation::ExportRows(export) => export.validate(&self.target),
             Operation::ListPlacements(query) => query.validate(&self.target),
         }
+    }
+}
+
+impl crate::Query {
+    fn validate(&self) -> Result<()> {
+        match &self.sparse_vector {
+            Some(vector) => self.validate_sparse_query(vector)?,
+            None if self.has_idf_weights || self.only_statistics => {
+                return Err(Error::invalid_argument(
+                    "has_idf_weights and only_statistics need a sparse_vector",
+                ));
+            }
+            None => require_field("query vector", self.vector.as_ref())?.validate()?,
+        }
+        check_range(
+            "k",
+            self.k as usize,
+            usize::from(!self.only_statistics)..=MAX_K,
+        )?;
+        self.projection.iter().try_for_each(Projection::validate)?;
+        (self.search_after.iter()).try_for_each(|cursor| cursor.validate())?;
+        check_filter(self.filter.as_ref())
     }
 }
 
@@ -148,7 +166,8 @@ impl CollectionSpec {
                 "generation \"\" needs a name in a collection with several generations",
             ));
         }
-        check_distinct("generation", &self.generations, |spec| &spec.name)
+        check_distinct("generation", &self.generations, |spec| &spec.name)?;
+        self.validate_sparse_fields()
     }
 }
 
@@ -305,6 +324,7 @@ impl Item {
     pub fn validate(&self) -> Result<()> {
         check_item(&self.id, || {
             check_vectors(&self.vectors, 0)?;
+            check_sparse_vectors(&self.sparse_vectors)?;
             check_payload(&self.payload)
         })
     }
@@ -312,7 +332,10 @@ impl Item {
 
 impl ItemVectors {
     fn validate(&self) -> Result<()> {
-        check_item(&self.id, || check_vectors(&self.vectors, 1))
+        check_item(&self.id, || {
+            check_vectors(&self.vectors, self.sparse_vectors.is_empty().into())?;
+            check_sparse_vectors(&self.sparse_vectors)
+        })
     }
 }
 

@@ -13,6 +13,9 @@ impl Operation {
     /// Refuses the operation if a node of `cluster_version` could not apply it.
     pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
         check_min_cluster_version(cluster_version)?;
+        if cluster_version < CLUSTER_VERSION_4 && self.iter_sparse_vectors().next().is_some() {
+            return check_cluster_version("a sparse vector", CLUSTER_VERSION_4, cluster_version);
+        }
         match self {
             Self::MoveStep(step) => step.check_cluster_version(cluster_version),
             Self::ConditionalUpsert(upsert)

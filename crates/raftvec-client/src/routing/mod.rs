@@ -237,6 +237,7 @@ impl<'a> Route<'a> {
                 layout_epoch: Some(self.layout_epoch),
                 layout_version: self.layout_version,
                 follows_dependencies: self.tenant.is_empty(),
+                supports_sparse_fields: !self.collection.spec.sparse_fields.is_empty(),
             }),
         }
     }

@@ -215,6 +215,7 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
                     metric: metric.into(),
                     hits,
                     has_id_order: false,
+                    statistics: None,
                 }))
             })
             .open_session();
@@ -260,6 +261,7 @@ fn answer_query(request: &ReadRequest, distances: impl Iterator<Item = u32>) -> 
         metric: Metric::Euclidean.into(),
         hits: hits.take(query.k as usize).collect(),
         has_id_order: false,
+        statistics: None,
     })
 }
 

@@ -99,6 +99,12 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// request created the collection, and returns an empty message if it has been deleted since.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
         spec.validate()?;
+        if let Some(field) = spec.sparse_fields.first() {
+            return Err(Error::invalid_argument(format!(
+                "sparse field {:?} is refused: this release does not store sparse vectors",
+                field.name
+            )));
+        }
         if spec.has_model() {
             let version = self.fetch_state().await?.extension.cluster_version;
             raftvec_api::check_cluster_version(

@@ -35,6 +35,7 @@ impl Point<'_> {
                 .transpose()?
                 .unwrap_or_default(),
             version: 0,
+            sparse_vectors: Vec::new(),
         })
     }
 }
@@ -59,6 +60,7 @@ impl PointVectors<'_> {
         Ok(ItemVectors {
             vectors: parse_item_vectors(body, &self.id.0, self.vector)?,
             id: Some(self.id.0),
+            sparse_vectors: Vec::new(),
         })
     }
 }

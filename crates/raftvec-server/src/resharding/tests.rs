@@ -252,6 +252,7 @@ fn attach_vectors(vectors: &[Vector]) -> Operation {
         items: vec![ItemVectors {
             id: Some(1.into()),
             vectors: vectors.to_vec(),
+            sparse_vectors: Vec::new(),
         }],
         ..UpdateVectors::default()
     })

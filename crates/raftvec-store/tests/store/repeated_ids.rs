@@ -25,6 +25,7 @@ fn apply_update(format_version: u32, entries: [&[(&str, u64)]; 2]) -> Vec<Vector
     let items = entries.map(|pairs| ItemVectors {
         id: Some(1.into()),
         vectors: create_vectors(pairs),
+        sparse_vectors: Vec::new(),
     });
     shard.write(Write::UpdateVectors(UpdateVectors {
         items: items.into(),

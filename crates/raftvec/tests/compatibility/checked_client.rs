@@ -50,6 +50,7 @@ impl CheckedClient {
                     vectors: vec![Vector::new("v1", &vector)],
                     payload: payload.to_string().into(),
                     version: 0,
+                    sparse_vectors: Vec::new(),
                 };
                 self.session.upsert(vec![item]).await?;
                 self.expected.insert(id, payload);

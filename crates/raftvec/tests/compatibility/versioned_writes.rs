@@ -61,7 +61,11 @@ pub async fn send_versioned_writes(
     let items = [(1, &["v1", "v2"][..]), (2, &["v1"])]
         .into_iter()
         .flat_map(|(seed, generations)| build_items(updated_id..updated_id + 1, seed, generations))
-        .map(|Item { id, vectors, .. }| ItemVectors { id, vectors });
+        .map(|Item { id, vectors, .. }| ItemVectors {
+            id,
+            vectors,
+            sparse_vectors: Vec::new(),
+        });
     let update = UpdateVectors {
         items: items.collect(),
         ..UpdateVectors::default()

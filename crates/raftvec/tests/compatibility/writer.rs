@@ -252,7 +252,11 @@ pub fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
         }),
         Operation::UpdateVectors(UpdateVectors {
             items: updates
-                .map(|Item { id, vectors, .. }| ItemVectors { id, vectors })
+                .map(|Item { id, vectors, .. }| ItemVectors {
+                    id,
+                    vectors,
+                    sparse_vectors: Vec::new(),
+                })
                 .collect(),
             ..UpdateVectors::default()
         }),
@@ -337,6 +341,7 @@ pub fn build_items(ids: Range<u64>, revision: u64, generations: &[&str]) -> Vec<
                 .collect(),
             payload: payload.to_string().into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         }
     };
     ids.map(build_item).collect()

@@ -48,6 +48,7 @@ pub fn build_item(id: u64, vector: &[f32]) -> Item {
         vectors: vec![Vector::new("v1", vector)],
         payload: format!(r#"{{"number":{id}}}"#).into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     }
 }
 

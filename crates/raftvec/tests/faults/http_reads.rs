@@ -53,6 +53,7 @@ fn build_item(id: u64) -> Item {
         vectors: vec![Vector::new("required", &[id as f32, 0.0])],
         payload: format!(r#"{{"bucket":{}}}"#, id % 16).into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     }
 }
 

@@ -126,6 +126,7 @@ async fn stored_payload_with_the_reserved_key_is_returned_and_selected() {
         vectors: vec![raftvec_api::Vector::new("", &[1.0, 0.0])],
         payload: format!(r#"{{{field},"b":2}}"#).into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     };
     let client = api.cluster.connect().unwrap().without_payload_key_check();
     let session = client

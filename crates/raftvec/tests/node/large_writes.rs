@@ -43,6 +43,7 @@ fn create_items(ids: impl IntoIterator<Item = u64>, payload: &str) -> Vec<Item> 
         vectors: vec![Vector::new("", &[1.0, id as f32])],
         payload: payload.to_owned().into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     };
     ids.into_iter().map(create_item).collect()
 }

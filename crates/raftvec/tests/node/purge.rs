@@ -103,6 +103,7 @@ async fn upsert_text(session: &Session, ids: Range<u64>, text: &str) -> Result<(
         vectors: vec![Vector::new("", &[1.0, id as f32, 2.0, 3.0])],
         payload: format!(r#"{{"text":"{text} {id}"}}"#).into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     });
     session.upsert(items.collect()).await?;
     Ok(())

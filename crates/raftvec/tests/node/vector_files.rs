@@ -232,6 +232,7 @@ async fn payloads_on_disk_exceed_the_memory_and_survive_damage() -> Result<()> {
             vectors: vec![create_vector(id)],
             payload: create_payload(id).into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         };
         wait_until(TIMEOUT, || async {
             Ok(session.upsert(vec![item.clone()]).await?)

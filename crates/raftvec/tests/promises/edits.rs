@@ -32,7 +32,11 @@ async fn conditional_writes_and_edits_skip_deleted_items_and_survive_a_restart()
     let update = UpdateVectors {
         requires_existing_ids: false,
         is_dry_run: false,
-        items: Vec::from_iter(items.map(|Item { id, vectors, .. }| ItemVectors { id, vectors })),
+        items: Vec::from_iter(items.map(|Item { id, vectors, .. }| ItemVectors {
+            id,
+            vectors,
+            sparse_vectors: Vec::new(),
+        })),
         condition: Some(is_edited.clone()),
     };
     assert_eq!(session.update_vectors(update).await?.affected_count, 10);

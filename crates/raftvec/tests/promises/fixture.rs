@@ -246,6 +246,7 @@ pub fn build_items(
             .collect(),
         payload: format!(r#"{{"number":{id},"revision":{revision}}}"#).into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     };
     ids.into_iter().map(build_item).collect()
 }

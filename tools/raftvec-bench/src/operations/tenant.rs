@@ -70,6 +70,7 @@ impl Tenant {
             vectors: vec![self.create_vector(id, 0)],
             payload: Payload::new(self.get_passage(id)).to_json().into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         }
     }
 

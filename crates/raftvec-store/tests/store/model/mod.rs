@@ -164,6 +164,7 @@ impl CheckedReplica {
                     effective_k: [None, Some(0), Some(2), Some(u32::MAX)]
                         [random.random_range(0..4)],
                     search_after: None,
+                    ..Default::default()
                 };
                 check_query(&reader, tenant, query);
             }

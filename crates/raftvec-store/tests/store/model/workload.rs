@@ -57,7 +57,11 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
             is_dry_run: false,
             items: batch
                 .map(|_| draw_item(random, model, tenant))
-                .map(|Item { id, vectors, .. }| ItemVectors { id, vectors })
+                .map(|Item { id, vectors, .. }| ItemVectors {
+                    id,
+                    vectors,
+                    sparse_vectors: Vec::new(),
+                })
                 .filter(|entry| !entry.vectors.is_empty())
                 .collect(),
             condition: random.random_bool(0.7).then(|| draw_filter(random, model)),

@@ -73,6 +73,7 @@ pub fn create_item(id: impl Into<ItemId>, seed: u64, generations: &[&str]) -> It
             .collect(),
         payload: format!(r#"{{"seed":{seed},"group":{}}}"#, seed % 4).into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     }
 }
 

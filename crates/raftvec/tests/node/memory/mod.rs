@@ -60,6 +60,7 @@ async fn upsert_payloads(
             vectors: vec![Vector::new("", &[1.0, id as f32])],
             payload: create_payload(id).to_string().into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         });
         session.upsert(items.collect()).await?;
     }
@@ -98,6 +99,7 @@ async fn upsert_batch(session: &Session, first_id: u64) -> Result<(), Error> {
             .to_string()
             .into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     });
     session.upsert(items.collect()).await.map(drop)
 }

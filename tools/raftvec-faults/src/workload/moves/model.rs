@@ -104,6 +104,7 @@ impl TenantModel {
                     items: Vec::from_iter(ids.iter().map(|&id| ItemVectors {
                         id: Some(id.into()),
                         vectors: vec![build_vector("optional", id)],
+                        sparse_vectors: Vec::new(),
                     })),
                     condition: Some(!Filter::has_vector("optional")),
                     requires_existing_ids: false,
@@ -117,6 +118,7 @@ impl TenantModel {
                     vectors: vec![build_vector("required", id)],
                     payload: build_payload(id, write_number).into(),
                     version: 0,
+                    sparse_vectors: Vec::new(),
                 }));
                 self.items.extend(ids.iter().copied().zip(items.clone()));
                 (Operation::Upsert(Upsert { items }), ids.len())

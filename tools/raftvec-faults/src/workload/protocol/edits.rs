@@ -32,6 +32,7 @@ pub fn encode_edit(tenant: &Tenant, write_id: WriteId, edit: &Edit) -> Operation
                         .iter()
                         .map(|&generation| build_vector(generation, write_id, key)),
                 ),
+                sparse_vectors: Vec::new(),
             };
             Operation::UpdateVectors(api::UpdateVectors {
                 items: keys.iter().map(build_entry).collect(),

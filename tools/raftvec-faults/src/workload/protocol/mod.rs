@@ -75,6 +75,7 @@ fn build_items(
             .expect("a payload has only integers")
             .into(),
         version: 0,
+        sparse_vectors: Vec::new(),
     };
     keys.iter().map(build_item).collect()
 }
@@ -165,6 +166,7 @@ pub fn encode_lookup(tenant: &Tenant, lookup: &Lookup) -> ReadOperation {
             exact: query.is_exact,
             effective_k: None,
             search_after: None,
+            ..Default::default()
         }),
     }
 }

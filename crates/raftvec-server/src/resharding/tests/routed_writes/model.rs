@@ -24,6 +24,7 @@ pub fn list_writes() -> Vec<KeyedWrite> {
             })),
             payload: format!(r#"{{"value":{last_value}}}"#).into(),
             version: 0,
+            sparse_vectors: Vec::new(),
         });
         (
             TENANT,

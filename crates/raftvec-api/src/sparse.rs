@@ -1,0 +1,63 @@
+//! The rules for sparse fields that routers and shards share.
+
+use crate::write_request::Operation;
+use crate::{
+    CollectionSpec, ConditionalUpsert, Error, Item, Result, SparseVector, Upsert, move_step,
+};
+
+impl CollectionSpec {
+    /// Returns the index in `sparse_fields` of the field called `name`, if there is one.
+    pub fn get_sparse_field_index(&self, name: &str) -> Option<usize> {
+        (self.sparse_fields.iter()).position(|field| field.name == name)
+    }
+
+    /// Like [`Self::get_sparse_field_index`], but fails with `NOT_FOUND`.
+    pub fn find_sparse_field(&self, name: &str) -> Result<usize> {
+        self.get_sparse_field_index(name).ok_or_else(|| {
+            let names = Vec::from_iter(self.sparse_fields.iter().map(|field| &field.name));
+            Error::not_found(format!(
+                "sparse field {name:?} does not exist; the collection has {names:?}"
+            ))
+        })
+    }
+
+    /// Refuses a generation that has the name of a sparse field.
+    pub fn check_generation_name(&self, name: &str) -> Result<()> {
+        self.get_sparse_field_index(name).map_or(Ok(()), |_| {
+            Err(Error::invalid_argument(format!(
+                "generation {name:?} has the name of a sparse field"
+            )))
+        })
+    }
+
+    /// Refuses a write with a vector of a sparse field that the collection lacks.
+    pub fn check_sparse_vectors(&self, operation: &Operation) -> Result<()> {
+        (operation.iter_sparse_vectors())
+            .try_for_each(|vector| self.find_sparse_field(&vector.field).map(drop))
+    }
+}
+
+impl Operation {
+    /// Iterates over the sparse vectors of all items.
+    pub fn iter_sparse_vectors(&self) -> impl Iterator<Item = &SparseVector> {
+        let (items, updates): (&[Item], &[_]) = match self {
+            Self::Upsert(Upsert { items })
+            | Self::ConditionalUpsert(ConditionalUpsert { items, .. }) => (items, &[]),
+            Self::UpdateVectors(update) => (&[], &update.items),
+            Self::MoveStep(step) => match &step.kind {
+                Some(move_step::Kind::Import(import)) => (&import.items, &[]),
+                _ => (&[], &[]),
+            },
+            _ => (&[], &[]),
+        };
+        (items.iter().flat_map(|item| &item.sparse_vectors))
+            .chain(updates.iter().flat_map(|update| &update.sparse_vectors))
+    }
+}
+
+impl Item {
+    /// Returns the item's vector of the sparse `field`.
+    pub fn find_sparse_vector(&self, field: &str) -> Option<&SparseVector> {
+        (self.sparse_vectors.iter()).find(|vector| vector.field == field)
+    }
+}

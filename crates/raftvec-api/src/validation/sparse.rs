@@ -1,0 +1,77 @@
+//! The checks on sparse fields, their vectors and their queries.
+
+use super::field_checks::{check_distinct, check_enum, check_name, check_range};
+use crate::limits::{MAX_SPARSE_FIELD_COUNT, MAX_SPARSE_TERM_COUNT, MAX_SPARSE_VALUE};
+use crate::{CollectionSpec, Error, Query, Result, SparseModifier, SparseVector};
+
+impl CollectionSpec {
+    pub(super) fn validate_sparse_fields(&self) -> Result<()> {
+        let fields = &self.sparse_fields;
+        check_range(
+            "number of sparse fields",
+            fields.len(),
+            0..=MAX_SPARSE_FIELD_COUNT,
+        )?;
+        for field in fields {
+            check_name("sparse field", &field.name, 1)?;
+            check_enum::<SparseModifier>("modifier", field.modifier)?;
+        }
+        check_distinct("sparse field", fields, |field| &field.name)?;
+        (self.generations.iter()).try_for_each(|spec| self.check_generation_name(&spec.name))
+    }
+}
+
+impl SparseVector {
+    /// Checks everything that does not depend on the collection.
+    pub fn validate(&self) -> Result<()> {
+        check_name("sparse field", &self.field, 1)?;
+        (self.check_terms())
+            .map_err(|error| error.add_context(format_args!("sparse vector {:?}", self.field)))
+    }
+
+    fn check_terms(&self) -> Result<()> {
+        let term_count = self.indices.len();
+        check_range("number of indices", term_count, 0..=MAX_SPARSE_TERM_COUNT)?;
+        if self.values.len() != term_count {
+            return Err(Error::invalid_argument(format!(
+                "values has {} elements, but indices has {term_count}",
+                self.values.len()
+            )));
+        }
+        for (position, &[previous, index]) in (1..).zip(self.indices.array_windows()) {
+            if previous >= index {
+                return Err(Error::invalid_argument(format!(
+                    "indices[{position}] is {index}; it must be greater than the previous index, {previous}"
+                )));
+            }
+        }
+        let is_invalid = |value: &f32| value.is_nan() || value.abs() > MAX_SPARSE_VALUE;
+        self.values.iter().position(is_invalid).map_or(Ok(()), |position| {
+            Err(Error::invalid_argument(format!(
+                "values[{position}] is {:e}; it must be a number with a magnitude of at most {MAX_SPARSE_VALUE:e}",
+                self.values[position]
+            )))
+        })
+    }
+}
+
+pub(super) fn check_sparse_vectors(vectors: &[SparseVector]) -> Result<()> {
+    check_range(
+        "number of sparse vectors",
+        vectors.len(),
+        0..=MAX_SPARSE_FIELD_COUNT,
+    )?;
+    vectors.iter().try_for_each(SparseVector::validate)?;
+    check_distinct("sparse field", vectors, |vector| &vector.field)
+}
+
+impl Query {
+    pub(super) fn validate_sparse_query(&self, vector: &SparseVector) -> Result<()> {
+        if self.vector.is_some() {
+            return Err(Error::invalid_argument(
+                "the query has both vector and sparse_vector; set one of them",
+            ));
+        }
+        vector.validate()
+    }
+}
