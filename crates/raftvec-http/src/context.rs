@@ -13,6 +13,7 @@ use raftvec_api::{Error, Result, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session};
 use raftvec_mutation::Mutation;
+use raftvec_query::run_by_size;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{HttpError, HttpResult};
@@ -21,7 +22,6 @@ use crate::json::body::JsonBody;
 use crate::json::output::write_json;
 use crate::keyed_request::KeyedRequest;
 use crate::model_header::{MODEL_HEADER, ModelNames};
-use crate::offload::run_by_size;
 use crate::refusal_layer::RequestTarget;
 use crate::response_writer::ResponseWriter;
 use crate::session_header::{merge_request_tokens, register_session};
@@ -223,19 +223,8 @@ impl Context {
         self.caller.count_queries(query_count, 1)
     }
 
-    /// Counts further queries of a request that has started. It waits for the rate limit, because
-    /// a retry would repeat the earlier queries and fail at the same point.
-    pub async fn wait_for_queries(&self, query_count: usize, deadline: Instant) -> Result<()> {
-        const POLL_INTERVAL: Duration = Duration::from_millis(20);
-        loop {
-            let result = self.caller.count_queries(query_count, 0);
-            let is_limited =
-                matches!(&result, Err(error) if error.code() == raftvec_api::ErrorCode::Overloaded);
-            if !is_limited || Instant::now() + 2 * POLL_INTERVAL > deadline {
-                return result;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+    pub fn get_caller(&self) -> &Caller {
+        &self.caller
     }
 
     /// Sends the request's one write.

@@ -10,6 +10,7 @@ use serde_json::Value;
 use crate::context::Context;
 use crate::json::ShardKey;
 use crate::json::bounded::Bounded;
+use crate::json::record::ShardKeyJson;
 
 const MAX_SHARD_KEY_COUNT: usize = 100;
 
@@ -52,8 +53,7 @@ impl TryFrom<ShardKeysValue> for ShardKeys {
 /// The sessions of one request share its token.
 pub struct TenantSession {
     pub session: Session,
-    /// Absent in a collection without tenants.
-    pub shard_key: Option<Arc<Value>>,
+    pub shard_key: ShardKeyJson,
 }
 
 /// A batch opens up to 100,000 sessions, and each has a copy of the names in the path and headers.

@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 
-use raftvec_api::{
-    Describe, Error, Hit, Item, ItemPage, KeySelection, Projection, Result, StoredPayload, Vector,
-};
-use raftvec_client::Session;
+use raftvec_api::{Hit, Item, ItemPage, KeySelection, Projection, StoredPayload, Vector};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
 use super::PointId;
 use super::bounded::Bounded;
 use super::output::PackedVector;
-use crate::tenant_session::TenantSession;
 
+/// A tenant as the request named it. It is absent in a collection without tenants.
+pub type ShardKeyJson = Option<Arc<Value>>;
 pub type WithPayload = Option<Bounded<PayloadSelector>>;
 pub type WithVector = Option<Bounded<VectorSelector>>;
 
@@ -85,40 +83,18 @@ impl Selection {
         }
     }
 
-    /// Refuses a misspelled name in `with_vector`, which would look like items without that vector.
-    pub async fn check_generations(&self, session: &Session) -> Result<()> {
-        let names = &self.projection.generations;
-        if names.is_empty() {
-            return Ok(());
-        }
-        let generations = Box::pin(session.describe(Describe::default()))
-            .await?
-            .generations;
-        match names
-            .iter()
-            .find(|name| !generations.iter().any(|status| status.has_name(name)))
-        {
-            Some(name) => Err(Error::not_found(format!(
-                "with_vector: generation {name:?} does not exist"
-            ))),
-            None => Ok(()),
-        }
-    }
-
     pub fn to_projection(&self) -> Projection {
         Projection::clone(&self.projection)
     }
 
-    /// Selects the parts again, because grouping and MMR read more than the request asks for.
-    pub fn format_item(&self, mut item: Item, tenant: &TenantSession) -> Record {
+    /// Selects the payload again, because grouping reads more than the request asks for.
+    pub fn format_item(&self, item: Item, shard_key: &ShardKeyJson) -> Record {
         let projection = &self.projection;
-        item.vectors
-            .retain(|vector| projection.has_generation(&vector.generation));
         Record {
             id: item.id.map(PointId),
             version: item.version,
             score: None,
-            shard_key: tenant.shard_key.clone(),
+            shard_key: shard_key.clone(),
             payload: projection.payload.then(|| SelectedPayload {
                 json: item.payload,
                 projection: projection.clone(),
@@ -127,19 +103,19 @@ impl Selection {
         }
     }
 
-    pub fn format_hit(&self, hit: Hit, tenant: &TenantSession) -> Record {
+    pub fn format_hit(&self, hit: Hit, shard_key: &ShardKeyJson) -> Record {
         Record {
             score: Some(hit.score),
-            ..self.format_item(hit.item.unwrap_or_default(), tenant)
+            ..self.format_item(hit.item.unwrap_or_default(), shard_key)
         }
     }
 
-    pub fn format_page(&self, page: ItemPage, tenant: &TenantSession) -> RecordPage {
+    pub fn format_page(&self, page: ItemPage, shard_key: &ShardKeyJson) -> RecordPage {
         RecordPage {
             points: page
                 .items
                 .into_iter()
-                .map(|item| self.format_item(item, tenant))
+                .map(|item| self.format_item(item, shard_key))
                 .collect(),
             next_page_offset: page.next_id.map(PointId),
         }

@@ -125,7 +125,7 @@ pub async fn list_missing_points(context: Context) -> HttpResult {
         .session
         .list_missing(&context.path.name, body.offset.map(Into::into), limit)
         .await?;
-    let page = Selection::new(None, None, true).format_page(page, &tenant);
+    let page = Selection::new(None, None, true).format_page(page, &tenant.shard_key);
     context
         .build_large_response(measure_records(&page.points), page)
         .await

@@ -4,27 +4,89 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use axum::response::{AppendHeaders, IntoResponse};
-use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
-use raftvec_api::{Error, ErrorCode, Result};
-use raftvec_resources::{Reservation, get_memory_budget};
+use raftvec_api::Result;
+use raftvec_query::{
+    GroupId, MAX_SEARCH_COUNT, Search, SearchResult, TenantHit, check_batch_hit_count,
+    check_result_size,
+};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use crate::batch_rounds::{BatchJob, run_in_rounds};
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::bounded::BoundedList;
-use crate::json::record::measure_records;
-use crate::search::{QueryBody, Search, SearchResult};
+use crate::json::record::{Record, Selection, ShardKeyJson, measure_records};
+use crate::query_body::QueryBody;
+use crate::tenant_session::TenantSession;
 
 /// Its value is given as bytes, because a header value made from a `str` must be ASCII.
 const GENERATION_HEADER: &str = "x-raftvec-generation";
-const MAX_SEARCH_COUNT: usize = 1_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct BatchBody<'a> {
     #[serde(borrow)]
     searches: BoundedList<QueryBody<'a>, MAX_SEARCH_COUNT>,
+}
+
+#[derive(Serialize)]
+struct QueryResponse {
+    points: Vec<Record>,
+    /// Absent if the request has no query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    generation: Option<String>,
+}
+
+#[derive(Serialize)]
+struct RecordGroup {
+    id: Value,
+    hits: Vec<Record>,
+}
+
+#[derive(Serialize)]
+struct GroupsResponse {
+    groups: Vec<RecordGroup>,
+    /// Absent if the request has no query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    generation: Option<String>,
+}
+
+/// Converts the hits of one search to records.
+struct HitFormat {
+    selection: Selection,
+    /// By the index of the tenant.
+    shard_keys: Vec<ShardKeyJson>,
+}
+
+impl HitFormat {
+    fn format_hits(&self, hits: Vec<TenantHit>) -> Vec<Record> {
+        Vec::from_iter(hits.into_iter().map(|TenantHit { tenant_index, hit }| {
+            (self.selection).format_hit(hit, &self.shard_keys[tenant_index])
+        }))
+    }
+
+    fn format_result(&self, result: SearchResult) -> QueryResponse {
+        QueryResponse {
+            points: self.format_hits(result.hits),
+            generation: result.generation,
+        }
+    }
+}
+
+fn create_search(context: &Context, mut body: QueryBody) -> Result<(Search, HitFormat)> {
+    let keys = body.shard_key.take();
+    let (plan, selection) = body.into_plan(context)?;
+    let tenants = TenantSession::open_all(context, keys)?.into_iter();
+    let (sessions, shard_keys) = tenants
+        .map(|tenant| (tenant.session, tenant.shard_key))
+        .unzip();
+    Ok((
+        Search::new(plan, sessions)?,
+        HitFormat {
+            selection,
+            shard_keys,
+        },
+    ))
 }
 
 pub async fn query_points(context: Context) -> HttpResult {
@@ -46,9 +108,22 @@ pub async fn search_batch(context: Context) -> HttpResult {
 pub async fn query_groups(context: Context) -> HttpResult {
     let mut body: QueryBody = context.parse_body()?;
     let grouping = body.take_grouping()?;
-    let search = Search::new(&context, body)?;
+    let (search, format) = create_search(&context, body)?;
     context.count_queries(search.get_tenant_count())?;
-    let result = search.execute_grouped(&context, grouping).await?;
+    let result = search
+        .execute_grouped(context.get_caller(), grouping)
+        .await?;
+    let groups = result.groups.into_iter().map(|group| RecordGroup {
+        id: match group.id {
+            GroupId::Text(text) => text.into(),
+            GroupId::Integer(integer) => integer.into(),
+        },
+        hits: format.format_hits(group.hits),
+    });
+    let result = GroupsResponse {
+        groups: groups.collect(),
+        generation: result.generation,
+    };
     let header = build_generation_header(result.generation.as_deref());
     let byte_count = result
         .groups
@@ -64,22 +139,13 @@ fn build_generation_header(generation: Option<&str>) -> Option<(&'static str, Ve
     Some((GENERATION_HEADER, generation?.into()))
 }
 
-fn check_result_size(byte_count: usize) -> Result<()> {
-    if byte_count <= MAX_MESSAGE_BYTES {
-        return Ok(());
-    }
-    Err(Error::invalid_argument(format!(
-        "the results exceed {MAX_MESSAGE_BYTES} bytes; send fewer searches, lower the limit, or omit payloads or vectors"
-    )))
-}
-
 async fn execute_search<T: Serialize + Send + 'static>(
     context: Context,
-    format_result: fn(SearchResult) -> T,
+    format_result: fn(QueryResponse) -> T,
 ) -> HttpResult {
-    let mut search = Search::new(&context, context.parse_body()?)?;
+    let (mut search, format) = create_search(&context, context.parse_body()?)?;
     context.count_queries(search.get_tenant_count())?;
-    let result = search.execute().await?;
+    let result = format.format_result(search.execute().await?);
     let header = build_generation_header(result.generation.as_deref());
     let byte_count = measure_records(&result.points);
     check_result_size(byte_count)?;
@@ -87,83 +153,35 @@ async fn execute_search<T: Serialize + Send + 'static>(
     Ok((AppendHeaders(header), response.await?).into_response())
 }
 
-fn parse_searches(context: &Context) -> Result<Vec<Search>> {
+fn parse_searches(context: &Context) -> Result<(Vec<Search>, Vec<HitFormat>)> {
     let BatchBody { searches } = context.parse_body()?;
-    let searches = searches
+    let (searches, formats) = searches
         .into_iter()
         .enumerate()
         .map(|(index, body)| {
-            Search::new(context, body)
+            create_search(context, body)
                 .map_err(|error| error.add_context(format_args!("searches[{index}]")))
         })
-        .collect::<Result<Vec<_>>>()?;
-    let count_hits =
-        |search: &Search| search.get_candidate_count() as usize * search.get_tenant_count();
-    let hit_count: usize = searches.iter().map(count_hits).sum();
-    if hit_count > MAX_BATCH_ITEM_COUNT {
-        return Err(Error::invalid_argument(format!(
-            "searches ask for {hit_count} hits in total; the limit is {MAX_BATCH_ITEM_COUNT}"
-        )));
-    }
+        .collect::<Result<(Vec<_>, Vec<_>)>>()?;
+    check_batch_hit_count(&searches)?;
     context.count_queries(searches.iter().map(Search::get_tenant_count).sum())?;
-    Ok(searches)
-}
-
-impl BatchJob for Search {
-    /// The result, and a reservation of its size. A full node still admits small reads, so only
-    /// these reservations bound the results that batches accumulate.
-    type Output = (SearchResult, Reservation<'static>);
-
-    async fn run_job(&mut self) -> Result<Self::Output> {
-        let result = self.execute().await?;
-        let reservation = get_memory_budget()
-            .reserve_response(measure_records(&result.points) as u64)
-            .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
-        Ok((result, reservation))
-    }
+    Ok((searches, formats))
 }
 
 async fn execute_batch<T: Serialize + Send + 'static>(
     context: Context,
-    format_result: fn(SearchResult) -> T,
+    format_result: fn(QueryResponse) -> T,
 ) -> HttpResult {
     let start_time = Instant::now();
-    let (context, mut searches) = context.convert_body(parse_searches).await?;
-    let (timeout, search_count) = (
-        searches
-            .first()
-            .map(Search::get_timeout)
-            .unwrap_or_default(),
-        searches.len(),
-    );
-    for search in &mut searches {
-        search.set_deadline(start_time + timeout);
-    }
+    let (context, (searches, formats)) = context.convert_body(parse_searches).await?;
+    let search_results = raftvec_query::execute_batch(searches, start_time).await?;
     let (mut results, mut headers, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
-    let mut reservations = Vec::new();
-    let outcome = run_in_rounds(searches, |(result, reservation)| {
-        byte_count += reservation.get_byte_count() as usize;
-        reservations.push(reservation);
+    for (format, result) in std::iter::zip(formats, search_results) {
+        let result = format.format_result(result);
+        byte_count += measure_records(&result.points);
         headers.extend(build_generation_header(result.generation.as_deref()));
         results.push(format_result(result));
-        check_result_size(byte_count)
-    });
-    outcome.await.map_err(|error| {
-        // A read that starts just before the deadline gets no answer, which looks like an outage.
-        let is_late = !results.is_empty() && start_time.elapsed() >= timeout;
-        match error.code() {
-            ErrorCode::Unavailable | ErrorCode::DeadlineExceeded if is_late => {
-                Error::deadline_exceeded(format!(
-                    "{} of {search_count} searches finished within the timeout of {timeout:?}: {}",
-                    results.len(),
-                    error.message
-                ))
-            }
-            _ => error,
-        }
-    })?;
-    // The measured usage includes `results`, and the JSON gets its own reservations.
-    drop(reservations);
+    }
     let response = context.build_large_response(byte_count, results).await?;
     Ok((AppendHeaders(headers), response).into_response())
 }

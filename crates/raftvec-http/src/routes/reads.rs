@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 
 use raftvec_api::{Error, ItemId, Scroll};
+use raftvec_query::{check_vector_names, read_full_page};
 use serde::Deserialize;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::error::HttpResult;
-use crate::full_page::read_full_page;
 use crate::json::bounded::{Bounded, BoundedList};
 use crate::json::filter::JsonFilter;
 use crate::json::record::{Selection, VectorSelector, WithPayload, WithVector, measure_records};
@@ -31,7 +31,7 @@ pub async fn retrieve_points(context: Context) -> HttpResult {
     let body: RetrieveBody = context.parse_body()?;
     let selection = Selection::new(body.with_payload, body.with_vector, true);
     let tenant = TenantSession::open_one(&context, body.shard_key)?;
-    selection.check_generations(&tenant.session).await?;
+    check_vector_names(&tenant.session, &selection.to_projection()).await?;
     let mut seen_ids = HashSet::new();
     let distinct_ids = body
         .ids
@@ -46,7 +46,7 @@ pub async fn retrieve_points(context: Context) -> HttpResult {
     let records = Vec::from_iter(
         items
             .into_iter()
-            .map(|item| selection.format_item(item, &tenant)),
+            .map(|item| selection.format_item(item, &tenant.shard_key)),
     );
     context
         .build_large_response(measure_records(&records), records)
@@ -67,7 +67,7 @@ pub async fn get_point(context: Context) -> HttpResult {
         .get(vec![id.clone()], selection.to_projection())
         .await?;
     match items.pop() {
-        Some(item) => Ok(context.build_response(selection.format_item(item, &tenant))),
+        Some(item) => Ok(context.build_response(selection.format_item(item, &tenant.shard_key))),
         None => Err(Error::not_found(format!("id {id} does not exist")).into()),
     }
 }
@@ -90,7 +90,7 @@ pub async fn scroll_points(context: Context) -> HttpResult {
     let body: ScrollBody = context.parse_body()?;
     let selection = Selection::new(body.with_payload, body.with_vector, true);
     let tenant = TenantSession::open_one(&context, body.shard_key)?;
-    selection.check_generations(&tenant.session).await?;
+    check_vector_names(&tenant.session, &selection.to_projection()).await?;
     let scroll = Scroll {
         start_id: body.offset.map(Into::into),
         limit: body.limit.unwrap_or(DEFAULT_SCROLL_LIMIT),
@@ -99,7 +99,7 @@ pub async fn scroll_points(context: Context) -> HttpResult {
         fills_page: true,
     };
     let page = read_full_page(&tenant.session, scroll).await?;
-    let page = selection.format_page(page, &tenant);
+    let page = selection.format_page(page, &tenant.shard_key);
     context
         .build_large_response(measure_records(&page.points), page)
         .await

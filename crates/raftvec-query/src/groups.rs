@@ -5,12 +5,14 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
 
 use raftvec_api::limits::MAX_K;
-use raftvec_api::{Error, Filter, MatchValue, Metric, PayloadPath, PayloadValue, Result};
-use serde::Serialize;
+use raftvec_api::{
+    Error, ErrorCode, Filter, MatchValue, Metric, PayloadPath, PayloadValue, Result,
+};
+use raftvec_auth::Caller;
 
-use crate::context::Context;
 use crate::hit_source::{HitSource, RankedHits, TenantHit};
 
 const DEFAULT_GROUP_SIZE: u32 = 3;
@@ -19,18 +21,24 @@ const OVERSAMPLING_FACTOR: u32 = 2;
 /// Each later round lists the ids of these hits in its filter.
 const MAX_SKIPPED_HIT_COUNT: usize = 5_000;
 
-#[derive(Clone, PartialEq, Eq, Hash, Serialize)]
-#[serde(untagged)]
+/// The payload value that the hits of a group share.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub enum GroupId {
+    /// A string.
     Text(String),
+    /// An integer.
     Integer(i64),
 }
 
+/// The best hits with one payload value.
 pub struct Group {
+    /// That value.
     pub id: GroupId,
+    /// Best first.
     pub hits: Vec<TenantHit>,
 }
 
+/// How a search groups its hits.
 pub struct Grouping {
     key: String,
     path: PayloadPath,
@@ -42,6 +50,7 @@ pub struct Grouping {
 }
 
 impl Grouping {
+    /// Asks for `group_count` groups by the payload values at `key`.
     pub fn new(key: String, group_count: u32, group_size: Option<NonZeroU32>) -> Result<Self> {
         let group_size = group_size.map_or(DEFAULT_GROUP_SIZE, NonZeroU32::get);
         if group_count.saturating_mul(group_size) as usize > MAX_K {
@@ -61,9 +70,9 @@ impl Grouping {
     }
 
     /// Returns the groups in the order of their best hits.
-    pub async fn collect_groups(
+    pub(crate) async fn collect_groups(
         mut self,
-        context: &Context,
+        caller: &Caller,
         source: &mut HitSource,
     ) -> Result<Vec<Group>> {
         let deadline = source.start_timeout();
@@ -98,9 +107,7 @@ impl Grouping {
             } else {
                 first_count
             };
-            context
-                .wait_for_queries(source.tenants.len(), deadline)
-                .await?;
+            wait_for_queries(caller, source.tenants.len(), deadline).await?;
         }
     }
 
@@ -164,6 +171,20 @@ impl Grouping {
         self.groups
             .sort_by(|left, right| left.hits[0].compare_rank(&right.hits[0], metric));
         self.groups
+    }
+}
+
+/// Counts further queries of a request that has started. It waits for the rate limit, because a
+/// retry would repeat the earlier queries and fail at the same point.
+async fn wait_for_queries(caller: &Caller, query_count: usize, deadline: Instant) -> Result<()> {
+    const POLL_INTERVAL: Duration = Duration::from_millis(20);
+    loop {
+        let result = caller.count_queries(query_count, 0);
+        let is_limited = matches!(&result, Err(error) if error.code() == ErrorCode::Overloaded);
+        if !is_limited || Instant::now() + 2 * POLL_INTERVAL > deadline {
+            return result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

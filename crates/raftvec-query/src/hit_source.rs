@@ -6,31 +6,42 @@ use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::{
-    Error, Filter, Hit, ItemId, Metric, Projection, Query, QueryCursor, Result, Scroll, Vector,
+    Error, Filter, Hit, Item, ItemId, Metric, Projection, Query, QueryCursor, Result, Scroll,
+    Vector,
 };
 use raftvec_client::{Session, reserve_read_copies};
 
 use crate::full_page::read_full_page;
-use crate::tenant_session::TenantSession;
 
 const SCORE_WITHOUT_QUERY: f32 = 1.0;
 /// Bounds the responses that wait in memory to be merged.
 const CONCURRENT_TENANT_COUNT: usize = 16;
 
+/// A hit and its tenant.
 #[derive(Clone)]
 pub struct TenantHit {
-    /// An index of [`HitSource::tenants`].
+    /// An index of the search's tenants.
     pub tenant_index: usize,
+    /// The item and its score.
     pub hit: Hit,
 }
 
 impl TenantHit {
-    pub fn get_id(&self) -> Option<&ItemId> {
+    /// Returns about the number of bytes that the hit occupies.
+    pub(crate) fn measure_bytes(&self) -> usize {
+        let measure_item = |item: &Item| {
+            let vector_bytes = item.vectors.iter().map(|vector| vector.values.len());
+            item.payload.len() + vector_bytes.sum::<usize>()
+        };
+        size_of::<Self>() + self.hit.item.as_ref().map_or(0, measure_item)
+    }
+
+    pub(crate) fn get_id(&self) -> Option<&ItemId> {
         self.hit.item.as_ref()?.id.as_ref()
     }
 
     /// Orders by score if there is a `metric`, and then by id.
-    pub fn compare_rank(&self, other: &Self, metric: Option<Metric>) -> Ordering {
+    pub(crate) fn compare_rank(&self, other: &Self, metric: Option<Metric>) -> Ordering {
         let order = metric.map_or(Ordering::Equal, |metric| {
             metric.compare_scores(self.hit.score, other.hit.score)
         });
@@ -53,7 +64,7 @@ pub struct TenantCursor {
 }
 
 pub struct HitSource {
-    pub tenants: Vec<TenantSession>,
+    pub tenants: Vec<Session>,
     /// Without one, the hits are in id order. It names one generation for all tenants.
     pub vector: Option<Vector>,
     pub filter: Option<Filter>,
@@ -70,7 +81,7 @@ pub struct HitSource {
 impl HitSource {
     /// Starts the request's timeout, and returns its end.
     pub fn start_timeout(&mut self) -> Instant {
-        let timeout = self.tenants[0].session.get_read_timeout();
+        let timeout = self.tenants[0].get_read_timeout();
         *self
             .deadline
             .get_or_insert_with(|| Instant::now() + timeout)
@@ -98,7 +109,7 @@ impl HitSource {
         })?;
         if let Some((other_index, _)) = vectors.next() {
             let [first, second] =
-                [tenant_index, other_index].map(|index| self.tenants[index].session.get_tenant());
+                [tenant_index, other_index].map(|index| self.tenants[index].get_tenant());
             return Err(Error::invalid_argument(format!(
                 "query: id {id} exists in tenants {first:?} and {second:?}; send its vector instead"
             )));
@@ -172,7 +183,7 @@ impl HitSource {
 
     /// Returns the session of a tenant, with the time that remains until the deadline.
     pub fn get_session(&self, tenant_index: usize) -> Result<Session> {
-        let session = &self.tenants[tenant_index].session;
+        let session = &self.tenants[tenant_index];
         match self
             .deadline
             .map(|end| end.checked_duration_since(Instant::now()))

@@ -3,57 +3,32 @@
 use std::collections::HashSet;
 
 use raftvec_api::limits::MAX_K;
-use raftvec_api::{Error, QueryCursor, Result};
-use serde::Deserialize;
+use raftvec_api::{Error, Result};
+use raftvec_client::Session;
 
 use crate::hit_source::{HitSource, RankedHits, TenantCursor, TenantHit};
-use crate::json::{PointId, ShardKey};
-use crate::tenant_session::TenantSession;
+use crate::plan::SearchAfter;
 
-/// The fields of the previous page's last hit, or none for the first page.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SearchAfter {
-    score: Option<f32>,
-    id: Option<PointId>,
-    shard_key: Option<ShardKey>,
-}
-
-impl SearchAfter {
-    pub fn into_cursor(self, tenants: &[TenantSession]) -> Result<TenantCursor> {
-        let position = match (self.score, self.id) {
-            (None, None) => QueryCursor::default(),
-            (Some(score), Some(PointId(id))) => QueryCursor {
-                id: Some(id),
-                score,
-                is_inclusive: false,
-            },
-            _ => {
-                return Err(Error::invalid_argument(
-                    "search_after must have both score and id, or neither for the first page",
-                ));
-            }
-        };
-        let tenant_index = match self.shard_key {
-            Some(ShardKey(name)) => (tenants.iter())
-                .position(|tenant| tenant.session.get_tenant() == name)
-                .ok_or_else(|| {
-                    Error::invalid_argument(format!(
-                        "search_after.shard_key is {name:?}, which the query does not search"
-                    ))
-                })?,
-            None if tenants.len() == 1 || position.id.is_none() => 0,
-            None => {
-                return Err(Error::invalid_argument(
-                    "search_after.shard_key is missing; a query of several tenants needs it",
-                ));
-            }
-        };
-        Ok(TenantCursor {
-            tenant_index,
-            position,
-        })
-    }
+pub fn create_cursor(hit: SearchAfter, tenants: &[Session]) -> Result<TenantCursor> {
+    let tenant_index = match hit.tenant {
+        Some(name) => (tenants.iter())
+            .position(|tenant| tenant.get_tenant() == name)
+            .ok_or_else(|| {
+                Error::invalid_argument(format!(
+                    "search_after.shard_key is {name:?}, which the query does not search"
+                ))
+            })?,
+        None if tenants.len() == 1 || hit.position.id.is_none() => 0,
+        None => {
+            return Err(Error::invalid_argument(
+                "search_after.shard_key is missing; a query of several tenants needs it",
+            ));
+        }
+    };
+    Ok(TenantCursor {
+        tenant_index,
+        position: hit.position,
+    })
 }
 
 /// Returns up to `limit` hits from `offset` on.

@@ -1,0 +1,87 @@
+//! The searches of one request, with one deadline and one limit on their size.
+
+use std::time::Instant;
+
+use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
+use raftvec_api::{Error, ErrorCode, Result};
+use raftvec_resources::{Reservation, get_memory_budget};
+
+use crate::batch_rounds::{BatchJob, run_in_rounds};
+use crate::hit_source::TenantHit;
+use crate::search::{Search, SearchResult};
+
+/// The searches in a batch. An API applies it while it parses.
+pub const MAX_SEARCH_COUNT: usize = 1_000;
+
+/// Refuses a batch that asks for too many hits in total.
+pub fn check_batch_hit_count(searches: &[Search]) -> Result<()> {
+    let count_hits =
+        |search: &Search| search.get_candidate_count() as usize * search.get_tenant_count();
+    let hit_count: usize = searches.iter().map(count_hits).sum();
+    if hit_count > MAX_BATCH_ITEM_COUNT {
+        return Err(Error::invalid_argument(format!(
+            "searches ask for {hit_count} hits in total; the limit is {MAX_BATCH_ITEM_COUNT}"
+        )));
+    }
+    Ok(())
+}
+
+/// Refuses a response whose hits occupy `byte_count` bytes, if that exceeds the size of a message.
+pub fn check_result_size(byte_count: usize) -> Result<()> {
+    if byte_count <= MAX_MESSAGE_BYTES {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "the results exceed {MAX_MESSAGE_BYTES} bytes; send fewer searches, lower the limit, or omit payloads or vectors"
+    )))
+}
+
+impl BatchJob for Search {
+    /// The result, and a reservation of its size. A full node still admits small reads, so only
+    /// these reservations bound the results that batches accumulate.
+    type Output = (SearchResult, Reservation<'static>);
+
+    async fn run_job(&mut self) -> Result<Self::Output> {
+        let result = self.execute().await?;
+        let byte_count: usize = result.hits.iter().map(TenantHit::measure_bytes).sum();
+        let reservation = get_memory_budget()
+            .reserve_response(byte_count as u64)
+            .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
+        Ok((result, reservation))
+    }
+}
+
+/// Returns the result of each search, in order. The timeout counts from `start_time`.
+pub async fn execute_batch(
+    mut searches: Vec<Search>,
+    start_time: Instant,
+) -> Result<Vec<SearchResult>> {
+    let timeout = (searches.first().map(Search::get_timeout)).unwrap_or_default();
+    let search_count = searches.len();
+    for search in &mut searches {
+        search.set_deadline(start_time + timeout);
+    }
+    // The reservations end with this function: the measured usage then includes the results.
+    let (mut results, mut reservations, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    let outcome = run_in_rounds(searches, |(result, reservation)| {
+        byte_count += reservation.get_byte_count() as usize;
+        reservations.push(reservation);
+        results.push(result);
+        check_result_size(byte_count)
+    });
+    outcome.await.map_err(|error| {
+        // A read that starts just before the deadline gets no answer, which looks like an outage.
+        let is_late = !results.is_empty() && start_time.elapsed() >= timeout;
+        match error.code() {
+            ErrorCode::Unavailable | ErrorCode::DeadlineExceeded if is_late => {
+                Error::deadline_exceeded(format!(
+                    "{} of {search_count} searches finished within the timeout of {timeout:?}: {}",
+                    results.len(),
+                    error.message
+                ))
+            }
+            _ => error,
+        }
+    })?;
+    Ok(results)
+}

@@ -1,0 +1,113 @@
+//! What a query asks for.
+
+use std::num::NonZeroU32;
+
+use raftvec_api::limits::MAX_K;
+use raftvec_api::{Error, Filter, ItemId, Projection, QueryCursor, Result, Vector};
+
+/// The number of hits or groups of a request without a limit.
+pub const DEFAULT_LIMIT: u32 = 10;
+
+/// One query. The default lists the first [`DEFAULT_LIMIT`] ids.
+#[derive(Default)]
+pub struct QueryPlan {
+    /// Without one, the hits are in id order.
+    pub origin: Option<Origin>,
+    /// Selects hits that are not near each other.
+    pub mmr: Option<Mmr>,
+    /// The condition on every hit.
+    pub filter: Option<Filter>,
+    /// Compares with every vector instead of using the index.
+    pub is_exact: bool,
+    /// Omits the hits whose score is not better than this.
+    pub score_threshold: Option<f32>,
+    /// The greatest number of hits.
+    pub limit: Option<NonZeroU32>,
+    /// The number of best hits to skip.
+    pub offset: u32,
+    /// Replaces `offset`.
+    pub search_after: Option<SearchAfter>,
+    /// The parts of each hit to return.
+    pub projection: Projection,
+}
+
+/// What the hits are near.
+pub enum Origin {
+    /// A vector of the request.
+    Vector(Vector),
+    /// The stored vector of an item, which is not itself a hit.
+    Item {
+        /// It must exist in exactly one of the query's tenants.
+        id: ItemId,
+        /// The name of the vector.
+        generation: String,
+        /// As in [`Vector::model`].
+        model: String,
+    },
+}
+
+/// The parameters of maximal marginal relevance.
+#[derive(Clone, Copy)]
+pub struct Mmr {
+    /// From 0, which keeps the nearest hits, to 1. The default is 0.5.
+    pub diversity: Option<f32>,
+    /// The number of nearest items to select from. The default is the limit.
+    pub candidates_limit: Option<NonZeroU32>,
+}
+
+/// The last hit of the previous page.
+pub struct SearchAfter {
+    /// The default for the first page.
+    pub position: QueryCursor,
+    /// The hit's tenant, which a query of several tenants needs.
+    pub tenant: Option<String>,
+}
+
+impl QueryPlan {
+    /// Returns the limit plus the offset.
+    pub(crate) fn get_hit_count(&self) -> u32 {
+        self.get_limit().saturating_add(self.offset)
+    }
+
+    fn get_limit(&self) -> u32 {
+        self.limit.map_or(DEFAULT_LIMIT, NonZeroU32::get)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        if self.get_hit_count() as usize > MAX_K {
+            return Err(Error::invalid_argument(format!(
+                "limit {} plus offset {} exceeds {MAX_K}",
+                self.get_limit(),
+                self.offset
+            )));
+        }
+        (self.mmr.iter().try_for_each(Mmr::validate))
+            .map_err(|error| error.add_context("query"))?;
+        if self.origin.is_none() && self.score_threshold.is_some() {
+            return Err(Error::invalid_argument("score_threshold needs a query"));
+        }
+        if self.search_after.is_some()
+            && (self.origin.is_none() || self.offset > 0 || self.mmr.is_some())
+        {
+            return Err(Error::invalid_argument(
+                "search_after needs a query, and takes neither offset nor mmr",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Mmr {
+    fn validate(&self) -> Result<()> {
+        let message = match (self.diversity, self.candidates_limit) {
+            (Some(diversity), _) if !(0.0..=1.0).contains(&diversity) => {
+                format!("mmr.diversity is {diversity}; it must be from 0 to 1")
+            }
+            (_, Some(limit)) if limit.get() as usize > MAX_K => {
+                format!("mmr.candidates_limit is {limit}; the limit is {MAX_K}")
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::invalid_argument(message))
+    }
+}

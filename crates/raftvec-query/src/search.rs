@@ -1,0 +1,225 @@
+//! One query, as a sequence of reads and the steps that follow them.
+
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use raftvec_api::{Error, ErrorCode, Projection, Result};
+use raftvec_auth::Caller;
+use raftvec_client::Session;
+
+use crate::groups::{Group, Grouping};
+use crate::hit_source::{HitSource, RankedHits, TenantHit};
+use crate::mmr::select_diverse_hits;
+use crate::offload::run_by_size;
+use crate::paging::{create_cursor, read_page};
+use crate::plan::{Mmr, Origin, QueryPlan};
+use crate::vector_names::check_vector_names;
+
+const DEFAULT_DIVERSITY: f32 = 0.5;
+
+/// The result of [`Search::execute`].
+pub struct SearchResult {
+    /// Best first, or in the order in which MMR selected them.
+    pub hits: Vec<TenantHit>,
+    /// Absent if the plan has no origin.
+    pub generation: Option<String>,
+}
+
+/// The result of [`Search::execute_grouped`].
+pub struct GroupsResult {
+    /// In the order of their best hits. The payloads also have the key of the grouping, which
+    /// [`Projection::select_payload`] removes unless it was requested.
+    pub groups: Vec<Group>,
+    /// Absent if the plan has no origin.
+    pub generation: Option<String>,
+}
+
+/// A validated plan and the tenants that it reads.
+pub struct Search {
+    source: HitSource,
+    origin: Option<Origin>,
+    mmr: Option<Mmr>,
+    /// The limit plus the offset.
+    hit_count: u32,
+    offset: u32,
+    projection: Projection,
+}
+
+impl Search {
+    /// `tenants` has at least one session. A hit names its tenant by an index of that list.
+    pub fn new(plan: QueryPlan, tenants: Vec<Session>) -> Result<Self> {
+        plan.validate()?;
+        let hit_count = plan.get_hit_count();
+        let cursor = plan.search_after.map(|hit| create_cursor(hit, &tenants));
+        Ok(Self {
+            source: HitSource {
+                tenants,
+                cursor: cursor.transpose()?,
+                vector: None,
+                filter: plan.filter,
+                excluded_ids: Vec::new(),
+                is_exact: plan.is_exact,
+                score_threshold: plan.score_threshold,
+                projection: Projection::default(),
+                deadline: None,
+            },
+            origin: plan.origin,
+            mmr: plan.mmr,
+            hit_count,
+            offset: plan.offset,
+            projection: plan.projection,
+        })
+    }
+
+    /// Returns the number of queries that the search counts as against a rate limit.
+    pub fn get_tenant_count(&self) -> usize {
+        self.source.tenants.len()
+    }
+
+    /// Returns the number of items that the search reads from each tenant.
+    pub(crate) fn get_candidate_count(&self) -> u32 {
+        let candidates_limit = self.mmr.and_then(|mmr| mmr.candidates_limit);
+        candidates_limit.map_or(self.hit_count, NonZeroU32::get)
+    }
+
+    /// Makes all reads of the search end at `deadline`.
+    pub(crate) fn set_deadline(&mut self, deadline: Instant) {
+        self.source.deadline = Some(deadline);
+    }
+
+    /// Returns the timeout of the request.
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.source.tenants[0].get_read_timeout()
+    }
+
+    /// Returns one page of hits. It may be called again after an error.
+    pub async fn execute(&mut self) -> Result<SearchResult> {
+        self.source.projection = self.projection.clone();
+        let generation = self.prepare_source().await?;
+        let deadline = Instant::now() + self.get_timeout();
+        let mut hits = match self.find_page(generation.as_deref()).await {
+            // The response may be too large. Any other invalid argument is refused again.
+            Err(error)
+                if error.code() == ErrorCode::InvalidArgument && self.reads_unused_data() =>
+            {
+                self.source.deadline.get_or_insert(deadline);
+                Box::pin(self.find_page_by_ids(generation.as_deref())).await?
+            }
+            result => result?,
+        };
+        if self.mmr.is_some() {
+            for item in hits.iter_mut().flat_map(|hit| &mut hit.hit.item) {
+                (item.vectors).retain(|vector| self.projection.has_generation(&vector.generation));
+            }
+        }
+        Ok(SearchResult { hits, generation })
+    }
+
+    async fn find_page(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
+        if let (Some(mmr), Some(generation)) = (self.mmr, generation) {
+            return self.find_diverse_hits(mmr, generation.to_owned()).await;
+        }
+        let limit = self.hit_count - self.offset;
+        Ok(read_page(&mut self.source, self.offset, limit).await?.hits)
+    }
+
+    /// Returns whether `find_page` reads payloads or vectors of candidates outside the page.
+    fn reads_unused_data(&self) -> bool {
+        let projection = &self.projection;
+        (projection.payload || projection.vectors)
+            && (self.offset > 0 || self.get_candidate_count() > self.hit_count)
+    }
+
+    /// Like `find_page`, but reads the selected data only for the hits of the page. It starts again
+    /// if a write changes one of them between the two reads, until the source's deadline.
+    async fn find_page_by_ids(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
+        loop {
+            self.source.projection = Projection::default();
+            let hits = self.find_page(generation).await?;
+            self.source.projection = self.projection.clone();
+            if let Some(hits) = self.source.reload_hits(hits).await? {
+                return Ok(hits);
+            }
+        }
+    }
+
+    /// Returns groups of hits. Each round of reads after the first counts against the rate limit of
+    /// `caller`.
+    pub async fn execute_grouped(
+        mut self,
+        caller: &Caller,
+        grouping: Grouping,
+    ) -> Result<GroupsResult> {
+        if self.mmr.is_some() || self.offset > 0 || self.source.cursor.is_some() {
+            return Err(Error::invalid_argument(
+                "a grouped query takes neither mmr nor offset nor search_after",
+            ));
+        }
+        self.source.projection = self.projection.clone();
+        let generation = self.prepare_source().await?;
+        let groups = grouping.collect_groups(caller, &mut self.source).await?;
+        Ok(GroupsResult { groups, generation })
+    }
+
+    /// Gives the source its vector, and returns that vector's generation.
+    async fn prepare_source(&mut self) -> Result<Option<String>> {
+        let source = &mut self.source;
+        if source.tenants.len() > 1 {
+            source.start_timeout();
+        }
+        check_vector_names(&source.get_session(0)?, &self.projection).await?;
+        if let Some(Origin::Item {
+            id,
+            generation,
+            model,
+        }) = &self.origin
+        {
+            source
+                .use_stored_vector(id.clone(), generation.clone())
+                .await?;
+            source.vector = source.vector.take().map(|vector| vector.with_model(model));
+        }
+        if let Some(Origin::Vector(vector)) = self.origin.take() {
+            source.vector = Some(vector);
+        }
+        Ok(source
+            .vector
+            .as_ref()
+            .map(|vector| vector.generation.clone()))
+    }
+
+    async fn find_diverse_hits(&mut self, mmr: Mmr, generation: String) -> Result<Vec<TenantHit>> {
+        let projection = &mut self.source.projection;
+        if !projection.vectors || !projection.generations.is_empty() {
+            projection.generations.push(generation.clone());
+        }
+        projection.vectors = true;
+        let diversity = mmr.diversity.unwrap_or(DEFAULT_DIVERSITY);
+        // By default, each page has its own `limit` candidates. One set that grew with the offset
+        // would have another order for each page, so pages would repeat ids.
+        let (candidate_offset, result_offset) = match mmr.candidates_limit {
+            None => (self.offset, 0),
+            Some(_) => (0, self.offset),
+        };
+        let candidate_count = self.get_candidate_count() - candidate_offset;
+        let RankedHits { hits, metric } =
+            read_page(&mut self.source, candidate_offset, candidate_count).await?;
+        let hit_count = (self.hit_count - candidate_offset) as usize;
+        let vector_bytes = self
+            .source
+            .vector
+            .as_ref()
+            .map_or(0, |vector| vector.values.len());
+        run_by_size(hit_count * hits.len() * vector_bytes, move || {
+            let hits = select_diverse_hits(
+                hits,
+                &generation,
+                metric.unwrap_or_default(),
+                diversity,
+                hit_count,
+            );
+            Ok(hits.into_iter().skip(result_offset as usize).collect())
+        })
+        .await
+    }
+}
