@@ -1,6 +1,6 @@
 //! State that all tenants of one index share.
 
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,9 +11,16 @@ use crate::metric::Metric;
 use crate::planner::CostModel;
 use crate::write_pacer::WritePacer;
 
+/// Up to this size, a search of cells costs at most 1.3 times one of a fresh graph (journal 1401).
+pub(crate) const MIN_GRAPH_ROW_COUNT: usize = 100_000;
+
 pub(crate) struct Context {
     pub config: IndexConfig,
     pub cost_model: CostModel,
+    /// Whether new tables get cells. It is never cleared.
+    pub uses_cells: AtomicBool,
+    /// A table with cells and fewer rows gets no graph.
+    pub min_graph_row_count: usize,
     /// Whether searches scan a table whose norms vary.
     pub requires_equal_norms: bool,
     /// The bits of the f32 that multiplies the calibrated margins.
@@ -26,7 +33,7 @@ pub(crate) struct Context {
     pub calibration_start_age: f32,
     pub are_queries_late: fn() -> bool,
     pub next_table_id: AtomicU64,
-    /// Sum of the tenants' unlinked rows.
+    /// Sum of the tenants' [backlogs](crate::table::Table::count_backlog).
     pub unlinked_count: AtomicU64,
     /// Sum of the tenants' dead slots beyond those that sweeps leave while they keep up.
     pub overdue_count: AtomicU64,
@@ -36,7 +43,7 @@ pub(crate) struct Context {
     pub scan_count: AtomicU64,
     /// See [`IndexStatistics::graph_search_count`](crate::IndexStatistics::graph_search_count).
     pub graph_search_count: AtomicU64,
-    /// Rows linked since the index was created or loaded.
+    /// The work since the index was created or loaded, in units of one linked row.
     pub link_count: AtomicU64,
     /// `link_count` at the start of the last completed save.
     pub saved_link_count: AtomicU64,
@@ -47,6 +54,8 @@ impl Context {
         Self {
             config,
             cost_model: CostModel::new(config.dimension),
+            uses_cells: AtomicBool::new(false),
+            min_graph_row_count: MIN_GRAPH_ROW_COUNT,
             requires_equal_norms: config.metric == Metric::Dot,
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),

@@ -8,6 +8,7 @@ use arc_swap::ArcSwap;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
+use crate::cells::{CellIndex, Frame, Placement};
 use crate::config::{IndexConfig, ResultCount};
 use crate::context::Context;
 use crate::file::{FileStore, IndexCapture, SaveHistory, load_tenants};
@@ -18,6 +19,7 @@ use crate::parse::LoadError;
 use crate::row_source::{RowSource, SearchError};
 use crate::search::{SearchRequest, rerank_rows};
 use crate::table::Table;
+use crate::table_state::RecordCoverage;
 use crate::tenant::{Tables, Tenant};
 
 /// Counters of a [`GenerationIndex`].
@@ -140,20 +142,37 @@ impl GenerationIndex {
         )
     }
 
-    /// Adds a row, which searches find at once. It computes no distance to another row.
+    /// Gives new tables cells, and makes maintenance add them to the others. Release 0.3.0 cannot read
+    /// the files of later saves.
+    pub fn enable_cells(&self) {
+        if !self.context.uses_cells.swap(true, Ordering::Relaxed) {
+            (self.tenants.load().values()).for_each(|tenant| self.schedule_tenant(tenant));
+        }
+    }
+
+    fn create_table(&self) -> Table {
+        let context = self.context.clone();
+        if !context.uses_cells.load(Ordering::Relaxed) {
+            return Table::new(context, Vec::new());
+        }
+        let cells = CellIndex::new(context.config, Frame::default());
+        Table::with_cells(context, Vec::new(), cells, RecordCoverage::None)
+    }
+
+    /// Adds a row, which searches find at once. It reads no other row.
     ///
     /// Call it once per row, before any [`RowSource`] reports the row as live. `vector` has the
     /// configured dimension.
     pub fn append(&self, tenant: u32, row: u64, vector: &[f32]) {
-        self.append_rows(tenant, &[(row, vector)]);
+        self.append_rows(tenant, &[(row, vector)], Placement::Nearest);
     }
 
     /// Like [`append`](Self::append) for each of `rows`. It encodes them without a lock.
-    pub fn append_rows(&self, tenant: u32, rows: &[(u64, &[f32])]) {
+    pub fn append_rows(&self, tenant: u32, rows: &[(u64, &[f32])], placement: Placement) {
         let dimension = self.context.config.dimension;
         debug_assert!(rows.iter().all(|(_, vector)| vector.len() == dimension));
         let tenant = self.get_tenant(tenant).unwrap_or_else(|| {
-            let current = Arc::new(Table::new(self.context.clone(), Vec::new()));
+            let current = Arc::new(self.create_table());
             let tables = Tables {
                 current,
                 previous: None,
@@ -167,7 +186,7 @@ impl GenerationIndex {
             });
             inserted
         });
-        tenant.append_rows(rows);
+        tenant.append_rows(rows, placement);
         self.schedule_tenant(&tenant);
     }
 
@@ -233,10 +252,10 @@ impl GenerationIndex {
             filter,
         };
         let tables = tenant.pin_tables();
-        let mut candidates = Vec::new();
+        let (mut neighbors, is_migrating) = (Vec::new(), tables.previous.is_some());
         for table in tables.iter() {
-            let is_measurement_due =
-                request.search_table(table, tables.previous.is_some(), &mut candidates);
+            let (nearest, is_measurement_due) = request.search_table(table, is_migrating)?;
+            neighbors.extend(nearest);
             // If the queue is locked, a later search schedules the tenant.
             if is_measurement_due
                 && !tenant.is_scheduled.load(Ordering::Relaxed)
@@ -246,6 +265,10 @@ impl GenerationIndex {
                 queue.push_back(tenant.clone());
             }
         }
+        if !is_migrating {
+            return Ok(neighbors);
+        }
+        let candidates = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.row));
         rerank_rows(self.context.config.metric, query, k, candidates, rows)
     }
 
@@ -362,7 +385,9 @@ impl GenerationIndex {
         self.tenants.load().values().any(|tenant| {
             let table = tenant.get_tables().current;
             let state = table.state.lock();
-            state.is_graph_unchecked() && state.calibrations.allows_graph_search()
+            !state.has_complete_cells
+                && state.is_graph_unchecked()
+                && state.calibrations.allows_graph_search()
         })
     }
 

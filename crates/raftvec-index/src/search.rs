@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use crate::calibration::{Calibrations, QueryFeatures, SearchEffort};
+use crate::cells::CellQuery;
 use crate::collector::{Collector, Scan};
+use crate::config::ResultCount;
 use crate::filter::RowFilter;
 use crate::graph::{BeamSearch, Graph, PossibleMatches};
 use crate::metric::{ExactSearch, Metric, Neighbor};
@@ -66,15 +68,26 @@ struct TableSearch<'a, R> {
 }
 
 impl<R: RowSource> SearchRequest<'_, R> {
-    /// Adds the rows to rerank to `candidates`. Returns whether the table needs a measurement.
+    /// Returns the table's nearest rows, and whether it needs a measurement.
     pub fn search_table(
         &self,
         table: &Arc<Table>,
         is_migrating: bool,
-        candidates: &mut Vec<u64>,
-    ) -> bool {
+    ) -> Result<(Vec<Neighbor>, bool), SearchError> {
         let filter = TableFilter::new(table, self.rows, self.filter, is_migrating);
         let state = table.state.pin_search_state();
+        if let Some(cells) = table.cells.get().filter(|_| state.has_complete_cells) {
+            let (k, effective_k) = (self.k, self.effective_k);
+            let candidate_slots = filter.select_candidate_slots();
+            let query = CellQuery {
+                vector: self.query,
+                count: ResultCount { k, effective_k },
+                candidate_slots: candidate_slots.as_deref(),
+                find_row: &|slot| filter.find_row(slot),
+            };
+            table.context.scan_count.fetch_add(1, Ordering::Relaxed);
+            return Ok((cells.search(&query, self.rows)?.neighbors, false));
+        }
         // The unlinked slots are listed before the entry points and the edges are read, so a row
         // that is linked in between is found through at least one of them.
         let unlinked = (state.is_graph_usable && state.calibrations.allows_graph_search())
@@ -108,21 +121,27 @@ impl<R: RowSource> SearchRequest<'_, R> {
             has_sketches,
             cost: 0,
         };
+        let mut candidates = Vec::new();
         search
             .collect_rows(unlinked.as_deref())
-            .append_rows(candidates);
-        state.is_graph_usable && !table.context.config.metric.has_constant_score(self.query) && {
-            table.workload.record_query(
-                self.query,
-                search.cost,
-                state.calibrations.get_sample_size(),
-            );
-            let change_count = search.counters.change_count;
-            state
-                .calibrations
-                .find_due_source(change_count, &table.workload)
-                .is_some()
-        }
+            .append_rows(&mut candidates);
+        let is_measurement_due = state.is_graph_usable
+            && !table.context.config.metric.has_constant_score(self.query)
+            && {
+                table.workload.record_query(
+                    self.query,
+                    search.cost,
+                    state.calibrations.get_sample_size(),
+                );
+                let change_count = search.counters.change_count;
+                state
+                    .calibrations
+                    .find_due_source(change_count, &table.workload)
+                    .is_some()
+            };
+        let metric = table.context.config.metric;
+        let neighbors = rerank_rows(metric, self.query, self.k, candidates, self.rows)?;
+        Ok((neighbors, is_measurement_due))
     }
 }
 

@@ -102,8 +102,10 @@ mod tests {
                 Vec::from_iter(0..500),
             );
             source.reserve(500);
+            source.reserve_records(500);
             for &slot in &slots {
-                source.fill_slot(slot, 0, Record(&quantizer.encode_row(&sample_vector())));
+                source.store_record(slot, Record(&quantizer.encode_row(&sample_vector())));
+                source.fill_slot(slot, 0);
             }
             let queries = Vec::from_iter((0..20).map(|_| quantizer.encode_query(&sample_vector())));
             let rankings = Vec::from_iter(queries.iter().map(|query| {

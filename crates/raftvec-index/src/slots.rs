@@ -25,7 +25,7 @@ use crate::sketch::Sketches;
 #[repr(u8)]
 pub(crate) enum SlotState {
     Free = 0,
-    /// Holds a row that only scans find.
+    /// Holds a row that is not in the graph.
     Unlinked = 1,
     /// Holds a row that is a node of the graph.
     Linked = 2,
@@ -85,6 +85,9 @@ impl Slots {
         self.states.reserve(slot_count);
         self.searchable.reserve(slot_count);
         self.rows.reserve(slot_count);
+    }
+
+    pub fn reserve_records(&self, slot_count: u32) {
         self.records.reserve(slot_count);
         self.sketches.reserve(slot_count);
     }
@@ -94,19 +97,24 @@ impl Slots {
     }
 
     pub fn get_bytes_per_slot(&self) -> usize {
-        self.states.get_bytes_per_slot()
-            + self.rows.get_bytes_per_slot()
-            + self.records.get_bytes_per_slot()
-            + self.sketches.get_bytes_per_slot()
+        self.states.get_bytes_per_slot() + self.rows.get_bytes_per_slot()
     }
 
-    /// Stores a row in a free slot and publishes it as unlinked.
-    pub fn fill_slot(&self, slot: u32, row: u64, record: Record) {
-        debug_assert_eq!(self.get_state(slot), SlotState::Free);
+    pub fn get_bytes_per_record(&self) -> usize {
+        self.records.get_bytes_per_slot() + self.sketches.get_bytes_per_slot()
+    }
+
+    /// `slot` is free, or no reader uses the table's records yet.
+    pub fn store_record(&self, slot: u32, record: Record) {
         for (target, &word) in self.records.get(slot).iter().zip(record.0) {
             target.store(word, Ordering::Relaxed);
         }
         self.sketches.store_sketch(slot, record);
+    }
+
+    /// Stores a row in a free slot and publishes it as unlinked, with any record that precedes it.
+    pub fn fill_slot(&self, slot: u32, row: u64) {
+        debug_assert_eq!(self.get_state(slot), SlotState::Free);
         self.rows.set_row(slot, row);
         self.set_state(slot, SlotState::Unlinked);
     }
@@ -333,7 +341,7 @@ impl Slots {
 
 #[inline(always)]
 fn view_record(words: &[AtomicU32]) -> Record<'_> {
-    // SAFETY: `AtomicU32` has the layout of `u32`. Only `fill_slot` writes a record, to a free slot,
-    // and by the reuse invariant no reader refers to that slot meanwhile.
+    // SAFETY: `AtomicU32` has the layout of `u32`. Only `store_record` writes a record, and by the
+    // reuse invariant no reader refers to that slot meanwhile.
     Record(unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), words.len()) })
 }

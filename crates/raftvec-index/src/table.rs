@@ -1,26 +1,61 @@
-//! A tenant's encoded rows under one quantizer, with their graph and its bookkeeping.
+//! A tenant's rows in slots, with the structures that find them: cells, int8 records and a graph.
+//!
+//! A table only ever gains those. It loses its records and its graph by a migration to a new table.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use raftvec_priority::{PageFaultPermit, yield_if_due};
 use rand::prelude::*;
 
 use crate::bulk::{BulkLinker, LinkedTable};
+use crate::cells::{CellIndex, Placement};
 use crate::context::Context;
 use crate::graph::{Adjacency, Graph};
 use crate::in_place::InPlaceView;
+use crate::pin::Pin;
 use crate::quantizer::Quantizer;
 use crate::record::Record;
 use crate::reuse_log::ReuseLog;
 use crate::row_source::{RowSource, read_vector};
 use crate::slots::{SlotState, Slots};
-use crate::table_state::{SharedState, TableState};
+use crate::table_state::{RecordCoverage, SharedState, TableState};
 use crate::unlinked_set::UnlinkedSet;
 use crate::workload::Workload;
 
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
+/// Adding this many rows to cells costs about as much as linking one.
+const CELL_APPENDS_PER_LINK: u64 = 10;
+
+/// Row numbers with their original vectors.
+pub(crate) type NewRows<'a> = [(u64, &'a [f32])];
+
+pub(crate) struct Original {
+    #[expect(dead_code, reason = "for the conversion and for graph builds")]
+    pub slot: u32,
+    pub row: u64,
+    pub vector: Vec<f32>,
+}
+
+/// Rows that have their slots, and have yet to enter the table's cells.
+#[must_use]
+pub(crate) struct PendingCellRows<'a> {
+    cells: Option<&'a CellIndex>,
+    rows: Vec<(u32, &'a [f32])>,
+    /// A sweep must not remove the slots from the cells before they are there.
+    _pin: Pin,
+}
+
+impl PendingCellRows<'_> {
+    /// It computes distances, so the caller holds no lock.
+    pub fn append_to_cells(self, placement: Placement) {
+        if let Some(cells) = self.cells {
+            cells.append_rows(&self.rows, placement);
+        }
+    }
+}
 
 pub(crate) struct Table {
     /// Unique within the index, and kept by a save and a load.
@@ -28,6 +63,8 @@ pub(crate) struct Table {
     pub context: Arc<Context>,
     pub quantizer: Quantizer,
     pub slots: Slots,
+    /// Set while `state` is locked. From then on, appended rows enter it.
+    pub cells: OnceLock<CellIndex>,
     /// Reserved only if `has_graph` is set.
     pub adjacency: Adjacency,
     pub bulk_linker: BulkLinker,
@@ -40,12 +77,14 @@ pub(crate) struct Table {
 }
 
 impl Table {
+    /// Creates a table as release 0.3.0 has it: with records, without cells.
     pub fn new(context: Arc<Context>, center: Vec<f32>) -> Self {
         let quantizer = Quantizer::new(context.config, center);
         Self {
             id: context.next_table_id.fetch_add(1, Ordering::Relaxed),
             context,
             slots: Slots::new(quantizer.get_record_word_count()),
+            cells: OnceLock::new(),
             quantizer,
             adjacency: Adjacency::new(),
             bulk_linker: BulkLinker::default(),
@@ -56,27 +95,65 @@ impl Table {
         }
     }
 
-    pub fn append_row(&self, row: u64, vector: &[f32]) {
-        self.append_records(&self.encode_rows(&[(row, vector)]));
+    /// `cells` has all searchable rows of the table.
+    pub fn with_cells(
+        context: Arc<Context>,
+        center: Vec<f32>,
+        cells: CellIndex,
+        records: RecordCoverage,
+    ) -> Self {
+        let table = Self {
+            cells: cells.into(),
+            ..Self::new(context, center)
+        };
+        let mut state = table.state.lock();
+        (state.has_complete_cells, state.records) = (true, records);
+        drop(state);
+        table
     }
 
-    /// Returns each row with the words of its record.
-    pub fn encode_rows(&self, rows: &[(u64, &[f32])]) -> Vec<(u64, Vec<u32>)> {
-        let encode_row = |&(row, vector)| (row, self.quantizer.encode_row(vector));
-        rows.iter().map(encode_row).collect()
+    pub fn append_rows(&self, rows: &NewRows) {
+        (self.fill_slots(rows, self.encode_records(rows))).append_to_cells(Placement::Nearest);
     }
 
-    pub fn append_records(&self, records: &[(u64, Vec<u32>)]) {
-        let mut state = self.state.lock();
-        for (row, words) in records {
-            self.append_record(&mut state, *row, Record(words));
+    /// Returns the words of each row's record, or nothing if the table has no records.
+    pub fn encode_records(&self, rows: &NewRows) -> Vec<Vec<u32>> {
+        if self.state.lock().records == RecordCoverage::None {
+            return Vec::new();
         }
+        Vec::from_iter((rows.iter()).map(|(_, vector)| self.quantizer.encode_row(vector)))
     }
 
-    fn append_record(&self, state: &mut TableState, row: u64, record: Record) {
+    /// `records` is the result of `encode_records` for `rows`.
+    pub fn fill_slots<'a>(
+        &'a self,
+        rows: &NewRows<'a>,
+        records: Vec<Vec<u32>>,
+    ) -> PendingCellRows<'a> {
+        let (mut state, mut records) = (self.state.lock(), records.into_iter());
+        let (cells, old_count) = (self.cells.get(), state.append_count);
+        let rows = Vec::from_iter(rows.iter().map(|&(row, vector)| {
+            // The table may have started to get records since `encode_records`.
+            let words = (state.records != RecordCoverage::None)
+                .then(|| (records.next()).unwrap_or_else(|| self.quantizer.encode_row(vector)));
+            let record = words.as_deref().map(Record);
+            (self.fill_slot(&mut state, row, record), vector)
+        }));
+        if cells.is_some() {
+            let [old, new] = [old_count, state.append_count].map(|n| n / CELL_APPENDS_PER_LINK);
+            (self.context.link_count).fetch_add(new - old, Ordering::Relaxed);
+        }
+        let _pin = state.pin.clone();
+        PendingCellRows { cells, rows, _pin }
+    }
+
+    fn fill_slot(&self, state: &mut TableState, row: u64, record: Option<Record>) -> u32 {
         let free_slot = state.free_slots.pop();
         let slot = free_slot.unwrap_or_else(|| self.add_slot(state));
-        self.slots.fill_slot(slot, row, record);
+        if let Some(record) = record {
+            self.slots.store_record(slot, record);
+        }
+        self.slots.fill_slot(slot, row);
         if free_slot.is_some() {
             self.reuse_log.write().record_reuse(slot, state.slot_count);
         }
@@ -89,14 +166,20 @@ impl Table {
         if state.has_graph {
             state.link_queue.push_back(slot);
             self.unlinked.insert(slot);
-        } else if state.get_live_count() >= self.context.cost_model.get_graph_threshold() {
+        } else if state.records == RecordCoverage::All
+            && state.get_live_count() >= self.context.cost_model.get_graph_threshold()
+        {
             self.enable_graph(state);
         }
+        slot
     }
 
     fn add_slot(&self, state: &mut TableState) -> u32 {
         state.slot_count += 1;
         self.slots.reserve(state.slot_count);
+        if state.records != RecordCoverage::None {
+            self.slots.reserve_records(state.slot_count);
+        }
         if state.has_graph {
             self.adjacency.reserve(state.slot_count);
         }
@@ -162,6 +245,53 @@ impl Table {
         true
     }
 
+    /// Returns the rows that make searches dearer until maintenance has run: those in full or replaced
+    /// cells, or without cells the unlinked ones.
+    pub fn count_backlog(&self, state: &TableState) -> usize {
+        match self.cells.get().filter(|_| state.has_complete_cells) {
+            Some(cells) => cells.get_statistics().backlog_count,
+            None => state.get_unlinked_count(),
+        }
+    }
+
+    /// Returns whether the table lacks cells, and has a graph that a migration would take long to rebuild.
+    pub fn needs_cells_in_place(&self) -> bool {
+        let state = self.state.lock();
+        self.context.uses_cells.load(Ordering::Relaxed)
+            && !state.has_complete_cells
+            && (self.cells.get().is_some()
+                || state.get_live_count() >= self.context.min_graph_row_count)
+    }
+
+    /// Reads the rows of `slots` that are searchable and not removed. Adds those that `rows` lacks, which
+    /// a later `RowSource` has unless they are removed by then, to `deferred_slots`.
+    pub fn read_originals(
+        &self,
+        slots: &[u32],
+        rows: &impl RowSource,
+        deferred_slots: &mut Vec<u32>,
+    ) -> Vec<Original> {
+        let state = self.state.lock();
+        let searchable = (slots.iter()).filter(|&&slot| self.slots.get_state(slot).is_searchable());
+        let pairs = searchable.map(|&slot| (self.slots.get_row(slot), slot));
+        let mut unread: BTreeMap<u64, u32> =
+            (pairs.filter(|(row, _)| !state.removed_rows.contains(row))).collect();
+        drop(state);
+        let mut originals = Vec::with_capacity(unread.len());
+        let row_numbers = Vec::from_iter(unread.keys().copied());
+        // An unreadable row is deferred too.
+        _ = rows.read_vectors(&row_numbers, &mut |row, vector| {
+            let vector = vector.to_vec();
+            originals.extend(
+                unread
+                    .remove(&row)
+                    .map(|slot| Original { slot, row, vector }),
+            );
+        });
+        deferred_slots.extend(unread.into_values());
+        originals
+    }
+
     /// Returns a random live slot and its original vector, or `None` if they are too rare.
     pub fn sample_row(&self, rows: &impl RowSource, rng: &mut SmallRng) -> Option<(u32, Vec<f32>)> {
         let slot_count = self.state.lock().slot_count;
@@ -176,9 +306,13 @@ impl Table {
 
     pub fn get_memory_bytes(&self) -> usize {
         let state = self.state.lock();
-        let edge_bytes = usize::from(state.has_graph) * self.adjacency.get_bytes_per_slot();
+        let has_records = state.records != RecordCoverage::None;
+        let slot_bytes = self.slots.get_bytes_per_slot()
+            + usize::from(has_records) * self.slots.get_bytes_per_record()
+            + usize::from(state.has_graph) * self.adjacency.get_bytes_per_slot();
         size_of::<Self>()
-            + state.slot_count as usize * (self.slots.get_bytes_per_slot() + edge_bytes)
+            + (self.cells.get()).map_or(0, |cells| cells.get_statistics().memory_bytes)
+            + state.slot_count as usize * slot_bytes
             + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
             + state.removed_rows.allocation_size()
             + state.uncovered.get_memory_bytes()

@@ -64,18 +64,41 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
     }
 
     pub fn accepts_slot(&self, slot: u32) -> bool {
+        self.find_row(slot).is_some()
+    }
+
+    /// Returns the row of `slot` if that is live and matches the filter.
+    pub fn find_row(&self, slot: u32) -> Option<u64> {
         let is_match = self
             .slot_filter
             .as_ref()
             .and_then(|filter| filter.test_slot(slot));
         if is_match == Some(false) {
-            return false;
+            return None;
         }
         let row = self.table.slots.get_row(slot);
         let is_certain = is_match.is_some() && !self.is_migrating;
-        self.table.slots.get_state(slot).is_searchable()
+        let is_accepted = self.table.slots.get_state(slot).is_searchable()
             && self.rows.is_live(row)
-            && (is_certain || self.filter.is_none_or(|filter| filter.matches_row(row)))
+            && (is_certain || self.filter.is_none_or(|filter| filter.matches_row(row)));
+        is_accepted.then_some(row)
+    }
+
+    /// Returns a bit for each slot that payload indexes do not reject, unless they reject few.
+    pub fn select_candidate_slots(&self) -> Option<Vec<u64>> {
+        let filter = self.candidate_scan.and(self.slot_filter.as_deref())?;
+        let mut words = Vec::with_capacity(self.slot_count.div_ceil(u64::BITS) as usize);
+        let mut bitmap = BlockBitmap::EMPTY;
+        for first_slot in (0..self.slot_count).step_by(SLOTS_PER_BLOCK as usize) {
+            let length = (self.slot_count - first_slot).min(SLOTS_PER_BLOCK) as usize;
+            filter.select_indexed_slots((first_slot / SLOTS_PER_BLOCK) as usize, &mut bitmap);
+            bitmap.truncate(length);
+            words.extend_from_slice(&bitmap.0[..length.div_ceil(u64::BITS as usize)]);
+        }
+        for slot in filter.list_unindexed_slots() {
+            words[(slot / u64::BITS) as usize] |= 1 << (slot % u64::BITS);
+        }
+        Some(words)
     }
 
     /// Removes those of `slots` that the payload indexes alone reject.

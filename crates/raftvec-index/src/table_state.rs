@@ -24,8 +24,24 @@ pub(crate) const SLOTS_PER_DEAD_SLOT: usize = 40;
 /// A longer link queue takes precedence over a calibration that can wait.
 const MAX_TIMELY_QUEUE_LENGTH: usize = 128;
 
+/// Which slots of a table have int8 records. It only advances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum RecordCoverage {
+    /// Only the cells have codes.
+    None,
+    /// New rows get a record, and maintenance encodes the others. Nothing reads them yet.
+    #[expect(dead_code, reason = "for graph builds")]
+    Partial,
+    #[default]
+    All,
+}
+
 #[derive(Default)]
 pub(crate) struct TableState {
+    /// Whether the table's cells have every searchable row. Otherwise `records` is `All`.
+    pub has_complete_cells: bool,
+    /// It is `All` if `has_graph` is set.
+    pub records: RecordCoverage,
     /// Set from a load until the table holds all its records and edge lists.
     pub in_place_view: Option<Arc<InPlaceView>>,
     pub slot_count: u32,
@@ -95,6 +111,13 @@ impl TableState {
         self.link_queue.len() + self.linking_slots.len()
     }
 
+    /// Returns whether searches may scan every record until a calibration ends.
+    pub fn is_calibration_awaited(&self) -> bool {
+        !self.has_complete_cells
+            && self.is_graph_usable()
+            && (self.has_uncalibrated_load || self.calibrations.is_overdue(self.change_count))
+    }
+
     pub fn has_link_backlog(&self) -> bool {
         self.link_queue.len() > MAX_TIMELY_QUEUE_LENGTH
     }
@@ -133,6 +156,7 @@ pub(crate) struct SearchState {
     pub calibrations: Arc<Calibrations>,
     pub isolated: Arc<IsolatedRows>,
     pub is_graph_usable: bool,
+    pub has_complete_cells: bool,
 }
 
 impl SearchState {
@@ -143,6 +167,7 @@ impl SearchState {
             calibrations: state.calibrations.clone(),
             isolated: state.isolated.clone(),
             is_graph_usable: state.is_graph_searchable(),
+            has_complete_cells: state.has_complete_cells,
         }
     }
 
@@ -153,6 +178,7 @@ impl SearchState {
             && Arc::ptr_eq(&self.calibrations, &state.calibrations)
             && Arc::ptr_eq(&self.isolated, &state.isolated)
             && self.is_graph_usable == state.is_graph_searchable()
+            && self.has_complete_cells == state.has_complete_cells
     }
 }
 

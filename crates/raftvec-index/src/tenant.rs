@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 
-use crate::table::Table;
+use crate::cells::Placement;
+use crate::table::{NewRows, Table};
 
 /// Every row of the tenant is in at least one of these.
 #[derive(Clone)]
@@ -36,6 +37,8 @@ struct TenantState {
     published_overdue_count: u64,
     /// This tenant's part of `Context::uncalibrated_count`.
     published_uncalibrated_count: u64,
+    /// Whether rows wait for a cell or for linking.
+    has_parallel_backlog: bool,
     is_removed: bool,
 }
 
@@ -43,24 +46,23 @@ impl TenantState {
     fn publish_backlog(&mut self, tables: &Tables) {
         let current = tables.current.state.lock();
         let (mut count, live_count) = (
-            current.get_unlinked_count() as u64,
+            tables.current.count_backlog(&current) as u64,
             current.get_live_count() as u64,
         );
         let mut overdue_count = current
             .count_overdue_slots()
             .min(current.overdue_append_count) as u64;
-        let is_uncalibrated = current.is_graph_usable()
-            && (current.has_uncalibrated_load
-                || current.calibrations.is_overdue(current.change_count));
-        let mut uncalibrated_count = u64::from(is_uncalibrated) * current.get_node_count() as u64;
+        let mut uncalibrated_count =
+            u64::from(current.is_calibration_awaited()) * current.get_node_count() as u64;
+        self.has_parallel_backlog = count > 0 || current.get_unlinked_count() > 0;
         drop(current);
         if let Some(previous) = &tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);
             // The previous table's backlog stays until the migration ends. It counts in proportion
             // to the rows left to copy, because writers wait for the count to fall.
-            let previous = previous.state.lock();
-            let backlog_share = (uncopied_count * previous.get_unlinked_count() as u64)
-                .div_ceil(previous.get_live_count().max(1) as u64);
+            let state = previous.state.lock();
+            let backlog_share = (uncopied_count * previous.count_backlog(&state) as u64)
+                .div_ceil(state.get_live_count().max(1) as u64);
             count += uncopied_count.min(backlog_share);
         }
         if self.is_removed {
@@ -98,6 +100,7 @@ impl Tenant {
             published_unlinked_count: 0,
             published_overdue_count: 0,
             published_uncalibrated_count: 0,
+            has_parallel_backlog: false,
             is_removed: false,
         };
         state.publish_backlog(&tables);
@@ -120,16 +123,18 @@ impl Tenant {
         self.state.lock().row_count
     }
 
-    pub fn append_rows(&self, rows: &[(u64, &[f32])]) {
+    pub fn append_rows(&self, rows: &NewRows, placement: Placement) {
         loop {
             let table = self.get_tables().current;
-            let records = table.encode_rows(rows);
+            let records = table.encode_records(rows);
             let mut state = self.state.lock();
             // A migration that has started meanwhile has another quantizer.
             if Arc::ptr_eq(&table, &self.pin_tables().current) {
-                table.append_records(&records);
+                let pending = table.fill_slots(rows, records);
                 state.row_count += rows.len() as u64;
-                return state.publish_backlog(&self.pin_tables());
+                drop(state);
+                pending.append_to_cells(placement);
+                return self.publish_backlog();
             }
         }
     }
@@ -175,8 +180,8 @@ impl Tenant {
         self.state.lock().is_removed
     }
 
-    pub fn has_unlinked_rows(&self) -> bool {
-        self.state.lock().published_unlinked_count > 0
+    pub fn has_parallel_backlog(&self) -> bool {
+        self.state.lock().has_parallel_backlog
     }
 
     /// Must follow every step of maintenance.

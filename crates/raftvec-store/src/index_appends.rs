@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use raftvec_index::GenerationIndex;
+use raftvec_index::cells::Placement;
 
 /// One call holds the lock that the tenant's searches take.
 pub(crate) const MAX_ROWS_PER_INDEX_CALL: usize = 64;
@@ -43,7 +44,7 @@ impl IndexAppends {
                 let vectors = batch
                     .iter()
                     .map(|(_, row_number, values)| (*row_number, &values[..]));
-                index.append_rows(batch[0].0, &Vec::from_iter(vectors));
+                index.append_rows(batch[0].0, &Vec::from_iter(vectors), Placement::Nearest);
             }
         }
     }

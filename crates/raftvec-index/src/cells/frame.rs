@@ -62,6 +62,16 @@ impl Frame {
         }
     }
 
+    /// Returns the center, which is empty if that is the origin.
+    pub fn get_center(&self) -> &[f32] {
+        &self.center
+    }
+
+    /// Returns the factor, at least 1, by which the scales of the two frames differ.
+    pub fn compute_scale_ratio(&self, other: &Self) -> f32 {
+        (self.scale / other.scale).max(other.scale / self.scale)
+    }
+
     pub(super) fn validate(&self, dimension: usize) -> LoadResult {
         if !self.center.is_empty() {
             check_equal("center dimension", self.center.len(), dimension)?;

@@ -214,6 +214,16 @@ impl CellIndex {
         false
     }
 
+    /// Returns whether a cell needs maintenance, or is getting it.
+    pub fn has_due_task(&self) -> bool {
+        !self.writer.lock().due_tasks.is_empty()
+    }
+
+    /// Returns the coordinates in which the rows are encoded.
+    pub fn get_frame(&self) -> &Frame {
+        &self.frame
+    }
+
     /// Registers the first due task from `start` on that is not running.
     fn start_task(&self, start: Bound<(Task, usize)>) -> Option<(Task, usize, Arc<Directory>)> {
         let mut writer = self.writer.lock();

@@ -1,7 +1,5 @@
 //! An index that partitions one table's rows into *cells* of about 256 rows around centroids.
 //!
-//! [`GenerationIndex`](crate::GenerationIndex) does not use it yet. Journal 1402 has the plan for that.
-//!
 //! A row is addressed by a *slot*, a dense number that the caller assigns and that never changes while
 //! the row moves between cells. Its cell stores its residual twice: as a *sketch* of signs, which scans
 //! read, and as a *code* of two or four bits per dimension, which refines the best estimates. A search

@@ -11,11 +11,11 @@ fn create_slots(dimension: usize, row_count: u32) -> (Slots, CodeMatrix) {
     let metric = Metric::Euclidean;
     let quantizer = Quantizer::new(IndexConfig { dimension, metric }, Vec::new());
     let slots = Slots::new(quantizer.get_record_word_count());
-    slots.reserve(row_count);
+    slots.reserve_records(row_count);
     for slot in 0..row_count {
         let mut rng = StdRng::seed_from_u64((slot * (slot % 4).min(1)).into());
         let vector = Vec::from_iter((0..dimension).map(|_| rng.random_range(-1.0..1.0)));
-        slots.fill_slot(slot, slot.into(), Record(&quantizer.encode_row(&vector)));
+        slots.store_record(slot, Record(&quantizer.encode_row(&vector)));
     }
     let mut matrix = CodeMatrix::default();
     matrix.load_slots(&slots, &Vec::from_iter(0..row_count));

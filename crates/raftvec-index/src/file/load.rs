@@ -124,6 +124,9 @@ impl<'a> LoadedTables<'a> {
                 ..Table::new(context.clone(), header.center.clone())
             };
             table.slots.reserve(get_chunk_start(header.slot_count));
+            table
+                .slots
+                .reserve_records(get_chunk_start(header.slot_count));
             table.adjacency.reserve(header.get_list_count());
             tables.insert(table.id, (header, Arc::new(table)));
         }
@@ -131,6 +134,7 @@ impl<'a> LoadedTables<'a> {
         // The replay appends to each table's last chunk. Adjacent chunks share their page faults.
         for (header, table) in tables.values() {
             table.slots.reserve(header.slot_count);
+            table.slots.reserve_records(header.slot_count);
         }
         Ok(Self(tables))
     }

@@ -1,28 +1,28 @@
-//! Replaces a tenant's table when 40% of its slots are unused or its center is far from its rows.
+//! Replaces a tenant's table when 40% of its slots are unused, its center is far from its rows, or it
+//! is a small table without cells.
 //!
-//! New rows go to the new table at once, and the old rows are copied at the rate at which they are
-//! linked. Until all are copied, the old table stays unchanged and queries search both.
+//! New rows go to the new table at once, and the old rows are copied as fast as it indexes them. Until
+//! all are copied, the old table stays unchanged and queries search both.
 
-use rand::prelude::*;
+use std::sync::atomic::Ordering;
 
-use super::{Progress, process_within_budget};
-use crate::metric::compute_squared_distance;
-use crate::row_source::{RowSource, read_vector};
+use super::centering::CenterSample;
+use super::{Progress, split_prefix};
+use crate::cells::CellIndex;
+use crate::row_source::RowSource;
 use crate::table::Table;
+use crate::table_state::RecordCoverage;
 use crate::tenant::Tenant;
 
 /// Fewer unused slots than this are not worth a new table.
 const MIN_UNUSED_SLOT_COUNT: usize = 64;
 const MIN_APPENDS_PER_CENTER_CHECK: usize = 256;
-const CENTER_SAMPLE_SIZE: usize = 64;
-/// A new center must divide the squared norm of the residuals by this, which gains one bit.
-const MIN_CENTER_GAIN: f64 = 4.0;
-/// Copying pauses while the new table has this many unlinked rows.
-const MAX_UNLINKED_COUNT: usize = 2048;
-/// Shrinking does not start while the old table has this many unlinked rows.
-const MAX_INITIAL_UNLINKED_COUNT: usize = 256;
-/// Cost of copying one row, in the unit of `STEP_BUDGET`.
-const COPY_COST: usize = 150;
+/// Copying pauses while this many rows of the new table wait for a cell or for linking.
+const MAX_BACKLOG_COUNT: usize = 2048;
+/// Shrinking does not start while the old table's backlog has this many rows.
+const MAX_INITIAL_BACKLOG_COUNT: usize = 256;
+const SLOTS_PER_STEP: u32 = 256;
+const ROWS_PER_APPEND: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Migration {
@@ -38,53 +38,71 @@ impl Migration {
     /// Returns whether the tenant's current table was replaced.
     pub fn start_if_due(&mut self, tenant: &Tenant, rows: &impl RowSource) -> bool {
         let tables = tenant.get_tables();
-        if tables.previous.is_some() {
+        let table = &*tables.current;
+        if tables.previous.is_some() || table.needs_cells_in_place() {
             return false;
         }
-        let table = &*tables.current;
+        let context = &table.context;
+        let uses_cells = context.uses_cells.load(Ordering::Relaxed);
         let state = table.state.lock();
         let (live_count, append_count) = (state.get_live_count(), state.append_count);
         let is_sparse = state.slot_count as usize >= live_count * 5 / 3 + MIN_UNUSED_SLOT_COUNT;
-        // The old table's unlinked rows would stay unlinked, and block writes, until the end.
-        let should_shrink = is_sparse && state.get_unlinked_count() < MAX_INITIAL_UNLINKED_COUNT;
+        // The old table's backlog would stay, and block writes, until the end.
+        let should_shrink = is_sparse && table.count_backlog(&state) < MAX_INITIAL_BACKLOG_COUNT;
+        let keeps_graph = state.has_graph && live_count >= context.min_graph_row_count;
         drop(state);
 
-        let mut center = None;
+        let is_due = should_shrink || (uses_cells && table.cells.get().is_none());
         let check_interval = MIN_APPENDS_PER_CENTER_CHECK.max(live_count / 8) as u64;
-        if append_count - self.checked_append_count >= check_interval {
-            self.checked_append_count = append_count;
-            center = find_better_center(table, rows, &mut SmallRng::seed_from_u64(append_count));
-        }
-        let Some(center) =
-            center.or_else(|| should_shrink.then(|| table.quantizer.get_center().to_vec()))
-        else {
+        if !is_due && append_count - self.checked_append_count < check_interval {
             return false;
-        };
-        tenant.replace_table(Table::new(table.context.clone(), center));
+        }
+        let sample = CenterSample::new(table, rows, append_count);
+        // The rows may be newer than `rows`. Large tables are checked rarely, so the check repeats.
+        if sample.is_some() {
+            self.checked_append_count = append_count;
+        }
+        if !is_due && !(sample.as_ref()).is_some_and(|sample| sample.is_better(table, live_count)) {
+            return false;
+        }
+        let old_center = table.quantizer.get_center();
+        let center = sample
+            .as_ref()
+            .map_or(old_center, |sample| sample.select_center(old_center));
+        let (center, context) = (center.to_vec(), context.clone());
+        tenant.replace_table(if uses_cells {
+            let old_frame = table.cells.get().map(|cells| cells.get_frame().clone());
+            let frame = sample.map(|sample| sample.frame).or(old_frame);
+            let cells = CellIndex::new(context.config, frame.unwrap_or_default());
+            let records = match keeps_graph {
+                true => RecordCoverage::All,
+                false => RecordCoverage::None,
+            };
+            Table::with_cells(context, center, cells, records)
+        } else {
+            Table::new(context, center)
+        });
         true
     }
 
     pub fn run_step(&mut self, tenant: &Tenant, rows: &impl RowSource) -> Progress {
         let tables = tenant.get_tables();
-        let Some(source) = &tables.previous else {
+        let (Some(source), target) = (&tables.previous, &tables.current) else {
             return Progress::Idle;
         };
-        if tables.current.state.lock().get_unlinked_count() >= MAX_UNLINKED_COUNT {
+        let state = target.state.lock();
+        if target.count_backlog(&state).max(state.get_unlinked_count()) >= MAX_BACKLOG_COUNT {
             return Progress::Blocked;
         }
-        let mut slots = self.next_slot..source.state.lock().slot_count;
+        drop(state);
+        let mut remaining = self.next_slot..source.state.lock().slot_count;
+        let slots = split_prefix(&mut remaining, SLOTS_PER_STEP);
         if !slots.is_empty() {
-            process_within_budget(&mut slots, |slot| {
-                if !copy_row(source, slot, &tables.current, rows) {
-                    self.deferred_slots.push(slot);
-                }
-                COPY_COST
-            });
-            self.next_slot = slots.start;
+            self.next_slot = slots.end;
+            (self.deferred_slots).extend(copy_rows(source, &Vec::from_iter(slots), target, rows));
             return Progress::Advanced;
         }
-        self.deferred_slots
-            .retain(|&slot| !copy_row(source, slot, &tables.current, rows));
+        self.deferred_slots = copy_rows(source, &self.deferred_slots, target, rows);
         if !self.deferred_slots.is_empty() {
             return Progress::Blocked;
         }
@@ -93,51 +111,19 @@ impl Migration {
     }
 }
 
-/// Returns false if the row is still needed but `rows` does not have its vector.
-fn copy_row(source: &Table, slot: u32, target: &Table, rows: &impl RowSource) -> bool {
-    let row = source.slots.get_row(slot);
-    if !source.slots.get_state(slot).is_searchable()
-        || source.state.lock().removed_rows.contains(&row)
-    {
-        return true;
+/// Returns the slots whose rows are still needed, but have no vector in `rows`.
+fn copy_rows(source: &Table, slots: &[u32], target: &Table, rows: &impl RowSource) -> Vec<u32> {
+    let mut deferred_slots = Vec::new();
+    for slots in slots.chunks(ROWS_PER_APPEND) {
+        raftvec_priority::yield_if_due();
+        let originals = source.read_originals(slots, rows, &mut deferred_slots);
+        let new_rows = (originals.iter()).map(|original| (original.row, &original.vector[..]));
+        target.append_rows(&Vec::from_iter(new_rows));
+        // A sweep of `target` may have consumed a removal before the row arrived.
+        let (mut copied_rows, state) = (originals, source.state.lock());
+        copied_rows.retain(|original| state.removed_rows.contains(&original.row));
+        drop(state);
+        (target.state.lock().removed_rows).extend(copied_rows.iter().map(|original| original.row));
     }
-    let vector = read_vector(rows, row);
-    vector
-        .inspect(|vector| target.append_row(row, vector))
-        .is_some()
-}
-
-/// Returns the componentwise median of a sample, if it is a much better center than the table's.
-fn find_better_center(
-    table: &Table,
-    rows: &impl RowSource,
-    rng: &mut SmallRng,
-) -> Option<Vec<f32>> {
-    let sample: Vec<Vec<f32>> = (0..CENTER_SAMPLE_SIZE)
-        .map(|_| Some(table.sample_row(rows, rng)?.1))
-        .collect::<Option<_>>()?;
-    let compute_median = |axis: usize| {
-        let mut values: [f32; CENTER_SAMPLE_SIZE] =
-            std::array::from_fn(|index| sample[index][axis]);
-        *values
-            .select_nth_unstable_by(CENTER_SAMPLE_SIZE / 2, f32::total_cmp)
-            .1
-    };
-    // A high quantile ignores outliers, and unlike the median it does not make the center alternate
-    // between two clusters of similar size.
-    let compute_spread = |center: &[f32]| {
-        let mut distances: Vec<f64> = sample
-            .iter()
-            .map(|vector| compute_squared_distance(vector, center))
-            .collect();
-        *distances
-            .select_nth_unstable_by(CENTER_SAMPLE_SIZE * 7 / 8, f64::total_cmp)
-            .1
-    };
-    let median: Vec<f32> = (0..table.context.config.dimension)
-        .map(compute_median)
-        .collect();
-    let mut center = table.quantizer.get_center().to_vec();
-    center.resize(median.len(), 0.0);
-    (compute_spread(&center) > MIN_CENTER_GAIN * compute_spread(&median)).then_some(median)
+    deferred_slots
 }

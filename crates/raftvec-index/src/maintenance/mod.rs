@@ -4,6 +4,8 @@
 //! The other jobs run on one thread at a time. Each is triggered by a count of changes or queries in
 //! proportion to its own cost, which bounds its share of the CPU.
 
+mod cell_tasks;
+mod centering;
 mod copy_filter;
 mod edge_check;
 mod factor_series;
@@ -26,6 +28,7 @@ mod sweep_task;
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use cell_tasks::maintain_cells;
 use graph_check::GraphCheck;
 use limit_check::LimitCheck;
 pub(crate) use linking::link_batch;
@@ -116,7 +119,7 @@ impl MaintainedTenant {
     /// Returns whether rows wait to be linked, swept, checked or calibrated, or loaded blocks to be copied.
     pub fn has_parallel_work(&self) -> bool {
         !self.is_removed()
-            && (self.has_unlinked_rows()
+            && (self.has_parallel_backlog()
                 || self.has_sweep_tasks.load(Ordering::Relaxed)
                 || self.has_probe_tasks.load(Ordering::Relaxed)
                 || self.graph_check.has_batches()
@@ -156,6 +159,12 @@ impl MaintainedTenant {
             }
         }
         let table = tenant.get_tables().current;
+        let cell_progress = maintain_cells(&table, rows);
+        progress = progress.max(cell_progress);
+        // The cells answer for the rows that the graph lacks, so they come first.
+        if cell_progress == Progress::Advanced && table.state.lock().has_complete_cells {
+            return progress;
+        }
         progress = progress.max(self.graph_check.run_step(&table, rows));
         progress.max(link_batch(&table))
     }

@@ -1,4 +1,4 @@
-//! Takes removed rows out of the graph and frees their slots.
+//! Takes removed rows out of the cells and the graph, and frees their slots.
 //!
 //! The graph stores no reverse edges, so finding the edges into deleted nodes takes a pass over all
 //! lists. Removed rows are therefore collected until they are a fixed fraction of the table.
@@ -24,11 +24,12 @@ const PACING_LEAD_WRITE_COUNT: usize = 1024;
 const SLOTS_PER_URGENT_DEAD_SLOT: usize = 5;
 /// The repair phase's share of the time of a sweep. The anchor phase takes the rest.
 const REPAIR_SHARE: f64 = 0.75;
+const SLOTS_PER_CELL_REMOVAL: usize = 256;
 
 enum Phase {
     /// Marks the slots of these removed rows, once the captures that need them are dropped.
     Mark(HashSet<u64>),
-    /// Waits for the threads that could still add an edge into a deleted node.
+    /// Waits for the threads that could still add an edge into a deleted node, or its slot to a cell.
     Drain,
     /// Hands out tasks, which any number of threads run at once.
     Parallel(TaskKind),
@@ -135,6 +136,13 @@ impl Sweep {
         let indexes = 0..deleted.slots.len() as u32;
         if matches!(self.phase, Phase::Drain) {
             table.bulk_linker.remove_slots(&deleted.set);
+            if let Some(cells) = table.cells.get() {
+                // Writes wait for each call.
+                for slots in deleted.slots.chunks(SLOTS_PER_CELL_REMOVAL) {
+                    cells.remove_slots(slots);
+                    raftvec_priority::yield_if_due();
+                }
+            }
         }
         let mut state = table.state.lock();
         (self.phase, self.remaining) = match self.phase {

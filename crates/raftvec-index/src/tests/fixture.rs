@@ -131,6 +131,12 @@ impl Fixture {
         }
     }
 
+    pub fn with_cells(dimension: usize, metric: Metric) -> Self {
+        let fixture = Self::new(dimension, metric);
+        fixture.index.enable_cells();
+        fixture
+    }
+
     pub fn build(metric: Metric, vectors: Vec<Vec<f32>>) -> Self {
         let mut fixture = Self::new(vectors[0].len(), metric);
         fixture.append_vectors(vectors);

@@ -55,7 +55,7 @@ impl SlotFilter for SlotMatches {
     }
 }
 
-fn check_selectivities(fixture: &Fixture, queries: &[Vec<f32>]) {
+pub fn check_selectivities(fixture: &Fixture, queries: &[Vec<f32>]) {
     for (k, modulus) in [(10, 4), (40, 7), (10, 20), (100, 8), (40, 1_000)] {
         let filter = IndexedFilter(|row: u64| row.is_multiple_of(modulus));
         fixture.assert_recall(queries, k, Some(&filter));

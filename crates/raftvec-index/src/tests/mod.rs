@@ -23,3 +23,4 @@ mod scan;
 mod small_clusters;
 pub(crate) mod store;
 mod ties;
+mod with_cells;

@@ -1,0 +1,114 @@
+//! Tables whose rows are in cells.
+
+use super::data::{Generator, map_components};
+use super::fixture::*;
+use super::indexed_filters::check_selectivities;
+use crate::cells::Placement;
+use crate::table_state::RecordCoverage;
+use crate::*;
+
+const DIMENSION: usize = 48;
+
+/// Asserts that the tenant has one table, whose cells have all rows.
+#[track_caller]
+fn assert_only_cells(fixture: &Fixture) {
+    let tables = fixture.index.get_tenant(TENANT).unwrap().get_tables();
+    assert!(tables.previous.is_none());
+    let state = tables.current.state.lock();
+    assert!(state.has_complete_cells && state.records == RecordCoverage::None);
+    let row_count = tables
+        .current
+        .cells
+        .get()
+        .unwrap()
+        .get_statistics()
+        .row_count;
+    let live_count = fixture.rows.iter_live().count();
+    assert!((live_count..=live_count + state.get_dead_count()).contains(&row_count));
+    assert_eq!(fixture.index.get_unindexed_count(), 0);
+}
+
+#[test]
+fn recall_holds_before_maintenance_and_under_replacements_that_reuse_slots() {
+    for metric in METRICS {
+        let mut generator = Generator::new(DIMENSION, 1);
+        let mut fixture = Fixture::with_cells(DIMENSION, metric);
+        fixture.append_vectors(generator.sample_clustered(12_000));
+        let queries = generator.sample_clustered(50);
+        fixture.assert_recall(&queries, 10, None);
+        fixture.finish_maintenance();
+        for _ in 0..40 {
+            fixture.remove_random_rows(200, &mut generator.rng);
+            fixture.append_vectors(generator.sample_clustered(200));
+            fixture.finish_maintenance();
+        }
+        assert_only_cells(&fixture);
+        assert!(fixture.get_current_table().state.lock().slot_count < 12_800);
+        fixture.assert_recall(&queries, 10, None);
+        fixture.assert_recall(&queries, 10, Some(&|row| row % 300 == 0));
+        check_selectivities(&fixture, &queries);
+    }
+}
+
+#[test]
+fn backlog_ends_although_too_few_rows_are_removed_for_a_sweep() {
+    let mut generator = Generator::new(DIMENSION, 2);
+    let mut fixture = Fixture::with_cells(DIMENSION, Metric::Euclidean);
+    for vector in generator.sample_clustered(5000) {
+        let rows = [(fixture.rows.0.len() as u64, &vector[..])];
+        fixture
+            .index
+            .append_rows(TENANT, &rows, Placement::Deferred);
+        fixture.rows.0.push(Some(vector.into()));
+    }
+    fixture.remove_random_rows(50, &mut generator.rng);
+    assert!(fixture.index.get_backlog_count() > 4000);
+    fixture.finish_maintenance();
+    assert_only_cells(&fixture);
+    assert!(!fixture.index.has_scheduled_tenant());
+}
+
+#[test]
+fn frame_follows_an_offset_and_a_scale() {
+    for (offset, scale) in [(300.0, 1.0), (0.0, 1e9), (0.0, 1e-12)] {
+        let mut generator = Generator::new(DIMENSION, 3);
+        let mut sample =
+            |count| map_components(generator.sample_clustered(count), |_, x| offset + scale * x);
+        let mut fixture = Fixture::with_cells(DIMENSION, Metric::Euclidean);
+        fixture.append_vectors(sample(4000));
+        fixture.finish_maintenance();
+        assert_only_cells(&fixture);
+        let queries = sample(50);
+        fixture.assert_recall(&queries, 10, None);
+        let depth = fixture.measure_rerank_depth(&queries, 10);
+        assert!(depth < 60, "offset={offset}, scale={scale}, depth={depth}");
+    }
+}
+
+#[test]
+fn searches_are_complete_while_a_table_gets_cells_and_shrinks() {
+    let mut generator = Generator::new(DIMENSION, 4);
+    let mut fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(6000));
+    let (old_bytes, queries) = (fixture.get_memory_bytes(), generator.sample_clustered(10));
+    fixture.index.enable_cells();
+    for removed_count in [0, 4000] {
+        fixture.remove_random_rows(removed_count, &mut generator.rng);
+        while fixture.run_maintenance() {
+            fixture.assert_recall(&queries, 10, Some(&|row| row % 2 == 0));
+            if fixture
+                .index
+                .get_tenant(TENANT)
+                .unwrap()
+                .get_tables()
+                .previous
+                .is_some()
+            {
+                fixture.remove_random_rows(5, &mut generator.rng);
+                fixture.append_vectors(generator.sample_clustered(5));
+            }
+        }
+        assert_only_cells(&fixture);
+        assert!(fixture.get_memory_bytes() < old_bytes / 2);
+    }
+    assert!(fixture.get_current_table().state.lock().slot_count < 2200);
+}
