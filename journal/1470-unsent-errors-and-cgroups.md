@@ -20,9 +20,24 @@ that reads, so it is a third state, and a limit of 16,384 streams bounds what ca
 The reproduction script now ends after 42,539 calls with a closed connection and a running node. Its
 control, which reads the errors, completes 300,000 calls.
 
-**The fix is incomplete.** A tester aborted a full node of 1 GiB with 48 such connections, in all three runs that passed a million calls.
-With 4, 8 and 24 connections it held. The cause is unconfirmed. The likely one is the third state: each connection can hold 16,384 streams,
-about 32 MB, before anything is charged or closed. A second fix has not been tried.
+**That fix was incomplete.** A tester aborted a full node of 1 GiB with 48 such connections, in all three runs that passed a million calls.
+With 4, 8 and 24 connections it held. One poll of a connection read until its cooperative budget was used, which opened up to 16,384 streams,
+about 32 MB. The write of their errors was then in the third state, so nothing was charged.
+
+The second fix removes that state instead of handling it:
+
+- Writes are exempt from cooperative scheduling, so a pending write always means a full socket.
+- One poll of the task reads at most 32 KiB, which is under 3,000 calls.
+- The poll's last round reads nothing. A task therefore yields only after the errors of all its new streams are written or charged.
+
+The tester's script aborted the old release build after 63 s, and the new one survived three of three runs. The three parts were not tried
+separately. A process test with eight connections passed on the old debug build too, and one with 24 took 168 s, so the regression test
+polls one connection by hand instead.
+
+`guaranteed_backlogs_stay_within_the_resource_limit` aborted its node in 2 of 28 runs, and I suspected the new code. A trace of `VmData` showed the
+old build within 0 to 4 MiB of the limit too, in steps of up to 20 MiB. The test set `RLIMIT_DATA` after the start, so jemalloc kept its default of
+retaining address space, which a node that starts with a limit turns off. The test now starts the node with a limit, and at least 12 MiB remained
+in eight runs. Turning retention off for all nodes would cost a `munmap` for each large block, so the manual says to set the limit before the start.
 
 ## Control groups
 

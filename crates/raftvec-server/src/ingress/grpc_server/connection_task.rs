@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 
 /// A request takes two rounds. After this many, all other tasks get a turn.
 const MAX_ROUND_COUNT: usize = 4;
+/// Bounds the streams that one poll of the task opens before any of them is charged to the memory
+/// budget: under 3,000, since a call takes at least 12 bytes.
+const MAX_READ_BYTES_PER_POLL: u64 = 32 << 10;
 
 // The bits of `Wakeups::flags`.
 const CONNECTION_WOKEN: u8 = 1;
@@ -54,9 +57,13 @@ impl Wake for FlagWaker {
 
 /// Runs `connection` and the streams that it gives to `executor`, which end with it. Calls
 /// `poll_flush` whenever they have nothing more to write.
+///
+/// `set_read_limit` sets the bytes that `connection` may still read. The last round of a poll reads
+/// nothing, so the task yields only after it has tried to write the refusals of all new streams.
 pub async fn run_connection<T>(
     connection: impl Future<Output = T>,
     executor: &StreamExecutor,
+    set_read_limit: impl Fn(u64),
     poll_flush: impl Fn(&mut Context<'_>) -> Poll<io::Result<()>>,
 ) -> io::Result<T> {
     let wakeups = Arc::new(Wakeups {
@@ -69,10 +76,14 @@ pub async fn run_connection<T>(
     poll_fn(|context| {
         wakeups.task.register(context.waker());
         let connection_context = &mut Context::from_waker(&connection_waker);
-        for _ in 0..MAX_ROUND_COUNT {
+        set_read_limit(MAX_READ_BYTES_PER_POLL);
+        for round_number in 1..=MAX_ROUND_COUNT {
             let mut flags = wakeups.flags.swap(POLLING, AcqRel) & !POLLING;
             if flags == 0 {
                 break;
+            }
+            if round_number == MAX_ROUND_COUNT {
+                set_read_limit(0);
             }
             if flags & CONNECTION_WOKEN != 0
                 && let Poll::Ready(output) = connection.as_mut().poll(connection_context)
@@ -123,7 +134,7 @@ mod tests {
             }
             sum
         };
-        let sum = run_connection(connection, &executor, |_| Poll::Ready(Ok(()))).await;
+        let sum = run_connection(connection, &executor, drop, |_| Poll::Ready(Ok(()))).await;
         assert_eq!(sum.unwrap(), (0..STREAM_COUNT).sum::<usize>());
     }
 
@@ -139,7 +150,7 @@ mod tests {
         };
         let fail_flush = |_: &mut Context<'_>| Poll::Ready(Err(io::Error::other("reset")));
         assert!(
-            run_connection(connection, &executor, fail_flush)
+            run_connection(connection, &executor, drop, fail_flush)
                 .await
                 .is_err()
         );

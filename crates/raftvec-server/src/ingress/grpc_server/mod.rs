@@ -4,7 +4,7 @@
 //! thread, and a unary response takes two packets. Journal 220 has the cost.
 
 mod connection_task;
-mod deferred_flush;
+mod metered_socket;
 mod request_prefetch;
 mod unsent_errors;
 
@@ -29,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::connection_task::{StreamExecutor, run_connection};
-use self::deferred_flush::DeferredFlush;
+use self::metered_socket::MeteredSocket;
 pub use self::request_prefetch::WindowRefusal;
 use self::request_prefetch::prefetch_body;
 use self::unsent_errors::UnsentErrors;
@@ -47,7 +47,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// After a pause, a node finds all the requests that its callers have since cancelled. The
 /// library's default of 20 would close the connection, and fail the other requests on it.
 const MAX_CANCELLED_STREAM_COUNT: usize = 16_384;
-/// Twice the requests that a port admits. It bounds the streams that one poll can open.
+/// Twice the requests that a port admits.
 const MAX_STREAM_COUNT: u32 = 16_384;
 
 /// Serves `routes` until `stop` is cancelled and the requests in progress have finished.
@@ -65,7 +65,7 @@ pub async fn serve_http2(
     routes: Router,
     stop: &CancellationToken,
 ) -> io::Result<()> {
-    let (executor, stream) = (StreamExecutor::default(), DeferredFlush::new(stream));
+    let (executor, stream) = (StreamExecutor::default(), MeteredSocket::new(stream));
     let monitor = Arc::<ConnectionMonitor>::default();
     let unsent_errors = Arc::new(UnsentErrors::new(monitor.backlog.clone()));
     let service = {
@@ -101,9 +101,59 @@ pub async fn serve_http2(
     );
     let serve = poll_fn(|context| {
         let poll = serve.as_mut().poll(context);
-        unsent_errors.update_charge(stream.get_write_state())?;
+        unsent_errors.update_charge(stream.is_blocked())?;
         poll
     });
-    let result = run_connection(serve, &executor, |context| stream.poll_real_flush(context)).await;
+    let result = run_connection(
+        serve,
+        &executor,
+        |byte_count| stream.set_read_limit(byte_count),
+        |context| stream.poll_real_flush(context),
+    )
+    .await;
     result??.map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_poll_opens_a_bounded_number_of_streams_and_writes_their_responses() {
+        const CALL_COUNT: u32 = 16_000;
+        // Each header is an index of HPACK's static table: `POST`, `http` and `/`.
+        const HEADER_BLOCK: [u8; 3] = [0x83, 0x86, 0x84];
+        let mut input = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        for index in 0..CALL_COUNT {
+            // A HEADERS frame with END_STREAM and END_HEADERS.
+            input.extend([0, 0, HEADER_BLOCK.len() as u8, 1, 5]);
+            input.extend((2 * index + 1).to_be_bytes());
+            input.extend(HEADER_BLOCK);
+        }
+        let (mut client, server) = duplex(16 << 20);
+        client.write_all(&input).await.unwrap();
+        let call_count = Arc::new(AtomicUsize::new(0));
+        let counter = call_count.clone();
+        let routes = Router::new().fallback(async move || {
+            counter.fetch_add(1, Relaxed);
+        });
+        let stop = CancellationToken::new();
+        let mut serve = pin!(serve_http2(server, routes, &stop));
+        let (mut total_count, mut output) = (0, Vec::with_capacity(16 << 20));
+        while total_count < CALL_COUNT as usize {
+            assert!(futures::poll!(&mut serve).is_pending());
+            let new_count = call_count.swap(0, Relaxed);
+            assert!(new_count < 3_000, "new_count={new_count}");
+            total_count += new_count;
+            tokio::task::yield_now().await;
+            let _ = futures::poll!(pin!(client.read_buf(&mut output)));
+            // A response has at least a frame header.
+            assert!(output.len() >= 9 * total_count, "total_count={total_count}");
+        }
+    }
 }

@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 
-use super::deferred_flush::WriteState;
 use crate::ingress::connection_backlog::{BacklogCharge, ConnectionBacklog};
 
 /// The HTTP/2 stream of an unsent error, with its headers.
@@ -39,15 +38,15 @@ impl UnsentErrors {
 
     /// Call after each poll of the connection. Fails if the connection must be closed, because a
     /// refusal of its further requests would only add errors.
-    pub fn update_charge(&self, write_state: WriteState) -> io::Result<()> {
+    pub fn update_charge(&self, is_socket_blocked: bool) -> io::Result<()> {
         let error_count = self.error_count.load(Relaxed);
-        if error_count == 0 || write_state == WriteState::Preempted {
+        if error_count == 0 {
             return Ok(());
         }
         let mut charge = self.charge.lock();
         *charge = None;
         let byte_count = error_count * ERROR_BYTES;
-        if write_state == WriteState::Complete {
+        if !is_socket_blocked {
             self.error_count.store(0, Relaxed);
         } else if error_count <= GUARANTEED_ERROR_COUNT {
             *charge = Some(self.backlog.charge_bytes(byte_count));

@@ -27,6 +27,10 @@ async fn start_limited_node() -> Result<(LocalCluster, Session)> {
     let mut descriptor_limit = getrlimit(Resource::Nofile);
     descriptor_limit.current = descriptor_limit.maximum;
     setrlimit(Resource::Nofile, descriptor_limit)?;
+    // The node configures its allocator for a resource limit only if it starts with one.
+    let mut data_limit = getrlimit(Resource::Data);
+    data_limit.current.get_or_insert(1 << 50);
+    setrlimit(Resource::Data, data_limit)?;
     let (cluster, session) = start_nodes(1, &[]).await?;
     create_data_limit_setter(&cluster.nodes[0])?(128)?;
     Ok((cluster, session))
