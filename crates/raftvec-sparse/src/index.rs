@@ -72,6 +72,8 @@ impl IndexUsage {
 pub struct PurgeCursor {
     tenant_id: u32,
     row: u64,
+    /// The live postings of the segment that the last call rewrote.
+    pub rewritten_posting_count: usize,
 }
 
 /// Posting lists over row numbers, separate for each tenant.
@@ -163,13 +165,16 @@ impl SparseIndex {
                     .find(|&segment_index| tenant.segments[segment_index].has_dead_rows())
                     .map(|segment_index| (tenant_id, segment_index))
             })?;
-        let row = self.get_segments(tenant_id)[segment_index]
-            .get_last_row()
-            .saturating_add(1);
+        let segment = &self.get_segments(tenant_id)[segment_index];
+        let next_cursor = PurgeCursor {
+            tenant_id,
+            row: segment.get_last_row().saturating_add(1),
+            rewritten_posting_count: segment.live_posting_count,
+        };
         self.update_tenant(tenant_id, |tenant| {
             tenant.rewrite_segments(segment_index..segment_index + 1);
         });
-        Some(PurgeCursor { tenant_id, row })
+        Some(next_cursor)
     }
 
     /// Counts the tenant's live rows, and those that have each term of `query`.

@@ -59,7 +59,7 @@ impl<'a> ExactRanking<'a> {
         }
     }
 
-    fn is_after_cursor(&self, score: f32, id: Id<'a>) -> bool {
+    pub fn is_after_cursor(&self, score: f32, id: Id<'a>) -> bool {
         self.cursor.is_none_or(|(cursor, cursor_id)| {
             let order = self.metric.compare_scores(score, cursor.score);
             let order = order.then_with(|| id.cmp(&cursor_id));

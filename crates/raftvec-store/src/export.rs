@@ -76,7 +76,7 @@ impl View {
             .take_while(|item| {
                 let has_room = byte_count < RESPONSE_BYTES;
                 byte_count +=
-                    item.map_or(0, |item| vector_bytes + self.items.get_payload_length(item));
+                    item.map_or(0, |item| vector_bytes + self.items.get_content_length(item));
                 has_room
             })
             .collect();

@@ -5,9 +5,17 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use bytemuck::{Pod, Zeroable};
+use raftvec_api::limits::MAX_ID_BYTES;
 use raftvec_api::{Error, ItemId, Result, item_id};
 
 use crate::rows::{Location, ParseResult, Record, Segment, Table, TableSegment, ensure};
+
+/// The low bits of [`ItemRecord::lengths`].
+const ID_LENGTH_BIT_COUNT: u32 = 11;
+const _: () = assert!(MAX_ID_BYTES < 1 << ID_LENGTH_BIT_COUNT);
+/// The greatest size of an item's sparse section, which consists of 32-bit words.
+pub(crate) const MAX_SECTION_BYTES: usize =
+    (u32::MAX >> ID_LENGTH_BIT_COUNT) as usize * size_of::<u32>();
 
 /// A borrowed [`ItemId`] with the same order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,7 +31,12 @@ impl<'a> Id<'a> {
     pub fn from_message(id: Option<&'a ItemId>) -> Result<Self> {
         match id.and_then(|id| id.kind.as_ref()) {
             Some(item_id::Kind::Number(number)) => Ok(Self::Number(*number)),
-            Some(item_id::Kind::Text(text)) if !text.is_empty() => Ok(Self::Text(text.as_bytes())),
+            Some(item_id::Kind::Text(text)) if (1..=MAX_ID_BYTES).contains(&text.len()) => {
+                Ok(Self::Text(text.as_bytes()))
+            }
+            Some(item_id::Kind::Text(text)) if !text.is_empty() => Err(Error::invalid_argument(
+                format!("id has {} bytes; the limit is {MAX_ID_BYTES}", text.len()),
+            )),
             _ => Err(Error::invalid_argument("id is missing or empty")),
         }
     }
@@ -43,15 +56,24 @@ pub(crate) struct Key<'a> {
     pub id: Id<'a>,
 }
 
-/// The fixed-size part of an item. The row's data is the text id, if any, and then the payload.
+/// The fixed-size part of an item. The row's data is the text id, if any, the payload, and the
+/// section with the sparse vectors, if any.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ItemRecord {
     pub version: u64,
     id_number: u64,
     pub tenant_id: u32,
-    /// Zero if the id is a number.
-    id_text_bytes: u32,
+    /// The bytes of the text id, or zero if the id is a number. Above them, the words of the section.
+    lengths: u32,
+}
+
+impl ItemRecord {
+    /// Returns the size of the item's sparse section.
+    #[inline]
+    pub fn get_section_bytes(&self) -> usize {
+        (self.lengths >> ID_LENGTH_BIT_COUNT) as usize * size_of::<u32>()
+    }
 }
 
 impl Record for ItemRecord {
@@ -60,14 +82,14 @@ impl Record for ItemRecord {
     const MAX_SEGMENT_ROW_COUNT: usize = 1 << 15;
 
     fn get_key_bytes(&self) -> usize {
-        self.id_text_bytes as usize
+        (self.lengths % (1 << ID_LENGTH_BIT_COUNT)) as usize
     }
 
     fn compute_key_order(segment: &Segment<Self>) -> Vec<u16> {
         let mut offsets: Vec<_> = (0..=u16::MAX).take(segment.get_row_count()).collect();
         if segment
             .iter_records()
-            .any(|record| record.id_text_bytes > 0)
+            .any(|record| record.get_key_bytes() > 0)
         {
             offsets.sort_by_cached_key(|&offset| segment.get_key(offset.into()));
             return offsets;
@@ -87,9 +109,9 @@ impl Record for ItemRecord {
 impl Segment<ItemRecord> {
     pub fn get_key(&self, offset: usize) -> Key<'_> {
         let record = self.get_record(offset);
-        let id = match record.id_text_bytes {
+        let id = match record.get_key_bytes() {
             0 => Id::Number(record.id_number),
-            length => Id::Text(&self.get_resident_data(offset)[..length as usize]),
+            length => Id::Text(&self.get_resident_data(offset)[..length]),
         };
         Key {
             tenant_id: record.tenant_id,
@@ -99,11 +121,10 @@ impl Segment<ItemRecord> {
 
     pub fn check_id_lengths(&self) -> ParseResult<()> {
         for (offset, record) in self.iter_records().enumerate() {
+            let (id_bytes, section_bytes) = (record.get_key_bytes(), record.get_section_bytes());
             ensure!(
-                record.id_text_bytes == 0
-                    || record.id_text_bytes as usize <= self.get_data_length(offset),
-                "id_text_bytes={} exceeds the data of the row at offset={offset}",
-                record.id_text_bytes
+                record.lengths == 0 || id_bytes + section_bytes <= self.get_data_length(offset),
+                "id_text_bytes={id_bytes} and section_bytes={section_bytes} exceed the data of the row at offset={offset}"
             );
         }
         Ok(())
@@ -149,7 +170,13 @@ struct MergeCursor<'a> {
 }
 
 impl ItemTable {
-    pub fn append_item(&mut self, key: Key<'_>, version: u64, payload: &[u8]) -> Location {
+    pub fn append_item(
+        &mut self,
+        key: Key<'_>,
+        version: u64,
+        payload: &[u8],
+        section: &[u8],
+    ) -> Location {
         let (id_number, id_text) = match key.id {
             Id::Number(number) => (number, &[][..]),
             Id::Text(text) => (0, text),
@@ -158,9 +185,10 @@ impl ItemTable {
             version,
             id_number,
             tenant_id: key.tenant_id,
-            id_text_bytes: id_text.len() as u32,
+            lengths: (id_text.len() | (section.len() / size_of::<u32>()) << ID_LENGTH_BIT_COUNT)
+                as u32,
         };
-        self.append_row(record, &[id_text, payload], None)
+        self.append_row(record, &[id_text, payload, section], None)
     }
 
     pub fn get_key(&self, location: Location) -> Key<'_> {
@@ -170,11 +198,39 @@ impl ItemTable {
     /// A result that depends on it must pass `View::check_storage` afterwards.
     #[inline]
     pub fn get_payload(&self, location: Location) -> Cow<'_, [u8]> {
-        self.get_segment(location)
-            .get_data_after_key(location.offset)
+        let segment = self.get_segment(location);
+        let section_bytes = segment.get_record(location.offset).get_section_bytes();
+        let mut data = segment.get_data_after_key(location.offset);
+        let length = data.len().saturating_sub(section_bytes);
+        match &mut data {
+            Cow::Borrowed(bytes) => *bytes = &bytes[..length],
+            Cow::Owned(bytes) => bytes.truncate(length),
+        }
+        data
+    }
+
+    /// Like [`Self::get_payload`], for the section with the item's sparse vectors.
+    pub fn get_section(&self, location: Location) -> Cow<'_, [u8]> {
+        let section_bytes = self.get_record(location).get_section_bytes();
+        if section_bytes == 0 {
+            return Cow::default();
+        }
+        let data = self
+            .get_segment(location)
+            .get_data_after_key(location.offset);
+        let start = data.len().saturating_sub(section_bytes);
+        match data {
+            Cow::Borrowed(bytes) => Cow::Borrowed(&bytes[start..]),
+            Cow::Owned(mut bytes) => Cow::Owned(bytes.split_off(start)),
+        }
     }
 
     pub fn get_payload_length(&self, location: Location) -> usize {
+        self.get_content_length(location) - self.get_record(location).get_section_bytes()
+    }
+
+    /// Returns the size of the item's payload and sparse section.
+    pub fn get_content_length(&self, location: Location) -> usize {
         let length = self.get_segment(location).get_data_length(location.offset);
         length - self.get_record(location).get_key_bytes()
     }

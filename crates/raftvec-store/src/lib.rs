@@ -27,6 +27,7 @@ mod read;
 mod rows;
 mod shard;
 mod snapshot;
+mod sparse;
 mod stored_vector;
 mod tenant;
 mod vector_reads;

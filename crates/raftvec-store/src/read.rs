@@ -44,7 +44,7 @@ pub(crate) fn check_deadline(deadline: &Deadline, estimated_ns: usize) -> Result
     Err(create_deadline_error())
 }
 
-fn create_deadline_error() -> Error {
+pub(crate) fn create_deadline_error() -> Error {
     Error::deadline_exceeded(
         "the request was stopped at its deadline; raise its timeout, or index the keys of its filter",
     )
@@ -122,6 +122,9 @@ impl View {
         deadline: &Deadline,
     ) -> Result<QueryResult> {
         let tenant = self.get_tenant(tenant_name);
+        if let Some(vector) = &query.sparse_vector {
+            return self.query_sparse_field(&tenant, query, vector, deadline);
+        }
         let vector = require_field("query vector", query.vector.as_ref())?;
         let generation_index = self.check_vector(vector)?;
         check_complete(
@@ -165,8 +168,12 @@ impl View {
             && projection.generations.is_empty()
             && query.vector.as_ref()?.generation.is_empty()
             && self.has_unnamed_alias(generation);
+        let fields = self.config.spec.sparse_fields.iter();
+        let names = fields
+            .map(|field| field.name.clone())
+            .chain([String::new()]);
         is_limited.then(|| Projection {
-            generations: vec![String::new()],
+            generations: names.collect(),
             ..projection.clone()
         })
     }
@@ -406,6 +413,7 @@ impl View {
             item.payload = buffer.split().freeze();
         }
         if projection.vectors {
+            item.sparse_vectors = self.read_sparse_vectors(location, projection);
             let generations = self.generations.iter();
             let named = generations
                 .clone()

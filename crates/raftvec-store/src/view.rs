@@ -21,6 +21,7 @@ use crate::overrides::OverrideRecord;
 use crate::placement::Placements;
 use crate::purge::PurgeState;
 use crate::rows::{Location, Table};
+use crate::sparse::{SparseIndexes, iter_section};
 use crate::tenant::{Coverage, Tenant, TenantTable};
 use crate::vector_reads::FILE_READ_NS;
 
@@ -43,6 +44,7 @@ pub(crate) struct View {
     pub dropped_generations: OrdSet<String>,
     pub indexed_keys: IndexedKeys,
     pub payload_indexes: Arc<PayloadIndexes>,
+    pub sparse_indexes: SparseIndexes,
     pub tenants: TenantTable,
     pub earlier_views: EarlierViews,
     pub purge: PurgeState,
@@ -65,6 +67,7 @@ impl View {
             dropped_generations: OrdSet::new(),
             indexed_keys: IndexedKeys::default(),
             payload_indexes: Arc::default(),
+            sparse_indexes: SparseIndexes::new(config.spec.sparse_fields.len()),
             tenants: TenantTable::default(),
             earlier_views: EarlierViews::new(),
             purge: PurgeState::default(),
@@ -77,7 +80,7 @@ impl View {
             // The catalog accepts them only at that version, and a snapshot must store them.
             view.format_version = CLUSTER_VERSION_2;
         }
-        if config.spec.has_model() {
+        if config.spec.has_model() || !config.spec.sparse_fields.is_empty() {
             view.format_version = raftvec_api::CLUSTER_VERSION_4;
         }
         for spec in &config.spec.generations {
@@ -258,8 +261,10 @@ impl View {
             &self.indexed_keys,
         )?;
         for name in predicate.list_generations() {
-            self.resolve_generation(name)
-                .map_err(|error| error.add_context("filter"))?;
+            if self.config.spec.get_sparse_field_index(name).is_none() {
+                self.resolve_generation(name)
+                    .map_err(|error| error.add_context("filter"))?;
+            }
         }
         Ok(predicate)
     }
@@ -322,6 +327,15 @@ impl FilterSubject for StoredItem<'_> {
     }
 
     fn has_vector(&self, name: &str) -> bool {
+        if let Some(field_index) = self.view.config.spec.get_sparse_field_index(name) {
+            let (items, location) = (&self.view.items, self.location);
+            let needs_read = !items.get_segment(location).is_data_resident();
+            return self
+                .deadline
+                .admit_work(usize::from(needs_read) * FILE_READ_NS)
+                && iter_section(&items.get_section(location))
+                    .any(|stored| stored.field_index == field_index);
+        }
         self.view.resolve_generation(name).is_ok_and(|index| {
             self.view.generations[index]
                 .find_vector(&self.view.items, self.location)

@@ -48,6 +48,7 @@ impl ItemWriter<'_> {
                     }
                 });
         self.index_removals.bulk.par_extend(removals);
+        self.record_dead_sparse_rows(locations);
         self.view.items.delete_rows(locations);
         self.tenant.item_count = self
             .tenant
@@ -78,6 +79,8 @@ impl ItemWriter<'_> {
         self.index_removals
             .immediate
             .push(IndexRemoval::Tenant { tenant_id });
+        self.view.sparse_indexes.remove_tenant(tenant_id);
+        self.dead_sparse_rows.clear();
         self.tenant.release_id();
         item_count
     }

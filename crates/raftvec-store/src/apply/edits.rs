@@ -145,11 +145,13 @@ impl View {
         let edited = editor.edit_payload(payload);
         let edited = edited.map_err(|error| add_id_context(error, self.items.get_key(item).id))?;
         size.item_count += 1;
-        size.bytes += edited.len().max(payload.len()) + self.get_item_vector_bytes();
+        size.bytes += edited.len().max(payload.len())
+            + self.get_item_vector_bytes()
+            + self.items.get_record(item).get_section_bytes();
         Ok(edited)
     }
 
-    fn get_item_vector_bytes(&self) -> usize {
+    pub(super) fn get_item_vector_bytes(&self) -> usize {
         let specs = self
             .generations
             .iter()

@@ -37,6 +37,7 @@ impl View {
     pub(super) fn add_generation(&mut self, spec: &GenerationSpec) -> Result<()> {
         check_generation_spec(spec)?;
         let name = &spec.name;
+        self.config.spec.check_generation_name(name)?;
         if let Ok(generation_index) = self.find_generation(name) {
             let existing = &self.generations[generation_index].metadata.spec;
             if existing.is_equivalent(spec) {
@@ -69,6 +70,7 @@ impl View {
     }
 
     pub(super) fn rename_generation(&mut self, name: &str) -> Result<()> {
+        self.config.spec.check_generation_name(name)?;
         // An unnamed generation is always the collection's only one, so it has id 0.
         let was_unnamed = self
             .config

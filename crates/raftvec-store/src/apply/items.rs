@@ -8,6 +8,7 @@ use crate::index_appends::IndexAppends;
 use crate::index_removal::{IndexRemoval, IndexRemovals};
 use crate::item::{Id, Key};
 use crate::rows::Location;
+use crate::sparse::{check_sparse_vectors, merge_section};
 use crate::stored_vector::StoredVector;
 use crate::tenant::Tenant;
 use crate::view::View;
@@ -27,6 +28,8 @@ impl State {
                 .unwrap_or_default(),
             has_unmarked_id: false,
             new_version: self.view.get_item_version(tenant_name),
+            first_new_row_number: self.view.items.next_row_number,
+            dead_sparse_rows: Vec::new(),
             view: &mut self.view,
             id_map: &mut self.id_map,
             index_appends: &mut self.index_appends,
@@ -34,6 +37,7 @@ impl State {
             prepared_vectors: &mut self.prepared_vectors,
         };
         let affected_count = operation(&mut writer)?;
+        writer.update_sparse_indexes();
         if writer.has_unmarked_id {
             (writer.view.absence_markers).insert(tenant_name.into(), writer.absence_markers);
         }
@@ -52,6 +56,10 @@ pub(super) struct ItemWriter<'a> {
     pub absence_markers: Vec<AbsenceMarker>,
     pub has_unmarked_id: bool,
     new_version: u64,
+    /// The operation has appended the item rows from this one on.
+    first_new_row_number: u64,
+    /// The deleted item rows that the sparse indexes may still have.
+    pub dead_sparse_rows: Vec<u64>,
     pub view: &'a mut View,
     pub id_map: &'a mut IdMap,
     index_appends: &'a mut IndexAppends,
@@ -71,7 +79,7 @@ impl ItemWriter<'_> {
         }
         self.prefetch_items(&ids);
         for ((item, id), vectors) in items.iter().zip(ids).zip(vectors.chunks(generation_count)) {
-            let location = self.replace_item(id, self.get_new_version(), &item.payload);
+            let location = self.store_item(id, self.get_new_version(), item);
             for (generation_index, vector) in vectors.iter().enumerate() {
                 if let Some(vector) = vector {
                     self.attach_vector(location, generation_index, vector);
@@ -130,6 +138,7 @@ impl ItemWriter<'_> {
         vectors: &mut [Option<&'v Vector>],
     ) -> Result<()> {
         self.view.check_alias_unambiguous(&item.vectors)?;
+        check_sparse_vectors(&self.view.config.spec, &item.sparse_vectors)?;
         for vector in &item.vectors {
             vectors[self.view.check_written_vector(vector)?] = Some(vector);
         }
@@ -168,14 +177,26 @@ impl ItemWriter<'_> {
         )
     }
 
-    /// Appends an item without vectors, and deletes the one that had its id.
-    pub fn replace_item(&mut self, id: Id<'_>, version: u64, payload: &[u8]) -> Location {
+    /// Like [`Self::replace_item`], with the payload and the checked sparse vectors of `item`.
+    pub fn store_item(&mut self, id: Id<'_>, version: u64, item: &Item) -> Location {
+        let section = merge_section(&self.view.config.spec, &[], item.sparse_vectors.iter());
+        self.replace_item(id, version, &item.payload, &section)
+    }
+
+    /// Appends an item without dense vectors, and deletes the one that had its id.
+    fn replace_item(
+        &mut self,
+        id: Id<'_>,
+        version: u64,
+        payload: &[u8],
+        section: &[u8],
+    ) -> Location {
         self.unmark_id(id);
         let key = Key {
             tenant_id: self.tenant.id,
             id,
         };
-        let location = self.view.items.append_item(key, version, payload);
+        let location = self.view.items.append_item(key, version, payload, section);
         for generation in &mut self.view.generations {
             generation.track_new_segments(&self.view.items);
         }
@@ -208,13 +229,26 @@ impl ItemWriter<'_> {
         self.tenant.coverages[generation_index].vector_count += 1;
     }
 
-    /// Replaces an item with one that has its id, and its vectors of the generations whose indexes
-    /// satisfy `is_kept`.
+    /// Replaces an item with one that has its id, its sparse vectors, and its vectors of the
+    /// generations whose indexes satisfy `is_kept`.
     pub fn copy_item(
         &mut self,
         item: Location,
         version: u64,
         payload: &[u8],
+        is_kept: impl Fn(usize) -> bool,
+    ) -> Location {
+        let section = self.view.items.get_section(item).into_owned();
+        self.copy_item_with_section(item, version, payload, &section, is_kept)
+    }
+
+    /// Like [`Self::copy_item`], with the sparse vectors in `section`.
+    pub fn copy_item_with_section(
+        &mut self,
+        item: Location,
+        version: u64,
+        payload: &[u8],
+        section: &[u8],
         is_kept: impl Fn(usize) -> bool,
     ) -> Location {
         let generations = self.view.generations.iter().enumerate();
@@ -233,7 +267,7 @@ impl ItemWriter<'_> {
                 Id::Text(&id_text)
             }
         };
-        let copy = self.replace_item(id, version, payload);
+        let copy = self.replace_item(id, version, payload, section);
         for (index, values) in kept_vectors {
             let datatype = self.view.generations[index].metadata.spec.datatype();
             self.attach_stored_vector(copy, index, StoredVector::from_values(values, datatype));
@@ -249,8 +283,36 @@ impl ItemWriter<'_> {
         locations.len()
     }
 
+    /// Must precede the deletion of the item rows at `locations`, unless the whole tenant is deleted.
+    pub fn record_dead_sparse_rows(&mut self, locations: &[Location]) {
+        if !self.view.sparse_indexes.is_empty() {
+            let row_numbers = locations
+                .iter()
+                .map(|&item| self.view.items.get_row_number(item));
+            self.dead_sparse_rows.extend(row_numbers);
+        }
+    }
+
+    /// One change for the whole operation is several times faster than one for each item.
+    fn update_sparse_indexes(&mut self) {
+        let View {
+            items,
+            sparse_indexes,
+            ..
+        } = &mut *self.view;
+        if !sparse_indexes.is_empty() {
+            sparse_indexes.remove_rows(self.tenant.id, &self.dead_sparse_rows);
+            let row_numbers = self.first_new_row_number..items.next_row_number;
+            sparse_indexes.insert_items(
+                items,
+                row_numbers.filter_map(|row| items.find_live_row(row)),
+            );
+        }
+    }
+
     /// Marks an item's row and its vector rows as dead.
     fn delete_rows(&mut self, item: Location) {
+        self.record_dead_sparse_rows(&[item]);
         self.view.items.delete_row(item);
         self.tenant.item_count = self.tenant.item_count.saturating_sub(1);
         for (generation, coverage) in self

@@ -14,6 +14,7 @@ use super::State;
 use super::items::{ItemWriter, add_id_context};
 use crate::item::Id;
 use crate::placement::Scope;
+use crate::sparse::check_sparse_vectors;
 use crate::stored_vector::StoredVector;
 use crate::tenant::{Tenant, get_staging_name};
 use crate::view::View;
@@ -195,6 +196,8 @@ impl ItemWriter<'_> {
                 (self.view.check_written_vector(vector))
                     .map_err(|error| add_id_context(error, id))?;
             }
+            check_sparse_vectors(&self.view.config.spec, &item.sparse_vectors)
+                .map_err(|error| add_id_context(error, id))?;
             ids.push(id);
         }
         let deleted_items = self.find_items(&import.deleted_ids)?;
@@ -203,7 +206,7 @@ impl ItemWriter<'_> {
         }
         self.delete_items(&deleted_items);
         for (item, id) in import.items.iter().zip(ids) {
-            let location = self.replace_item(id, item.version, &item.payload);
+            let location = self.store_item(id, item.version, item);
             for index in 0..self.view.generations.len() {
                 if let Some(vector) = item.find_vector(self.view.generations[index].get_name()) {
                     // Normalizing a stored vector again could change its bits.

@@ -3,19 +3,21 @@
 //! A different vector in one generation means that the item's content has changed, so its vectors
 //! in the other generations would match the old content. Both operations therefore replace all of
 //! an item's vectors or none, and a replacement has a new version, which stops a running backfill.
+//! Sparse vectors change only where an update names their fields.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::{
-    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, Result, UpdateVectors, Vector,
-    WritePlan, require_field,
+    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, Result, SparseVector,
+    UpdateVectors, Vector, WritePlan, require_field,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 
 use super::items::{ItemWriter, add_id_context};
 use crate::item::Id;
 use crate::rows::Location;
+use crate::sparse::{check_sparse_vectors, merge_section};
 use crate::stored_vector::StoredVector;
 use crate::write_plan::PlannedFilter;
 
@@ -33,6 +35,7 @@ impl ItemWriter<'_> {
         // Repetitions of an id are merged, because each replacement copies the item.
         let mut selected = BTreeMap::<_, NewVectors>::new();
         let mut replaced_items = BTreeSet::new();
+        let mut sparse_updates = BTreeMap::<_, Vec<_>>::new();
         for entry in &update.items {
             let id = Id::from_message(entry.id.as_ref())?;
             let location = match self.find_item(id) {
@@ -41,6 +44,7 @@ impl ItemWriter<'_> {
             };
             (self.view.check_alias_unambiguous(&entry.vectors))
                 .and_then(|()| self.view.check_alias_active(&self.tenant, &entry.vectors))
+                .and_then(|()| check_sparse_vectors(&self.view.config.spec, &entry.sparse_vectors))
                 .map_err(|error| add_id_context(error, id))?;
             let mut entry_vectors = NewVectors::new();
             for vector in &entry.vectors {
@@ -49,9 +53,17 @@ impl ItemWriter<'_> {
                     generation_index.map_err(|error| add_id_context(error, id))?;
                 entry_vectors.insert(generation_index, vector);
             }
-            let Some(item) = location.filter(|_| !entry_vectors.is_empty()) else {
+            let has_sparse_vector = !entry.sparse_vectors.is_empty();
+            let Some(item) = location.filter(|_| !entry_vectors.is_empty() || has_sparse_vector)
+            else {
                 continue;
             };
+            if has_sparse_vector {
+                sparse_updates
+                    .entry(item)
+                    .or_default()
+                    .extend(&entry.sparse_vectors);
+            }
             let vectors = selected.entry(item).or_default();
             if self.discards_superseded_vectors()
                 && (has_conflict(vectors, &entry_vectors)
@@ -69,26 +81,31 @@ impl ItemWriter<'_> {
             }
             return Ok(selected.len());
         }
-        let mut changes = Vec::with_capacity(selected.len());
+        let (mut changes, mut copied_bytes) = (Vec::with_capacity(selected.len()), 0);
         for (&item, vectors) in &selected {
             let is_replacement =
                 replaced_items.contains(&item) || self.has_different_vector(item, vectors);
+            let section = (sparse_updates.get(&item))
+                .and_then(|vectors| self.compute_changed_section(item, vectors));
             if is_replacement {
                 self.check_active_generations(item, vectors)?;
+                copied_bytes += self.view.items.get_content_length(item);
+            } else if section.is_some() {
+                copied_bytes +=
+                    self.view.items.get_content_length(item) + self.view.get_item_vector_bytes();
             }
-            changes.push((item, vectors, is_replacement));
+            // The sections are computed before any change, so they need the limit as they grow.
+            if section.is_some() {
+                check_copied_bytes(copied_bytes)?;
+            }
+            changes.push((item, vectors, is_replacement, section));
         }
-        self.check_copied_bytes(
-            changes
-                .iter()
-                .filter(|change| change.2)
-                .map(|change| change.0),
-        )?;
+        check_copied_bytes(copied_bytes)?;
         if update.is_dry_run {
             return Ok(0);
         }
-        for (item, vectors, is_replacement) in changes {
-            self.store_vectors(item, vectors, is_replacement);
+        for (item, vectors, is_replacement, section) in changes {
+            self.store_vectors(item, vectors, is_replacement, section);
         }
         Ok(selected.len())
     }
@@ -138,30 +155,26 @@ impl ItemWriter<'_> {
                 changes.push((item, vectors, is_replacement, entry_count));
             }
         }
-        self.check_copied_bytes(
-            changes
-                .iter()
-                .filter(|change| change.2)
-                .map(|change| change.0),
-        )?;
+        let replacements = changes.iter().filter(|change| change.2);
+        let sizes = replacements.map(|change| self.view.items.get_content_length(change.0));
+        check_copied_bytes(sizes.sum())?;
         let mut attached_count = 0;
         for (item, vectors, is_replacement, entry_count) in changes {
-            self.store_vectors(item, vectors, is_replacement);
+            self.store_vectors(item, vectors, is_replacement, None);
             attached_count += entry_count;
         }
         Ok(attached_count)
     }
 
-    /// A replacement copies its item's payload, which the size of the request does not bound.
-    fn check_copied_bytes(&self, replaced_items: impl Iterator<Item = Location>) -> Result<()> {
-        let sizes = replaced_items.map(|item| self.view.items.get_payload_length(item));
-        let byte_count: usize = sizes.sum();
-        if byte_count > MAX_REQUEST_BYTES {
-            return Err(Error::invalid_argument(format!(
-                "the items whose vectors are replaced have {byte_count} bytes of payloads on one shard; the limit is {MAX_REQUEST_BYTES}, so update them in parts"
-            )));
-        }
-        Ok(())
+    /// Returns the item's sparse section with `vectors`, unless that equals the stored one.
+    fn compute_changed_section(
+        &self,
+        item: Location,
+        vectors: &[&SparseVector],
+    ) -> Option<Vec<u8>> {
+        let stored = self.view.items.get_section(item);
+        let section = merge_section(&self.view.config.spec, &stored, vectors.iter().copied());
+        (section != *stored).then_some(section)
     }
 
     /// Returns whether the entry has the semantics of release 0.1.0.
@@ -210,11 +223,21 @@ impl ItemWriter<'_> {
         })
     }
 
-    /// Gives the item a new version and only `vectors`, or else attaches those that it lacks.
-    fn store_vectors(&mut self, mut item: Location, vectors: &NewVectors, is_replacement: bool) {
-        if is_replacement {
-            let payload = self.view.items.get_payload(item).to_vec();
-            item = self.copy_item(item, self.get_new_version(), &payload, |_| false);
+    /// Gives the item a new version and only `vectors`, or else attaches those that it lacks. A new
+    /// sparse `section` also gives it a new version.
+    fn store_vectors(
+        &mut self,
+        mut item: Location,
+        vectors: &NewVectors,
+        is_replacement: bool,
+        section: Option<Vec<u8>>,
+    ) {
+        if is_replacement || section.is_some() {
+            let (items, version) = (&self.view.items, self.get_new_version());
+            let section = section.unwrap_or_else(|| items.get_section(item).into_owned());
+            let payload = items.get_payload(item).to_vec();
+            item =
+                self.copy_item_with_section(item, version, &payload, &section, |_| !is_replacement);
         }
         for (&generation_index, vector) in vectors {
             if !self.has_vector(item, generation_index) {
@@ -237,6 +260,16 @@ impl ItemWriter<'_> {
             self.attach_vector(item, generation_index, vector);
         }
     }
+}
+
+/// A replacement copies what its item keeps, which the size of the request does not bound.
+fn check_copied_bytes(byte_count: usize) -> Result<()> {
+    if byte_count > MAX_REQUEST_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "the items whose vectors are replaced have {byte_count} bytes of payloads and kept vectors on one shard; the limit is {MAX_REQUEST_BYTES}, so update them in parts"
+        )));
+    }
+    Ok(())
 }
 
 /// Returns whether the two have different vectors for one generation.

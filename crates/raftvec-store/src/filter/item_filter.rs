@@ -64,6 +64,21 @@ impl<'a> ItemFilter<'a> {
         })
     }
 
+    /// Returns whether the ids or the indexes suggest at most `max_count` matches.
+    pub fn has_few_matches(&self, max_count: u64) -> bool {
+        Self::has_few_ids(self.view, self.tenant, &self.predicate)
+            || self.estimate_candidate_count(&self.bind_segments()) <= max_count as f32
+    }
+
+    /// Returns a function that tests a live item of the tenant.
+    pub fn create_item_test(&self) -> impl Fn(Location) -> bool {
+        let filters = self.bind_segments();
+        move |item| {
+            let filter = &filters[item.segment_index];
+            self.resolve_test(self.indexed.test_row(filter, item.offset as u16), item)
+        }
+    }
+
     /// Iterates over the matches in an order that may differ between replicas.
     pub fn iter_matches(&self) -> impl Iterator<Item = Location> {
         let filters = self.bind_segments().into_iter().enumerate();

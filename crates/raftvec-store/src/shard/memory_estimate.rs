@@ -4,7 +4,7 @@ use raftvec_index::estimate_table_bytes;
 use raftvec_snapshot::Manifest;
 
 use crate::generation::GenerationMetadata;
-use crate::snapshot::estimate_loaded_file_bytes;
+use crate::snapshot::{estimate_loaded_file_bytes, read_sparse_index_bytes};
 use crate::tenant::TenantTable;
 use crate::{Shard, ShardMetadata};
 
@@ -34,7 +34,8 @@ impl ShardMetadata {
             .filter(|entry| entry.is_derived)
             .map(|entry| entry.file.length)
             .sum();
-        let index_bytes = estimate_index_bytes(&self.tenants, self.generations.iter());
+        let index_bytes = estimate_index_bytes(&self.tenants, self.generations.iter())
+            + read_sparse_index_bytes(manifest);
         let lookup_bytes = (self.tenants.values())
             .map(|tenant| TENANT_RECORD_BYTES + tenant.item_count * ITEM_LOOKUP_BYTES);
         // The indexes replace their files in memory.
@@ -52,7 +53,7 @@ impl Shard {
         estimate_index_bytes(
             &view.tenants,
             generations.map(|generation| &generation.metadata),
-        )
+        ) + view.sparse_indexes.get_memory_bytes()
     }
 
     /// Estimates what the first vector of `tenant_name` allocates, in each generation that has none.

@@ -153,9 +153,12 @@ impl Shard {
         let tenant = get_tenant(&request.target);
         let has_bounded_cost = |query| self.published_view.load().has_bounded_cost(tenant, query);
         match &request.operation {
-            Some(Operation::Query(query)) => {
-                query.exact || query.filter.is_some() && has_bounded_cost(query) == Ok(false)
-            }
+            Some(Operation::Query(query)) => match query.sparse_vector {
+                Some(_) => (self.published_view.load()).is_costly_sparse_query(tenant, query),
+                None => {
+                    query.exact || query.filter.is_some() && has_bounded_cost(query) == Ok(false)
+                }
+            },
             Some(Operation::Count(count)) => count.filter.is_some(),
             Some(
                 Operation::Scroll(_) | Operation::ExportRows(_) | Operation::ListPlacements(_),

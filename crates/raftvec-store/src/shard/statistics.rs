@@ -51,7 +51,8 @@ impl Shard {
             item_count: view.items.live.row_count as u64,
             tenant_count: view.tenants.len() as u64,
             row_bytes: view.get_row_bytes() as u64,
-            index_bytes: view.payload_indexes.get_memory_bytes(),
+            index_bytes: view.payload_indexes.get_memory_bytes()
+                + view.sparse_indexes.get_memory_bytes(),
             ..ShardStatistics::default()
         };
         for generation in &view.generations {

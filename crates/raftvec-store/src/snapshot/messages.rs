@@ -26,6 +26,10 @@ pub(super) struct Root {
     pub purged_index: u64,
     #[prost(message, repeated, tag = "6")]
     pub metadata_checksums: Vec<MetadataChecksum>,
+    #[prost(message, repeated, tag = "20")]
+    pub sparse_index_files: Vec<File>,
+    #[prost(uint64, tag = "21")]
+    pub sparse_index_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -11,6 +11,7 @@ mod records;
 mod restore;
 mod root;
 mod save;
+mod sparse_files;
 mod state_files;
 mod stored_rows;
 mod stored_state;
@@ -18,6 +19,7 @@ mod vector_files;
 
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;
+pub(crate) use root::read_sparse_index_bytes;
 pub use root::{estimate_loaded_file_bytes, read_purged_index};
 pub use save::CapturedSnapshot;
 pub(crate) use state_files::SavedState;

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use super::index_file::restore_index;
 use super::purged_files::PurgedFiles;
 use super::root::SnapshotRoot;
+use super::sparse_files::restore_sparse_indexes;
 use super::stored_rows::StoredTable;
 use super::stored_state::StoredState;
 use super::vector_files::VectorFiles;
@@ -21,6 +22,7 @@ use crate::generation::{Generation, GenerationMetadata, check_generation_spec};
 use crate::id_map::IdMap;
 use crate::item::ItemTable;
 use crate::rows::{FileAccess, ParseResult, Record, Segment, Table, TableSegment, ensure};
+use crate::sparse::SparseIndexes;
 use crate::tenant::Tenant;
 use crate::view::View;
 
@@ -54,7 +56,12 @@ pub(crate) fn restore_state(
     view.purge = root.purge;
 
     let mut payload_indexes = LoadedIndexes::default();
+    let mut sparse_indexes = view.sparse_indexes.clone();
     let indexes = rayon::in_place_scope(|scope| {
+        if !sparse_indexes.is_empty() {
+            let roots = &root.sparse_index_files;
+            scope.spawn(|_| sparse_indexes = restore_sparse_indexes(repository, roots, &view));
+        }
         if let Some(file) = &root.payload_index_file {
             scope.spawn(|_| payload_indexes = LoadedIndexes::load(repository, file, &view));
         }
@@ -70,6 +77,7 @@ pub(crate) fn restore_state(
         }
     }
     payload_indexes.add_to_view(&view);
+    view.sparse_indexes = sparse_indexes;
     Ok(State {
         view,
         id_map,
@@ -125,6 +133,7 @@ impl SnapshotLoader<'_> {
             dropped_generations: stored.dropped_generations.clone(),
             indexed_keys: stored.indexed_keys.clone(),
             payload_indexes: Arc::default(),
+            sparse_indexes: SparseIndexes::new(self.config.spec.sparse_fields.len()),
             purge: Default::default(),
             absence_markers: stored.absence_markers.clone(),
             earlier_views: list_bulk_writes(&tenants),

@@ -15,6 +15,10 @@ pub(super) struct SnapshotRoot {
     pub indexes: Vec<StoredIndex>,
     /// The root file of the payload indexes, if there are any.
     pub payload_index_file: Option<FileRef>,
+    /// The root file of each sparse field's index, unless the disk was too full for them.
+    pub sparse_index_files: Vec<FileRef>,
+    /// The memory of those indexes.
+    pub sparse_index_bytes: u64,
     pub purge: PurgeState,
     /// No file of the snapshot holds data that was deleted at or before this log index.
     pub purged_index: u64,
@@ -43,6 +47,12 @@ impl SnapshotRoot {
             state_files: self.state_files.into_iter().map(Into::into).collect(),
             indexes: indexes.collect(),
             payload_index_file: self.payload_index_file.map(Into::into),
+            sparse_index_files: self
+                .sparse_index_files
+                .into_iter()
+                .map(Into::into)
+                .collect(),
+            sparse_index_bytes: self.sparse_index_bytes,
             purge: Some(self.purge.into()),
             purged_index: self.purged_index,
             metadata_checksums: checksums.collect(),
@@ -66,6 +76,12 @@ impl SnapshotRoot {
             state_files: root.state_files.into_iter().map(Into::into).collect(),
             indexes: indexes.collect(),
             payload_index_file: root.payload_index_file.map(Into::into),
+            sparse_index_files: root
+                .sparse_index_files
+                .into_iter()
+                .map(Into::into)
+                .collect(),
+            sparse_index_bytes: root.sparse_index_bytes,
             purge: root.purge.unwrap_or_default().into(),
             purged_index: root.purged_index,
             metadata_checksums: checksums.collect(),
@@ -83,6 +99,11 @@ pub fn estimate_loaded_file_bytes(manifest: &Manifest) -> u64 {
             total_bytes.saturating_sub(file.length.saturating_sub(metadata.length.into()))
         },
     )
+}
+
+/// Returns the memory of the sparse indexes of `manifest`.
+pub(crate) fn read_sparse_index_bytes(manifest: &Manifest) -> u64 {
+    SnapshotRoot::decode(&manifest.contents.state).map_or(0, |root| root.sparse_index_bytes)
 }
 
 /// Returns the log index through which the files of `manifest` hold no deleted data.

@@ -13,6 +13,7 @@ use super::SavedState;
 use super::index_file::save_index;
 use super::purged_files::PurgedFiles;
 use super::root::{SnapshotRoot, StoredIndex};
+use super::sparse_files::save_sparse_indexes;
 use super::stored_rows::{StoredRows, StoredTable};
 use super::stored_state::StoredState;
 use crate::apply::State;
@@ -20,6 +21,7 @@ use crate::deduplication::ClientRecords;
 use crate::filter::PayloadIndexCapture;
 use crate::index_removal::RemovalQueue;
 use crate::rows::{MetadataChecksum, Record, Segment, Table};
+use crate::sparse::SparseIndexes;
 use crate::view::View;
 
 /// Compacted segments that the successive attempts on a full disk write.
@@ -39,6 +41,7 @@ struct IndexCaptures {
     /// One for each generation of the view, in the same order.
     vectors: Vec<IndexCapture>,
     payloads: Option<PayloadIndexCapture>,
+    sparse: Option<SparseIndexes>,
     /// Whether `vectors` may have rows that the last sweep removed.
     has_swept_rows: bool,
 }
@@ -53,6 +56,7 @@ impl CapturedSnapshot {
                     .map(|generation| generation.index.capture(view.applied_index))
                     .collect(),
                 payloads: Some(PayloadIndexCapture::new(&view.payload_indexes)),
+                sparse: Some(view.sparse_indexes.clone()),
                 has_swept_rows: removals.has_rows_through(view.purge.swept_index),
             },
             clients: state.deduplication.get_records().clone(),
@@ -151,6 +155,16 @@ fn write_snapshot(
             payload_index_file = Some(writer.add_file(handle, true));
         }
     }
+    let (mut sparse_index_files, sparse_index_bytes) =
+        (Vec::new(), view.sparse_indexes.get_memory_bytes());
+    if let Some(indexes) = index_captures.sparse {
+        for (root, handles) in save_sparse_indexes(repository, &indexes, &purged_files)? {
+            for handle in handles {
+                writer.add_file(handle, true);
+            }
+            sparse_index_files.push(writer.add_file(root, true));
+        }
+    }
     let earlier = saved_state
         .as_ref()
         .map(|saved| &saved.state)
@@ -177,6 +191,8 @@ fn write_snapshot(
         state_files: saved.files.clone(),
         indexes,
         payload_index_file,
+        sparse_index_files,
+        sparse_index_bytes,
         purge: purge_state,
         purged_index: purged_files.purged_index,
         metadata_checksums,
