@@ -5,6 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::Serializer;
+use serde::ser::SerializeMap;
 use uuid::Uuid;
 
 use crate::{Item, ItemId, Metric, Vector, item_id};
@@ -99,26 +100,43 @@ impl Vector {
     pub fn to_floats(&self) -> Vec<f32> {
         self.iter_floats().collect()
     }
+}
 
-    /// Serializes an item's vectors: as an array for the unnamed generation, and otherwise as a
-    /// map with an array for each generation.
-    pub fn serialize_by_generation<'a, S: Serializer, A: serde::Serialize>(
-        vectors: &'a [Self],
-        to_array: impl Fn(&'a Self) -> A,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        match vectors {
-            [vector] if vector.generation.is_empty() => to_array(vector).serialize(serializer),
-            _ => serializer.collect_map(
-                vectors
-                    .iter()
-                    .map(|vector| (&vector.generation, to_array(vector))),
-            ),
-        }
-    }
+/// The JSON form of a sparse vector, in which a map's key names the field.
+#[derive(serde::Deserialize, serde::Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct JsonSparseVector<I = Vec<u32>, V = Vec<f32>> {
+    /// As in [`crate::SparseVector`].
+    pub indices: I,
+    /// One for each index.
+    pub values: V,
 }
 
 impl Item {
+    /// Serializes the vectors: as an array for the unnamed generation alone, and otherwise as a map
+    /// with an array for each generation and a [`JsonSparseVector`] for each sparse field.
+    pub fn serialize_vectors<'a, S: Serializer, A: serde::Serialize>(
+        &'a self,
+        to_array: impl Fn(&'a Vector) -> A,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        if let ([vector], []) = (&self.vectors[..], &self.sparse_vectors[..])
+            && vector.generation.is_empty()
+        {
+            return to_array(vector).serialize(serializer);
+        }
+        let entry_count = self.vectors.len() + self.sparse_vectors.len();
+        let mut map = serializer.serialize_map(Some(entry_count))?;
+        for vector in &self.vectors {
+            map.serialize_entry(&vector.generation, &to_array(vector))?;
+        }
+        for vector in &self.sparse_vectors {
+            let (indices, values) = (&vector.indices, &vector.values);
+            map.serialize_entry(&vector.field, &JsonSparseVector { indices, values })?;
+        }
+        map.end()
+    }
+
     /// Returns the item's vector of `generation`.
     pub fn find_vector(&self, generation: &str) -> Option<&Vector> {
         self.vectors

@@ -45,6 +45,7 @@ pub use coverage::{check_complete, check_generation_redundant};
 pub use error::Result;
 pub use exact_number::ExactNumber;
 pub use generated::*;
+pub use item::JsonSparseVector;
 pub use json_scanner::find_field_range;
 pub use load::{list_busiest_tenants, rank_loads};
 pub use panics::{catch_future_panic, catch_panic, is_panic_caught};

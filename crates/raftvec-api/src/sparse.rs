@@ -2,7 +2,8 @@
 
 use crate::write_request::Operation;
 use crate::{
-    CollectionSpec, ConditionalUpsert, Error, Item, Result, SparseVector, Upsert, move_step,
+    CollectionSpec, ConditionalUpsert, Error, Item, Result, ShardRoute, SparseVector, Upsert,
+    move_step,
 };
 
 impl CollectionSpec {
@@ -30,6 +31,19 @@ impl CollectionSpec {
         })
     }
 
+    /// Refuses the `route` of a sender that would discard the collection's sparse vectors.
+    pub fn check_sparse_support(&self, route: &ShardRoute) -> Result<()> {
+        if route.supports_sparse_fields || self.sparse_fields.is_empty() {
+            return Ok(());
+        }
+        Err(Error::failed_precondition(format!(
+            "collection {:?} has sparse fields, which a proxy, command or Rust client of a release \
+             before 0.4.0 does not support; use that of release {}",
+            self.name,
+            env!("CARGO_PKG_VERSION")
+        )))
+    }
+
     /// Refuses a write with a vector of a sparse field that the collection lacks.
     pub fn check_sparse_vectors(&self, operation: &Operation) -> Result<()> {
         (operation.iter_sparse_vectors())
@@ -52,6 +66,17 @@ impl Operation {
         };
         (items.iter().flat_map(|item| &item.sparse_vectors))
             .chain(updates.iter().flat_map(|update| &update.sparse_vectors))
+    }
+}
+
+impl SparseVector {
+    /// Creates a vector of `field` without validating it.
+    pub fn new(field: impl Into<String>, indices: Vec<u32>, values: Vec<f32>) -> Self {
+        Self {
+            field: field.into(),
+            indices,
+            values,
+        }
     }
 }
 

@@ -81,7 +81,7 @@ pub async fn import_rows(
     let session = client
         .open_session(&spec.name)
         .with_timeout(REQUEST_TIMEOUT);
-    let checker = RowChecker::new(&session, spec.multi_tenant, options.backfill);
+    let checker = RowChecker::new(&session, spec, options.backfill);
     check_input(checker, options, progress)
         .await
         .with_context(|| format!("nothing was imported from {:?}", options.file))?;

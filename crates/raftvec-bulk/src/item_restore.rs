@@ -13,7 +13,8 @@ use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use raftvec_api::{
-    CLUSTER_VERSION_4, Describe, GenerationStatus, Item, ItemId, Projection, Scroll, UpsertMode,
+    CLUSTER_VERSION_4, CollectionSpec, Describe, GenerationStatus, Item, ItemId, Projection,
+    Scroll, SparseVector, UpsertMode,
 };
 use raftvec_client::{Client, Session};
 
@@ -73,7 +74,7 @@ pub struct ItemRestoreReport {
     pub undeleted_count: u64,
     /// Changed items that were replaced.
     pub overwritten_count: u64,
-    /// Generations that the live collection lacks. Their vectors were neither compared nor stored.
+    /// Generations and sparse fields that the live collection lacks. Their vectors were neither compared nor stored.
     pub omitted_generations: BTreeSet<String>,
 }
 
@@ -104,7 +105,11 @@ pub async fn restore_items(
     progress.set_length(item_count);
     let generations = target.describe(Describe::default()).await?.generations;
     let source_generations = source.describe(Describe::default()).await?.generations;
-    let can_mark = client.refresh_topology().await?.get_cluster_version() >= CLUSTER_VERSION_4;
+    let topology = client.refresh_topology().await?;
+    let can_mark = topology.get_cluster_version() >= CLUSTER_VERSION_4;
+    let mut specs = topology.collections.iter().flat_map(|known| &known.spec);
+    let target_spec = (specs.find(|spec| spec.name == collection))
+        .with_context(|| format!("collection {collection:?} does not exist"))?;
     let selection = options.only.as_deref().map(|path| {
         ItemSelection::read(path, &tenant, options.undelete)
             .with_context(|| format!("--only {path:?}"))
@@ -113,6 +118,7 @@ pub async fn restore_items(
         source,
         generation_names: map_generation_names(&source_generations, &generations)?,
         target,
+        target_spec,
         selection: selection.transpose()?,
         new_marker_id: can_mark.then(|| rand::random_range(1..MARKER_ID_LIMIT)),
         tenant,
@@ -161,6 +167,7 @@ fn map_generation_names(
 struct ItemRestore<'a> {
     source: Session,
     target: Session,
+    target_spec: &'a CollectionSpec,
     tenant: String,
     /// The result of [`map_generation_names`].
     generation_names: HashMap<String, String>,
@@ -186,7 +193,7 @@ impl ItemRestore<'_> {
             projection: Some(Projection::new(true, true)),
             ..Scroll::default()
         };
-        let mut checker = RowChecker::new(&self.target, false, false);
+        let mut checker = RowChecker::new(&self.target, self.target_spec, false);
         let mut report = ItemRestoreReport::default();
         let mut pages = pin!(read_tenant_pages(self.source.clone(), scroll));
         while let Some(items) = pages.try_next().await? {
@@ -224,6 +231,7 @@ impl ItemRestore<'_> {
             let marker_id = self.new_marker_id.filter(|_| is_deleted(row));
             let item = Item {
                 vectors: Vec::new(),
+                sparse_vectors: Vec::new(),
                 ..row.item.clone()
             };
             let line = format_marked_row(&self.tenant, &item, marker_id.unwrap_or(0))?;
@@ -278,6 +286,13 @@ impl ItemRestore<'_> {
                     report.omitted_generations.insert(vector.generation);
                 }
             }
+            let is_omitted = |vector: &mut SparseVector| {
+                self.target_spec
+                    .get_sparse_field_index(&vector.field)
+                    .is_none()
+            };
+            let omitted = item.sparse_vectors.extract_if(.., is_omitted);
+            (report.omitted_generations).extend(omitted.map(|vector| vector.field));
             let selection = self.selection.as_ref();
             if live_item.is_some_and(|live_item| has_content(live_item, &item)) {
                 report.equal_count += 1;
@@ -318,8 +333,10 @@ fn is_deleted(row: &Row) -> bool {
     row.item.version == 0
 }
 
-/// A vector that was backfilled since the backup is no difference.
+/// A vector that was added since the backup is no difference.
 fn has_content(live_item: &Item, item: &Item) -> bool {
     let mut vectors = item.vectors.iter();
-    live_item.payload == item.payload && vectors.all(|vector| live_item.vectors.contains(vector))
+    live_item.payload == item.payload
+        && (item.sparse_vectors.iter()).all(|vector| live_item.sparse_vectors.contains(vector))
+        && vectors.all(|vector| live_item.vectors.contains(vector))
 }

@@ -9,6 +9,7 @@ mod import;
 mod item_restore;
 mod item_selection;
 mod json_lines;
+mod json_vectors;
 mod line_decoder;
 mod npy;
 mod output_file;

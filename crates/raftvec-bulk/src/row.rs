@@ -4,13 +4,14 @@ use std::fmt;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use raftvec_api::{Item, ItemId, StoredPayload, Vector, find_field_range, item_id};
-use serde::de::value::SeqAccessDeserializer;
-use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use raftvec_api::{Item, ItemId, StoredPayload, find_field_range, item_id};
+use serde::de::{self, Visitor};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_path_to_error::Segment;
+
+use crate::json_vectors::{JsonVectors, VectorsOf};
 
 /// Bytes on each side of a syntax error that its message quotes.
 const EXCERPT_RADIUS: usize = 20;
@@ -51,7 +52,7 @@ struct JsonRow<'a> {
     tenant: Option<JsonId>,
     version: Option<u64>,
     marker: Option<u64>,
-    vector: Option<JsonVectors<Vec<Vector>>>,
+    vector: Option<JsonVectors>,
     #[serde(borrow)]
     payload: Option<&'a RawValue>,
 }
@@ -72,6 +73,7 @@ impl Row {
             }
         };
         let payload = row.payload.map_or("", RawValue::get);
+        let vectors = row.vector.unwrap_or_default();
         Ok(Self {
             position: Position {
                 line_number: Some(line_number),
@@ -89,10 +91,10 @@ impl Row {
                     // This normalizes the spelling of a UUID.
                     item_id::Kind::Text(text) => ItemId::from(text),
                 }),
-                vectors: row.vector.map(|vectors| vectors.0).unwrap_or_default(),
+                vectors: vectors.dense,
                 payload: Bytes::copy_from_slice(payload.as_bytes()),
                 version: row.version.unwrap_or_default(),
-                sparse_vectors: Vec::new(),
+                sparse_vectors: vectors.sparse,
             },
         })
     }
@@ -154,8 +156,8 @@ pub(crate) fn format_marked_row(tenant: &str, item: &Item, marker_id: u64) -> Re
     if marker_id != 0 {
         object.serialize_entry("marker", &marker_id)?;
     }
-    if !item.vectors.is_empty() {
-        object.serialize_entry("vector", &JsonVectors(&item.vectors[..]))?;
+    if !item.vectors.is_empty() || !item.sparse_vectors.is_empty() {
+        object.serialize_entry("vector", &VectorsOf(item))?;
     }
     if !item.payload.is_empty() {
         // In valid JSON, these characters occur only as white space.
@@ -211,46 +213,10 @@ impl Visitor<'_> for IdVisitor {
     }
 }
 
-/// An array for the unnamed generation, and otherwise an object with an array for each generation.
-struct JsonVectors<T>(T);
-
-impl Serialize for JsonVectors<&[Vector]> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vector::serialize_by_generation(self.0, Vector::to_floats, serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for JsonVectors<Vec<Vector>> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(VectorsVisitor).map(Self)
-    }
-}
-
-struct VectorsVisitor;
-
-impl<'de> Visitor<'de> for VectorsVisitor {
-    type Value = Vec<Vector>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("an array of numbers, or an object with one for each generation")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, array: A) -> Result<Self::Value, A::Error> {
-        let values = Vec::deserialize(SeqAccessDeserializer::new(array))?;
-        Ok(vec![Vector::new("", &values)])
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self::Value, A::Error> {
-        let mut vectors = Vec::new();
-        while let Some((generation, values)) = object.next_entry::<String, Option<Vec<f32>>>()? {
-            vectors.extend(values.map(|values| Vector::new(generation, &values)));
-        }
-        Ok(vectors)
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use raftvec_api::Vector;
+
     use super::*;
 
     #[test]

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use raftvec_api::{Describe, GenerationStatus, Item, Vector, check_payload_keys};
+use raftvec_api::{
+    CollectionSpec, Describe, GenerationStatus, Item, SparseVector, Vector, check_payload_keys,
+};
 use raftvec_client::Session;
 use rayon::prelude::*;
 
@@ -13,16 +15,16 @@ use crate::row::Row;
 
 pub(crate) struct RowChecker<'a> {
     session: &'a Session,
-    is_multi_tenant: bool,
+    spec: &'a CollectionSpec,
     is_backfill: bool,
     generations_by_tenant: HashMap<String, Vec<GenerationStatus>>,
 }
 
 impl<'a> RowChecker<'a> {
-    pub fn new(session: &'a Session, is_multi_tenant: bool, is_backfill: bool) -> Self {
+    pub fn new(session: &'a Session, spec: &'a CollectionSpec, is_backfill: bool) -> Self {
         Self {
             session,
-            is_multi_tenant,
+            spec,
             is_backfill,
             generations_by_tenant: HashMap::new(),
         }
@@ -65,7 +67,7 @@ impl<'a> RowChecker<'a> {
 
     async fn describe_tenant(&self, tenant: &str) -> Result<Vec<GenerationStatus>> {
         ensure!(
-            !(self.is_multi_tenant && tenant.is_empty()),
+            !(self.spec.multi_tenant && tenant.is_empty()),
             "field tenant is missing, and the collection has tenants; add it or pass --tenant"
         );
         let session = self.session.with_tenant(tenant);
@@ -86,6 +88,15 @@ impl<'a> RowChecker<'a> {
         let generations = &self.generations_by_tenant[tenant];
         for vector in &item.vectors {
             check_vector(vector, generations)?;
+        }
+        for SparseVector { field, .. } in &item.sparse_vectors {
+            if let Err(error) = self.spec.find_sparse_field(field) {
+                bail!(error.message);
+            }
+            ensure!(
+                !self.is_backfill,
+                "field vector has the sparse vector {field:?}, but --backfill stores only dense ones"
+            );
         }
         if let Err(error) = item.validate() {
             bail!(error.message);

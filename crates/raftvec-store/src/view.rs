@@ -80,7 +80,7 @@ impl View {
             // The catalog accepts them only at that version, and a snapshot must store them.
             view.format_version = CLUSTER_VERSION_2;
         }
-        if config.spec.has_model() || !config.spec.sparse_fields.is_empty() {
+        if config.spec.find_version_4_feature().is_some() {
             view.format_version = raftvec_api::CLUSTER_VERSION_4;
         }
         for spec in &config.spec.generations {

@@ -85,7 +85,7 @@ pub async fn run_item_restore(command: ItemRestoreCommand) -> Result<()> {
     .await?;
     for name in &report.omitted_generations {
         eprintln!(
-            "warning: collection {:?} lacks the backup's generation {name:?}; those vectors are neither compared nor restored",
+            "warning: collection {:?} lacks the backup's generation or sparse field {name:?}; those vectors are neither compared nor restored",
             command.collection
         );
     }

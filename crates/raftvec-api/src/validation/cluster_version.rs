@@ -53,8 +53,10 @@ impl write_request::Operation {
 }
 
 impl CollectionSpec {
-    /// Returns whether a generation records its model, which needs cluster version 4.
-    pub fn has_model(&self) -> bool {
-        self.generations.iter().any(|spec| !spec.model.is_empty())
+    /// Returns a part of the spec that needs cluster version 4, if it has one.
+    pub fn find_version_4_feature(&self) -> Option<&'static str> {
+        let has_model = self.generations.iter().any(|spec| !spec.model.is_empty());
+        (has_model.then_some(MODEL_FEATURE))
+            .or(self.sparse_fields.first().map(|_| "a sparse field"))
     }
 }

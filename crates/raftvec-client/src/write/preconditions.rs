@@ -23,6 +23,11 @@ const SCHEMA_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Checks an operation that spans several shards.
 pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation) -> Result<()> {
+    if let Err(error) = route.collection.spec.check_sparse_vectors(operation) {
+        // This fails if the cached spec belongs to a collection that has been replaced.
+        Box::pin(fetch_description(route)).await?;
+        return Err(error);
+    }
     match operation {
         Operation::Upsert(Upsert { items })
         | Operation::ConditionalUpsert(ConditionalUpsert { items, .. }) => {

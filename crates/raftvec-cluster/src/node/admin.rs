@@ -105,13 +105,9 @@ impl<S: ShardMachine> ClusterNode<S> {
                 field.name
             )));
         }
-        if spec.has_model() {
+        if let Some(feature) = spec.find_version_4_feature() {
             let version = self.fetch_state().await?.extension.cluster_version;
-            raftvec_api::check_cluster_version(
-                "a model's name",
-                raftvec_api::CLUSTER_VERSION_4,
-                version,
-            )?;
+            raftvec_api::check_cluster_version(feature, raftvec_api::CLUSTER_VERSION_4, version)?;
         }
         if self.request_id.is_some()
             && let Some(request_id) = self.get_request_id(&*self.fetch_state().await?)

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use raftvec_api::{Hit, Item, ItemPage, KeySelection, Projection, StoredPayload, Vector};
+use prost::Message;
+use raftvec_api::{Hit, Item, ItemPage, KeySelection, Projection, StoredPayload};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
@@ -99,7 +100,13 @@ impl Selection {
                 json: item.payload,
                 projection: projection.clone(),
             }),
-            vector: self.has_vector_field.then_some(ItemVectors(item.vectors)),
+            vector: self.has_vector_field.then(|| {
+                ItemVectors(Box::new(Item {
+                    vectors: item.vectors,
+                    sparse_vectors: item.sparse_vectors,
+                    ..Item::default()
+                }))
+            }),
         }
     }
 
@@ -149,13 +156,12 @@ fn serialize_shard_key<S: Serializer>(
 /// Returns about the number of bytes that `records` occupy.
 pub fn measure_records(records: &[Record]) -> usize {
     let payloads = records.iter().flat_map(|record| &record.payload);
-    let vectors = records
-        .iter()
-        .flat_map(|record| &record.vector)
-        .flat_map(|vectors| &vectors.0);
+    let vectors = records.iter().flat_map(|record| &record.vector);
     size_of_val(records)
         + payloads.map(|payload| payload.json.len()).sum::<usize>()
-        + vectors.map(|vector| vector.values.len()).sum::<usize>()
+        + vectors
+            .map(|vectors| vectors.0.encoded_len())
+            .sum::<usize>()
 }
 
 #[derive(Serialize)]
@@ -175,11 +181,11 @@ impl Serialize for SelectedPayload {
     }
 }
 
-/// A bare list for the unnamed generation, and otherwise an object keyed by generation.
-struct ItemVectors(Vec<Vector>);
+/// A bare list for the unnamed generation, and otherwise an object keyed by generation or field.
+struct ItemVectors(Box<Item>);
 
 impl Serialize for ItemVectors {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vector::serialize_by_generation(&self.0, PackedVector, serializer)
+        self.0.serialize_vectors(PackedVector, serializer)
     }
 }

@@ -24,6 +24,8 @@ const MIB: f64 = (1 << 20) as f64;
 const GROWTH_PER_REQUEST_BYTE: u64 = 2;
 /// The records, the id map entry and the graph node of an item.
 const GROWTH_PER_ITEM_BYTES: u64 = 256;
+/// The posting of a sparse vector's term, beyond [`GROWTH_PER_REQUEST_BYTE`], if the term is rare.
+const GROWTH_PER_TERM_BYTES: u64 = 12;
 /// Both payload indexes of one key, for each item.
 const GROWTH_PER_INDEXED_ITEM_BYTES: u64 = 12;
 /// A filter of 100,000 values fits into the headroom of a full follower.
@@ -87,7 +89,12 @@ fn estimate_data_bytes(
 ) -> Option<u64> {
     let estimate_row_bytes = |item_count: usize| {
         let request_bytes = operation.encoded_len() as u64 + copied_bytes;
-        request_bytes * GROWTH_PER_REQUEST_BYTE + item_count as u64 * GROWTH_PER_ITEM_BYTES
+        let term_counts = operation
+            .iter_sparse_vectors()
+            .map(|vector| vector.indices.len() as u64);
+        request_bytes * GROWTH_PER_REQUEST_BYTE
+            + term_counts.sum::<u64>() * GROWTH_PER_TERM_BYTES
+            + item_count as u64 * GROWTH_PER_ITEM_BYTES
     };
     let item_count = match operation {
         Operation::Upsert(upsert) => upsert.items.len(),

@@ -94,6 +94,8 @@ fn estimate_message_bytes(
             Kind::Message(descriptor) => {
                 MEMORY_PER_ELEMENT_BYTES + estimate_message_bytes(&descriptor, value, depth + 1)
             }
+            // They take as many bytes in memory as in the body, unless their list has grown.
+            Kind::Fixed32 | Kind::Float => value.len(),
             _ if field.is_packed() => value.len() * MEMORY_PER_PACKED_BYTE,
             _ => usize::from(field.is_list()) * MEMORY_PER_ELEMENT_BYTES,
         };

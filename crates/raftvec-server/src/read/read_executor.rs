@@ -148,6 +148,13 @@ impl ReadExecutor {
                 query.exact,
             ),
             vector.as_ref().map(|vector| &vector.generation),
+            (query.sparse_vector.as_ref()).map(|vector| {
+                (
+                    &vector.field,
+                    vector.indices.len().checked_ilog2(),
+                    query.only_statistics,
+                )
+            }),
             query.k.checked_ilog2(),
             filter_bytes.checked_ilog(4),
             &query.projection,

@@ -194,8 +194,9 @@ impl ShardService {
     fn find_replica(&self, target: &Option<Target>) -> Result<Arc<ShardReplica>> {
         let route = target.as_ref().and_then(|target| target.route.as_ref());
         let route = route.ok_or_else(|| Error::invalid_argument("target.route is missing"))?;
-        self.cluster
-            .get_replica(&route.collection_uuid, route.shard_index)
+        let shard = (self.cluster).get_replica(&route.collection_uuid, route.shard_index)?;
+        (shard.collection.spec.iter()).try_for_each(|spec| spec.check_sparse_support(route))?;
+        Ok(shard)
     }
 }
 

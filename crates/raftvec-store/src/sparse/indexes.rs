@@ -57,7 +57,10 @@ impl SparseIndexes {
             let tenant_id = items.get_record(item).tenant_id;
             for stored in iter_section(&items.get_section(item)) {
                 let (indices, values) = stored.decode_terms();
-                let vector = SparseVector::new(indices, values).expect("a write has validated it");
+                // Only a forged file has an invalid vector.
+                let Ok(vector) = SparseVector::new(indices, values) else {
+                    continue;
+                };
                 let rows = groups.entry((stored.field_index, tenant_id)).or_default();
                 rows.push((items.get_row_number(item), vector));
             }
@@ -67,8 +70,11 @@ impl SparseIndexes {
                 rows.iter()
                     .map(|(row_number, vector)| (*row_number, vector)),
             );
-            let result = self.fields[field_index].index.insert_rows(tenant_id, &rows);
-            result.expect("row numbers ascend");
+            if let Some(field) = self.fields.get_mut(field_index)
+                && let Err(error) = field.index.insert_rows(tenant_id, &rows)
+            {
+                tracing::error!(%error, "the sparse index has rows that the item table lacks");
+            }
         }
     }
 

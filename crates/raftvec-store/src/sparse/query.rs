@@ -185,15 +185,11 @@ impl View {
     ) -> Vec<SparseVector> {
         let section = self.items.get_section(item);
         let vectors = iter_section(&section).filter_map(|stored| {
-            let field = &self.config.spec.sparse_fields[stored.field_index].name;
+            let field = &self.config.spec.sparse_fields.get(stored.field_index)?.name;
             let (indices, values) = projection
                 .has_generation(field)
                 .then(|| stored.decode_terms())?;
-            Some(SparseVector {
-                field: field.clone(),
-                indices,
-                values,
-            })
+            Some(SparseVector::new(field, indices, values))
         });
         vectors.collect()
     }

@@ -22,6 +22,7 @@ mod purge;
 mod repeated_ids;
 mod search;
 mod snapshots;
+mod sparse;
 mod state_deltas;
 mod support;
 mod tenants;
