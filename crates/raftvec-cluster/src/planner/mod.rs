@@ -29,6 +29,9 @@ pub(crate) use observation::{
 };
 pub(crate) use placement::{place_shards, plan_cluster};
 
+/// A voter that does not serve this long after its node's start no longer counts as returning.
+const MAX_RETURN_DURATION: Duration = Duration::from_mins(10);
+
 /// An operation on one replica.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Instruction {
@@ -217,6 +220,21 @@ impl Planner<'_> {
     /// Returns whether every node supports read replicas and the reasons of moves.
     fn is_extended(self) -> bool {
         self.state.extension.cluster_version >= raftvec_api::CLUSTER_VERSION_2
+    }
+
+    /// Returns whether a shard's voter is away or returning. Its peers then carry its reads and send its
+    /// files, and the load that the nodes report does not last, so no copy starts for load.
+    fn is_outage_in_progress(self) -> bool {
+        let observations = self.observations;
+        let is_returning = |group: &Group, voter: NodeId| match observations.is_live(voter) {
+            true => {
+                !observations.is_serving(group, voter)
+                    && observations.nodes[&voter].uptime < MAX_RETURN_DURATION
+            }
+            false => !self.is_dead(voter),
+        };
+        (self.state.list_active_shard_groups())
+            .any(|group| group.voters.iter().any(|&voter| is_returning(group, voter)))
     }
 
     fn is_dead(self, node_id: NodeId) -> bool {

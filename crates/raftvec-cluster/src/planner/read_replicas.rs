@@ -40,6 +40,7 @@ struct ReadReplicaPlanner<'a> {
     capacities: CapacityTable<'a>,
     incoming_counts: NodeCounts,
     remaining_addition_count: usize,
+    is_outage_in_progress: bool,
     /// The sum of all shards' demands, divided by the capacity of all nodes.
     mean_utilization: Demand,
     moves: Vec<PlannedMove>,
@@ -162,6 +163,7 @@ impl<'a> ReadReplicaPlanner<'a> {
             }),
             capacities,
             remaining_addition_count: joining_limit.saturating_sub(joining_ids.len()),
+            is_outage_in_progress: planner.is_outage_in_progress(),
             incoming_counts: joining_ids.into_iter().chain(move_targets).collect(),
             mean_utilization,
             moves: Vec::new(),
@@ -266,6 +268,7 @@ impl<'a> ReadReplicaPlanner<'a> {
         let reason = if group.list_read_replicas().count() < min_count {
             MoveReason::MinReadReplicas
         } else if !self.planner.state.is_balancing_paused()
+            && !self.is_outage_in_progress
             && self.compute_load_ratio(group, &self.list_usable_members(group), |demand| {
                 demand.recent
             }) > 1.0

@@ -19,7 +19,10 @@ impl MoveScheduler<'_> {
                 self.start_move(group, self.find_rack_improvement(group));
             }
         }
-        if self.move_count >= move_limit || state.is_balancing_paused() {
+        if self.move_count >= move_limit
+            || state.is_balancing_paused()
+            || self.planner.is_outage_in_progress()
+        {
             return;
         }
         // A joining read replica is about to change the load of each voter.

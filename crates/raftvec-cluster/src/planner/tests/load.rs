@@ -122,6 +122,24 @@ fn read_replicas_wait_for_the_recovery_of_a_voter() {
 }
 
 #[test]
+fn no_copy_starts_for_load_while_a_voter_of_another_shard_is_away_or_returning() {
+    let mut cluster = create_cluster_with_hot_shard(3.0);
+    let hot_shard = cluster.get_first_shard();
+    let voters = (cluster.state.list_shard_groups()).flat_map(|group| group.voters.clone());
+    let node_id = voters
+        .filter(|&id| !hot_shard.has_member(id))
+        .max()
+        .unwrap();
+    cluster.stop_nodes([node_id]);
+    assert_eq!(count_moves(&mut cluster, model::REPLACE_DELAY_S - 1), 0);
+    cluster.start_nodes([node_id]);
+    cluster.recovering_node_id = Some(node_id);
+    assert_eq!(count_moves(&mut cluster, 60), 0);
+    // A replica that never serves does not stop the placement for good.
+    assert!(count_moves(&mut cluster, MAX_RETURN_DURATION.as_secs()) > 0);
+}
+
+#[test]
 fn periodic_bursts_keep_their_read_replicas() {
     let mut cluster = create_cluster_with_hot_shard(0.0);
     let group_id = cluster.get_first_shard().id;
