@@ -30,6 +30,8 @@ const DECREASE_FACTOR: f64 = 0.75;
 const MIN_DECREASE_FACTOR: f64 = 0.6;
 /// The window grows by this share of its size while the queue is below a third of its target.
 const IDLE_GROWTH: f64 = 0.5;
+/// A queue delays every probe, so the least of this many round-trip times bounds its length.
+const IDLE_PROBE_COUNT: usize = 3;
 /// Otherwise it grows by this multiple of its square root, times the window's `gain_factor`.
 const INCREASE_GAIN: f64 = 8.0;
 /// Shares are proportional to the square of the gain.
@@ -66,6 +68,7 @@ pub(crate) struct CongestionWindow {
     gain_factor: f64,
     /// The round-trip times since the last probe that was not late.
     late_round_trips: Vec<Duration>,
+    recent_round_trips: [Duration; IDLE_PROBE_COUNT],
 }
 
 impl CongestionWindow {
@@ -78,6 +81,7 @@ impl CongestionWindow {
         min_request_latency: Duration::MAX,
         gain_factor: 1.0,
         late_round_trips: Vec::new(),
+        recent_round_trips: [Duration::MAX; IDLE_PROBE_COUNT],
     };
 
     pub fn get_size_bytes(&self) -> usize {
@@ -104,6 +108,8 @@ impl CongestionWindow {
         let delivered_bytes = std::mem::take(&mut self.delivered_bytes).min(self.size_bytes);
         self.base_round_trip = self.base_round_trip.min(round_trip);
         self.jitter.record_probe(round_trip);
+        self.recent_round_trips.rotate_right(1);
+        self.recent_round_trips[0] = round_trip;
         let target = self.compute_target();
         let min_request_latency = std::mem::replace(&mut self.min_request_latency, Duration::MAX);
         // Data crosses the same queue. If it arrived in time, the probe waited behind queries.
@@ -111,7 +117,12 @@ impl CongestionWindow {
             return self.record_late_probe(round_trip, target);
         }
         self.late_round_trips.clear();
-        let is_idle = round_trip - self.base_round_trip < (target - self.base_round_trip) / 3;
+        let lowest = self
+            .recent_round_trips
+            .into_iter()
+            .fold(round_trip, Duration::min);
+        let is_idle =
+            lowest.saturating_sub(self.base_round_trip) < (target - self.base_round_trip) / 3;
         let size = self.size_bytes as f64;
         let growth = match demand {
             None => 0.0,
