@@ -20,6 +20,8 @@ pub(crate) async fn run_load_meters<S: ShardMachine>(member: &Member<S>) -> Infa
             let elapsed = std::mem::replace(&mut sample_time, Instant::now()).elapsed();
             for shard in member.view.load().list_shards() {
                 shard.load_meter.sample_replica(&*shard.machine, elapsed);
+                let cpu_cores = shard.load_meter.get_load().cpu_cores;
+                (member.host).set_read_load(shard.replica.get_group_id(), cpu_cores);
             }
         }
         let elapsed = std::mem::replace(&mut tenant_sample_time, Instant::now()).elapsed();

@@ -236,6 +236,11 @@ impl ReplicaHost {
         }
     }
 
+    /// Sets the CPU that the reads of a replica take. Returning nodes fetch the busiest groups first.
+    pub fn set_read_load(&self, group_id: GroupId, cpu_cores: f32) {
+        self.services.donor.set_read_load(group_id, cpu_cores);
+    }
+
     /// Returns the free space of this node's disk.
     pub fn get_free_disk_bytes(&self) -> u64 {
         self.services.disk_space.get_available_bytes()

@@ -69,7 +69,11 @@ fn create_identity() -> Result<PeerTls> {
     let certificate = CertificateParams::new(["127.0.0.1".to_owned()])?;
     let certificate = certificate.signed_by(&key, &authority)?;
     let (authority, certificate) = (authority.pem(), certificate.pem());
-    Ok(PeerTls::from_pem(&authority, &certificate, &key.serialize_pem())?)
+    Ok(PeerTls::from_pem(
+        &authority,
+        &certificate,
+        &key.serialize_pem(),
+    )?)
 }
 
 fn start_runtime(thread_name: &str) -> Result<Runtime> {
@@ -85,7 +89,11 @@ fn measure_cpu_ms_per_mib(thread_name: &str) -> Result<f64> {
         let path = entry?.path();
         if std::fs::read_to_string(path.join("comm"))?.trim() == thread_name {
             let statistics = std::fs::read_to_string(path.join("schedstat"))?;
-            nanoseconds += statistics.split(' ').take(1).collect::<String>().parse::<f64>()?;
+            nanoseconds += statistics
+                .split(' ')
+                .take(1)
+                .collect::<String>()
+                .parse::<f64>()?;
         }
     }
     Ok(nanoseconds / 1e6 / ((FILE_COUNT * FILE_BYTES) >> 20) as f64)
@@ -144,7 +152,11 @@ fn main() -> Result<()> {
     receiver.block_on(measure_download(receiver_config, &donors, receiver_parent))
 }
 
-async fn measure_download(config: TcpConfig, donors: &[String], receiver_parent: &Path) -> Result<()> {
+async fn measure_download(
+    config: TcpConfig,
+    donors: &[String],
+    receiver_parent: &Path,
+) -> Result<()> {
     let fetcher = Fetcher::new(Arc::new(TcpTransport::new(config)), EXECUTOR).with_preloading(true);
 
     let directory = tempfile::tempdir_in(receiver_parent)?;
@@ -155,7 +167,10 @@ async fn measure_download(config: TcpConfig, donors: &[String], receiver_parent:
         .await?;
     let download_duration = start.elapsed();
     for side in ["donor", "receiver"] {
-        print!("{side}_cpu_ms_per_mib={:.2} ", measure_cpu_ms_per_mib(side)?);
+        print!(
+            "{side}_cpu_ms_per_mib={:.2} ",
+            measure_cpu_ms_per_mib(side)?
+        );
     }
 
     let files = Vec::from_iter(

@@ -1,22 +1,29 @@
 //! The sending side of transfers.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftvec_priority::get_late_queries;
+use raftvec_priority::{are_queries_late, yield_if_due};
+use raftvec_resources::get_core_count;
 use raftvec_snapshot::{Block, Error, Repository, Snapshot};
 use raftvec_transport::{Handler, TransportError, decode_message, encode_message};
 use tokio::sync::Semaphore;
 
 use crate::BlockingExecutor;
-use crate::backlog_throttle::BacklogThrottle;
 use crate::lease::LeaseTable;
 use crate::protocol::{Offer, OfferRequest, Operation, Request, SnapshotId};
+use crate::rate_limit::RateLimit;
 
 /// Bounds the blocking threads that all receivers of one [`ReadQueue`] together can occupy.
 const MAX_CONCURRENT_READS: usize = 16;
+/// The rate for each core while queries are late. It takes about 3% of the cores. Thread priorities
+/// alone cannot bound the cost of sending, part of which is the hypervisor's (journal 1700).
+const BUSY_BYTES_PER_CORE_S: u64 = 40_000_000;
+/// The same for copies that replace no missing voter, and so end no overload.
+const OPTIONAL_BUSY_BYTES_PER_CORE_S: u64 = 5_000_000;
 
 /// Serves the snapshots of a node's repositories. It is the node's handler for
 /// [`raftvec_transport::Service::Transfer`].
@@ -26,18 +33,20 @@ pub struct Donor {
     required_reads: ReadQueue,
     /// Separate, so that no required copy waits behind a throttled optional one.
     optional_reads: ReadQueue,
+    are_queries_late: fn() -> bool,
 }
 
 struct ReadQueue {
     permits: Semaphore,
-    throttle: BacklogThrottle,
+    busy_rate_limit: RateLimit,
 }
 
 impl ReadQueue {
-    fn new(is_optional: bool) -> Self {
+    fn new(busy_bytes_per_core_s: u64) -> Self {
+        let bytes_per_s = NonZeroU64::new(busy_bytes_per_core_s * get_core_count() as u64);
         Self {
             permits: Semaphore::new(MAX_CONCURRENT_READS),
-            throttle: BacklogThrottle::new(is_optional),
+            busy_rate_limit: RateLimit::new(bytes_per_s.expect("both factors are positive")),
         }
     }
 }
@@ -48,17 +57,35 @@ impl Donor {
         Self {
             executor,
             groups: Mutex::default(),
-            required_reads: ReadQueue::new(false),
-            optional_reads: ReadQueue::new(true),
+            required_reads: ReadQueue::new(BUSY_BYTES_PER_CORE_S),
+            optional_reads: ReadQueue::new(OPTIONAL_BUSY_BYTES_PER_CORE_S),
+            are_queries_late,
         }
+    }
+
+    /// Replaces the process's own signal that queries wait too long for a core.
+    pub fn with_lateness_signal(mut self, are_queries_late: fn() -> bool) -> Self {
+        self.are_queries_late = are_queries_late;
+        self
     }
 
     /// Serves `repository`, replacing any other repository of its Raft group.
     pub fn add_repository(&self, repository: Repository) {
-        let leases = LeaseTable::default();
+        let group = Group {
+            repository,
+            leases: LeaseTable::default(),
+            read_cpu_cores: 0.0,
+        };
         self.groups
             .lock()
-            .insert(repository.group_id(), Group { repository, leases });
+            .insert(group.repository.group_id(), group);
+    }
+
+    /// Sets the CPU that a group's reads take on this node. Receivers fetch busy groups first.
+    pub fn set_read_load(&self, group_id: u64, cpu_cores: f32) {
+        if let Some(group) = self.groups.lock().get_mut(&group_id) {
+            group.read_cpu_cores = cpu_cores;
+        }
     }
 
     /// Stops serving a Raft group and releases its leases.
@@ -80,10 +107,11 @@ impl Donor {
         };
         let _permit = queue.permits.acquire().await;
         let response = self.executor.run(encode_block).await?;
-        queue
-            .throttle
-            .wait_for_admission(response.len(), get_late_queries)
-            .await;
+        if (self.are_queries_late)() {
+            queue.busy_rate_limit.acquire_bytes(response.len()).await;
+        }
+        // This thread also encrypts and sends the responses.
+        yield_if_due();
         Ok(response)
     }
 
@@ -139,6 +167,7 @@ impl Handler for Donor {
 struct Group {
     repository: Repository,
     leases: LeaseTable,
+    read_cpu_cores: f32,
 }
 
 impl Group {
@@ -153,6 +182,7 @@ impl Group {
         Some(Offer {
             snapshot_id,
             manifest,
+            read_cpu_cores: self.read_cpu_cores,
         })
     }
 

@@ -1,6 +1,7 @@
 //! Choice of the donor for each block request, and detection of failed donors.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,17 +22,20 @@ const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// Failures without a block in between after which a donor is not used again.
 const MAX_FAILURE_COUNT: u32 = 4;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A donor without requests is pinged this often, which renews its lease and finds its failure.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The donors of one download, identified by their index.
 pub(crate) struct DonorPool {
     clients: Vec<DonorClient>,
     states: Mutex<Vec<DonorState>>,
+    is_paused: AtomicBool,
     state_changed: Notify,
 }
 
 #[derive(Clone, Copy)]
 struct DonorState {
-    /// False at first and after a failure, until a ping succeeds. An unresponsive donor gets no
+    /// False without an offer and after a failure, until a ping succeeds. An unresponsive donor gets no
     /// block requests, so it cannot delay blocks that another donor has.
     is_responsive: bool,
     failure_count: u32,
@@ -79,8 +83,13 @@ impl DonorState {
 
 impl DonorPool {
     pub fn new(clients: Vec<DonorClient>) -> Arc<Self> {
+        let states = clients.iter().map(|client| DonorState {
+            is_responsive: client.leased_snapshot.is_some(),
+            ..DonorState::INITIAL
+        });
         Arc::new(Self {
-            states: Mutex::new(vec![DonorState::INITIAL; clients.len()]),
+            states: Mutex::new(states.collect()),
+            is_paused: AtomicBool::new(false),
             clients,
             state_changed: Notify::new(),
         })
@@ -97,14 +106,46 @@ impl DonorPool {
     }
 
     async fn probe_donor(self: Arc<Self>, donor_index: usize) {
+        let mut last_use_time = Instant::now();
         loop {
             let state = self.states.lock()[donor_index];
-            if !state.is_responsive && !state.is_dead() {
+            if state.outstanding_count > 0 {
+                last_use_time = Instant::now();
+            }
+            let is_due = !state.is_responsive || last_use_time.elapsed() >= IDLE_PROBE_INTERVAL;
+            if is_due && !state.is_dead() {
+                last_use_time = Instant::now();
                 let is_answered = self.clients[donor_index].send_ping().await.is_ok();
                 self.update_state(donor_index, |state| state.record_ping(is_answered));
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
+    }
+
+    /// A paused pool grants no permit.
+    pub fn set_paused(&self, is_paused: bool) {
+        if self.is_paused.swap(is_paused, Ordering::Relaxed) != is_paused {
+            self.state_changed.notify_waiters();
+        }
+    }
+
+    pub async fn wait_until_resumed(&self) {
+        loop {
+            let state_changed = self.state_changed.notified();
+            if !self.is_paused.load(Ordering::Relaxed) {
+                return;
+            }
+            state_changed.await;
+        }
+    }
+
+    /// Returns whether the download may be waiting for a donor that has failed.
+    pub fn is_stalled(&self) -> bool {
+        let states = self.states.lock();
+        (self.clients.iter().zip(states.iter())).any(|(client, state)| {
+            let has_failed = client.leased_snapshot.is_some() && !state.is_responsive;
+            !state.is_dead() && (has_failed || client.path.is_stalled())
+        })
     }
 
     /// Waits for the least loaded of `donor_indexes` to accept a request, or returns `None` if all
@@ -117,10 +158,11 @@ impl DonorPool {
                 if donor_indexes.iter().all(|&index| states[index].is_dead()) {
                     return None;
                 }
+                let is_paused = self.is_paused.load(Ordering::Relaxed);
                 let available = donor_indexes
                     .iter()
                     .copied()
-                    .filter(|&index| states[index].has_capacity());
+                    .filter(|&index| !is_paused && states[index].has_capacity());
                 if let Some(donor_index) =
                     available.min_by_key(|&index| states[index].outstanding_count)
                 {
@@ -136,7 +178,7 @@ impl DonorPool {
     }
 
     /// A replica counts as healthy if it responds and has offered a snapshot.
-    fn get_priority(&self) -> Priority {
+    pub fn get_priority(&self) -> Priority {
         let states = self.states.lock();
         let healthy_donors = (self.clients.iter().zip(states.iter()))
             .filter(|(client, state)| client.leased_snapshot.is_some() && state.failure_count == 0);

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
+use raftvec_priority::yield_if_due;
 use raftvec_resources::get_memory_budget;
-use raftvec_snapshot::{Error, FileRef, PartialFile, PreloadedFile, Repository, Result};
+use raftvec_snapshot::{Block, Error, FileRef, PartialFile, PreloadedFile, Repository, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::donor_pool::DonorPool;
+use crate::download_queue::DownloadDemand;
 use crate::executor::{TrackedExecutor, join_task};
 use crate::plan::{FileQueues, FileRequest, separate_local_files};
 use crate::protocol::DonorClient;
@@ -20,6 +22,13 @@ use crate::{Fetcher, Progress};
 const MAX_CONCURRENT_FILES: usize = 16;
 /// Bounds the blocks of one queue that are requested and not yet written, and so its memory.
 const MAX_CONCURRENT_BLOCKS: usize = 32;
+/// An fsync of the log waits behind the writes in the disk's queue. This bounds those of all downloads.
+pub(crate) const MAX_SYNCING_BYTES: usize = 16 << 20;
+/// The least that one fsync counts toward that bound.
+const MIN_SYNC_BYTES: usize = 256 << 10;
+/// Row files are preloaded below this percentage of the memory at which writes are refused. It is
+/// less than that up to which the node loads vectors.
+const MAX_PRELOADING_PERCENT: u64 = 50;
 
 /// The result of a download in which the local repository did not fail.
 #[derive(Default)]
@@ -39,6 +48,7 @@ pub(crate) async fn download_files(
     repository: &Repository,
     clients: Vec<DonorClient>,
     queues: FileQueues,
+    read_cpu_cores: f32,
     progress: &Progress,
 ) -> Result<DownloadOutcome> {
     let lengths = queues.iter().flatten().map(|request| request.file.length);
@@ -54,18 +64,33 @@ pub(crate) async fn download_files(
         pool: DonorPool::new(clients),
         executor: fetcher.executor.clone(),
         bulk_runtime: fetcher.transport.get_bulk_runtime(),
+        sync_permits: fetcher.sync_permits.clone(),
         preloads_files: fetcher.preloads_files && fits_twice,
         progress: progress.clone(),
         outcome: Mutex::default(),
         first_error: Mutex::default(),
     });
     let _probes = download.pool.spawn_probes();
+    let files = queues.iter().flatten().map(|request| request.file);
+    let missing_files = files.filter(|file| !repository.has_file(file));
+    let demand = DownloadDemand {
+        missing_bytes: (missing_files.map(|file| file.length)).fold(0, u64::saturating_add),
+        read_cpu_cores: read_cpu_cores.into(),
+        is_optional: fetcher.is_optional,
+    };
     let queues = separate_local_files(queues, |file| repository.has_file(file));
-    future::join_all(queues.into_iter().map(|queue| download.fetch_queue(queue))).await;
+    let fetches = future::join_all(queues.into_iter().map(|queue| download.fetch_queue(queue)));
+    (fetcher.queue.run_download(demand, &download.pool, fetches)).await;
     match download.first_error.lock().take() {
         Some(error) => Err(error),
         None => Ok(std::mem::take(&mut download.outcome.lock())),
     }
+}
+
+/// A replica whose vectors are in memory answers at full speed from its first query.
+fn has_memory_for_rows(file: FileRef) -> bool {
+    let status = get_memory_budget().get_status();
+    status.used_bytes + file.length <= status.growth_limit_bytes / 100 * MAX_PRELOADING_PERCENT
 }
 
 struct Download {
@@ -73,6 +98,7 @@ struct Download {
     pool: Arc<DonorPool>,
     executor: TrackedExecutor,
     bulk_runtime: Handle,
+    sync_permits: Arc<Semaphore>,
     preloads_files: bool,
     progress: Progress,
     outcome: Mutex<DownloadOutcome>,
@@ -83,6 +109,8 @@ struct Download {
 struct OpenFile {
     request: FileRequest,
     partial: PartialFile,
+    /// Keeps the blocks that wait for an fsync of the file from occupying threads.
+    write_lock: tokio::sync::Mutex<()>,
 }
 
 impl Download {
@@ -96,7 +124,7 @@ impl Download {
                 download
                     .run_unless_failed(download.fetch_file(request, &block_permits))
                     .await;
-                if download.preloads_files && is_derived {
+                if download.preloads_files && (is_derived || has_memory_for_rows(file)) {
                     download.preload_file(file).await;
                 }
             });
@@ -123,18 +151,44 @@ impl Download {
             self.progress.add_local_bytes(file.length);
             return Ok(());
         }
+        self.pool.wait_until_resumed().await;
         let partial = self
             .executor
             .run(move || repository.open_partial_file(&file))
             .await?;
-        let open_file = Arc::new(OpenFile { request, partial });
+        let open_file = Arc::new(OpenFile {
+            request,
+            partial,
+            write_lock: Default::default(),
+        });
         self.fetch_missing_blocks(&open_file, block_permits).await;
         if !open_file.partial.list_missing_blocks().is_empty() {
             return Ok(());
         }
-        self.executor
-            .run(move || open_file.partial.finish().map(drop))
+        let byte_count = open_file.partial.get_unsynced_bytes();
+        self.run_sync(byte_count, move || open_file.partial.finish().map(drop))
             .await
+    }
+
+    /// Runs `work`, which syncs `byte_count` bytes, once the disk's queue has room for them.
+    async fn run_sync(
+        &self,
+        byte_count: usize,
+        work: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let permit_count = byte_count.clamp(MIN_SYNC_BYTES, MAX_SYNCING_BYTES) as u32;
+        let _permits = self.sync_permits.acquire_many(permit_count).await;
+        self.executor.run(work).await
+    }
+
+    async fn write_block(&self, open_file: &Arc<OpenFile>, index: u64, block: Block) -> Result<()> {
+        let (_guard, file) = (open_file.write_lock.lock().await, open_file.clone());
+        let write = move || file.partial.write_block(index, &block);
+        if open_file.partial.is_sync_due() {
+            (self.run_sync(open_file.partial.get_unsynced_bytes(), write)).await
+        } else {
+            self.executor.run(write).await
+        }
     }
 
     /// A failure is left to the restore, which reads the file again.
@@ -185,9 +239,9 @@ impl Download {
                 continue;
             };
             if let Some(block) = response {
-                let open_file = open_file.clone();
-                let write_block = move || open_file.partial.write_block(block_index, &block);
-                match self.executor.run(write_block).await {
+                // This thread also receives and decrypts the responses.
+                yield_if_due();
+                match self.write_block(open_file, block_index, block).await {
                     Ok(()) => {
                         self.progress
                             .add_transferred_bytes(file.get_block_length(block_index) as u64);

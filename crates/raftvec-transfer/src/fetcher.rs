@@ -9,9 +9,11 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use raftvec_snapshot::{FileRef, Repository, Snapshot};
 use raftvec_transport::Transport;
+use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
-use crate::download::download_files;
+use crate::download::{MAX_SYNCING_BYTES, download_files};
+use crate::download_queue::DownloadQueue;
 use crate::executor::TrackedExecutor;
 use crate::pacer::Pacer;
 use crate::plan::{OfferCriteria, Offers, plan_files, plan_snapshot};
@@ -31,7 +33,10 @@ pub struct Fetcher {
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) executor: TrackedExecutor,
     pub(crate) preloads_files: bool,
-    is_optional: bool,
+    pub(crate) is_optional: bool,
+    pub(crate) queue: Arc<DownloadQueue>,
+    /// One for each byte that the node's downloads may be syncing.
+    pub(crate) sync_permits: Arc<Semaphore>,
     pacer: Arc<Pacer>,
 }
 
@@ -46,6 +51,8 @@ impl Fetcher {
             },
             preloads_files: false,
             is_optional: false,
+            queue: Arc::default(),
+            sync_permits: Arc::new(Semaphore::new(MAX_SYNCING_BYTES)),
             pacer: Arc::new(Pacer::new(None)),
         }
     }
@@ -63,15 +70,15 @@ impl Fetcher {
         self
     }
 
-    /// Makes [`Self::fetch_snapshot`] load each derived file as soon as it is complete. Its result
+    /// Makes [`Self::fetch_snapshot`] load each file as soon as it is complete, if it fits. Its result
     /// then keeps them in memory for the restore, so no other state should be loaded.
     pub fn with_preloading(mut self, preloads_files: bool) -> Self {
         self.preloads_files = preloads_files;
         self
     }
 
-    /// Tells the donors whether the copy is for a group that lacks no voter. They then start slowly, and
-    /// keep their limit while their queries are late.
+    /// Sets whether the copy is for a group that lacks no voter. It then follows the
+    /// node's other downloads, and gets less from a donor whose queries are late.
     pub fn with_optional_copy(mut self, is_optional: bool) -> Self {
         self.is_optional = is_optional;
         self
@@ -131,7 +138,9 @@ impl Fetcher {
                 .run(move || target.begin_download(manifest))
                 .await?;
             let queues = plan_snapshot(&offer.manifest, &offers, donors.len());
-            let outcome = download_files(self, repository, clients, queues, progress).await?;
+            let read_cpu_cores = offers.values().map(|offer| offer.read_cpu_cores).sum();
+            let outcome =
+                download_files(self, repository, clients, queues, read_cpu_cores, progress).await?;
             result = match repository.list_missing_files(&offer.manifest).first() {
                 Some(&file) => result.or(Err(TransferError::FileUnavailable { file })),
                 // The snapshot is usable, but fetching another donor's derived files is much
@@ -158,7 +167,7 @@ impl Fetcher {
     ) -> Result<(), TransferError> {
         let clients = self.create_clients(repository, donors);
         let queues = plan_files(files, donors.len());
-        download_files(self, repository, clients, queues, progress).await?;
+        download_files(self, repository, clients, queues, 0.0, progress).await?;
         match files.iter().find(|file| !repository.has_file(file)) {
             Some(&file) => Err(TransferError::FileUnavailable { file }),
             None => Ok(()),

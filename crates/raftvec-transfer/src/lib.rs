@@ -6,10 +6,10 @@
 //! The crate reads only tokio's clock and uses no randomness, so with [`BlockingExecutor::Inline`]
 //! it is deterministic on a current-thread runtime.
 
-mod backlog_throttle;
 mod donor;
 mod donor_pool;
 mod download;
+mod download_queue;
 mod error;
 mod executor;
 mod fetcher;

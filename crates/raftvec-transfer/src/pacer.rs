@@ -15,6 +15,11 @@ use crate::window::{CongestionWindow, Priority};
 
 /// The shortest time from one probe of a donor to the next.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
+/// The same once the window has this size. Pings run on the threads that answer queries.
+const LARGE_WINDOW_PROBE_INTERVAL: Duration = Duration::from_millis(8);
+const LARGE_WINDOW_BYTES: usize = 1 << 20;
+/// A path whose requests have had no response for this long counts as stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pacer {
     paths: Mutex<BTreeMap<String, Weak<PeerPath>>>,
@@ -39,6 +44,7 @@ impl Pacer {
             state: Mutex::new(PathState {
                 window: CongestionWindow::INITIAL,
                 in_flight_bytes: 0,
+                wait_start_time: Instant::now(),
                 demand: None,
             }),
             state_changed: Notify::new(),
@@ -69,6 +75,8 @@ pub(crate) struct PeerPath {
 struct PathState {
     window: CongestionWindow,
     in_flight_bytes: usize,
+    /// The end of the last request, or the start of a later one that overlapped no other.
+    wait_start_time: Instant,
     /// The priority of a request that has found the window full since the last probe.
     demand: Option<Priority>,
 }
@@ -99,8 +107,17 @@ impl PeerPath {
                     );
                 });
             }
-            sleep_until(start + PROBE_INTERVAL).await;
+            let interval = match self.state.lock().window.get_size_bytes() {
+                ..LARGE_WINDOW_BYTES => PROBE_INTERVAL,
+                _ => LARGE_WINDOW_PROBE_INTERVAL,
+            };
+            sleep_until(start + interval).await;
         }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        let state = self.state.lock();
+        state.in_flight_bytes > 0 && state.wait_start_time.elapsed() >= STALL_TIMEOUT
     }
 
     /// Waits until the blocks ahead have sent all their requests.
@@ -156,6 +173,9 @@ impl Admission<'_> {
                 state.demand = Some(self.priority);
                 return None;
             }
+            if state.in_flight_bytes == 0 {
+                state.wait_start_time = Instant::now();
+            }
             state.in_flight_bytes += byte_count;
             Some(byte_count)
         };
@@ -190,6 +210,7 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.path.update_state(|state| {
             state.in_flight_bytes -= self.byte_count;
+            state.wait_start_time = Instant::now();
             state
                 .window
                 .record_delivery(self.byte_count, self.start.elapsed());

@@ -66,6 +66,9 @@ pub(crate) struct OfferRequest {
 pub(crate) struct Offer {
     pub snapshot_id: SnapshotId,
     pub manifest: Manifest,
+    /// See [`crate::Donor::set_read_load`]. Releases before 0.4.0 neither send nor read it.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub read_cpu_cores: f32,
 }
 
 /// Calls one donor about one Raft group.

@@ -1,6 +1,4 @@
-//! The operator's limit on the sum of a node's transfers.
-//!
-//! A request's size is known only after it has waited, so it is charged afterwards.
+//! A limit on the sum of concurrent transfers.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -24,8 +22,15 @@ impl RateLimit {
         }
     }
 
+    /// A request whose size is known only after it has waited is charged afterwards.
     pub async fn wait_for_credit(&self) {
+        self.acquire_bytes(0).await;
+    }
+
+    /// Waits for the time at which the bytes that were charged earlier have been paid for.
+    pub async fn acquire_bytes(&self, byte_count: usize) {
         let delay = *self.next_start.lock() - Instant::now();
+        self.charge_bytes(byte_count);
         if delay > RATE_LIMIT_BURST {
             sleep(delay - RATE_LIMIT_BURST).await;
         }

@@ -13,10 +13,10 @@ use super::syncing_file::SyncingFile;
 use super::{FileHandle, Repository, Role, Snapshot};
 use crate::data_file::{Defect, MAX_CONTENT_BYTES, TRAILER};
 use crate::file_system::remove_or_warn;
-use crate::{Block, Error, FileRef, Manifest, Result};
+use crate::{BLOCK_BYTES, Block, Error, FileRef, Manifest, Result};
 
-/// A download needs the disk's whole throughput, so it syncs less often than a save.
-const SYNC_INTERVAL_BYTES: usize = 8 << 20;
+/// A download needs the disk's whole throughput, so it syncs only after every fourth block.
+const SYNC_INTERVAL_BYTES: usize = 4 * BLOCK_BYTES - BLOCK_BYTES / 2;
 /// Synced blocks survive a power loss only under a durable name. This bounds the summed length of
 /// the partial files without one, at fewer syncs than one for each file.
 const DIRECTORY_SYNC_INTERVAL_BYTES: u64 = 16 << 20;
@@ -150,6 +150,16 @@ impl PartialFile {
         self.state.lock().missing_blocks.iter().copied().collect()
     }
 
+    /// Returns the bytes that the next sync writes to the disk.
+    pub fn get_unsynced_bytes(&self) -> usize {
+        self.state.lock().output.get_unsynced_bytes()
+    }
+
+    /// Returns whether the next [`Self::write_block`] syncs the earlier blocks.
+    pub fn is_sync_due(&self) -> bool {
+        self.state.lock().output.is_sync_due()
+    }
+
     /// Verifies and writes a block.
     ///
     /// # Errors
@@ -165,8 +175,9 @@ impl PartialFile {
         }
         let mut state = self.state.lock();
         let output = &mut state.output;
-        (output.write_at(file.get_block_offset(block_index), &block.data))
-            .and_then(|()| output.write_at(file.get_checksum_offset(block_index), &block.checksum))
+        // In this order, only the first of the two writes can sync.
+        (output.write_at(file.get_checksum_offset(block_index), &block.checksum))
+            .and_then(|()| output.write_at(file.get_block_offset(block_index), &block.data))
             .inspect_err(|error| self.repository.record_output_error(&file, error))?;
         state.missing_blocks.remove(&block_index);
         Ok(())

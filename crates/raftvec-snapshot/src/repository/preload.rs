@@ -28,6 +28,12 @@ impl Repository {
         Ok(PreloadedFile { _bytes: bytes })
     }
 
+    /// Returns whether the next [`Repository::load_file`] of `file` needs no I/O.
+    pub fn is_preloaded(&self, file: &FileRef) -> bool {
+        let state = self.lock_state();
+        (state.preloaded_files.get(file)).is_some_and(|bytes| bytes.strong_count() > 0)
+    }
+
     /// Starts reading `files` into the page cache, in this order.
     pub fn prefetch_files(&self, files: impl Iterator<Item = FileRef>) {
         let paths = files.map(|file| self.get_file_path(&file));

@@ -33,9 +33,18 @@ impl SyncingFile {
         &self.path
     }
 
+    pub fn get_unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    /// Returns whether the next write syncs first.
+    pub fn is_sync_due(&self) -> bool {
+        self.unsynced_bytes > self.sync_interval_bytes
+    }
+
     pub fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<()> {
         // Syncing before the write lets a short trailer share the final sync.
-        if self.unsynced_bytes > self.sync_interval_bytes {
+        if self.is_sync_due() {
             self.sync()?;
         }
         self.unsynced_bytes += data.len();

@@ -27,7 +27,9 @@ impl<'a> VectorFiles<'a> {
     ) -> Result<Self> {
         let segments = (state.generations.iter()).flat_map(|(_, vectors)| &vectors.segments);
         let files = segments.flat_map(|(rows, _)| rows.list_files());
-        let large_files = files.filter(|file| file.length > config.max_loaded_vector_file_bytes);
+        let large_files = files.filter(|file| {
+            file.length > config.max_loaded_vector_file_bytes && !repository.is_preloaded(file)
+        });
         let open_file = |file_ref: &FileRef| {
             let file = repository.open_file(file_ref)?;
             let checksum = checksums.get(file_ref);

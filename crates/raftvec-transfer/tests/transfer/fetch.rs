@@ -206,12 +206,23 @@ async fn preloaded_files_load_once_from_memory_until_the_snapshot_is_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn donors_limit_only_an_optional_copy_from_its_start() {
-    for is_optional in [false, true] {
-        let (fixture, _) = Fixture::with_shard();
-        for donor in &fixture.donors {
-            donor.link.lock().time_per_block = Duration::ZERO;
-        }
+async fn donors_limit_copies_only_while_queries_are_late_and_optional_ones_most() {
+    let core_count = raftvec_resources::get_core_count() as f64;
+    let cases = [
+        (false, true, f64::INFINITY),
+        (true, false, 40e6),
+        (true, true, 5e6),
+    ];
+    for (are_queries_late, is_optional, max_bytes_per_core_s) in cases {
+        ARE_QUERIES_LATE.set(are_queries_late);
+        let fixture = Fixture::new();
+        let specs = (0..8).map(|seed| FileSpec::new_required(seed, 8 * BLOCK_BYTES));
+        save_snapshot(
+            &fixture.donors[0].storage.repository,
+            1,
+            &Vec::from_iter(specs),
+        );
+        fixture.donors[0].link.lock().time_per_block = Duration::ZERO;
         let (fetcher, donors) = fixture.create_fetcher();
         let start_time = tokio::time::Instant::now();
         fetcher
@@ -219,8 +230,13 @@ async fn donors_limit_only_an_optional_copy_from_its_start() {
             .fetch_snapshot(&fixture.receiver.repository, &donors, 0, &fixture.progress)
             .await
             .unwrap();
-        let bytes_per_s =
-            fixture.donors[0].get_sent_bytes() as f64 / start_time.elapsed().as_secs_f64();
-        assert_eq!(bytes_per_s < 20e6, is_optional, "bytes_per_s={bytes_per_s}");
+        let bytes_per_s = fixture.get_sent_bytes() as f64 / start_time.elapsed().as_secs_f64();
+        let max_bytes_per_s = max_bytes_per_core_s * core_count;
+        // The window's growth takes most of the time of a faster transfer.
+        let expected = 0.8 * max_bytes_per_s.min(320e6)..1.2 * max_bytes_per_s;
+        assert!(
+            expected.contains(&bytes_per_s),
+            "bytes_per_s={bytes_per_s}, expected {expected:?}"
+        );
     }
 }

@@ -1,5 +1,6 @@
 //! Two donors and a receiver on an in-memory network.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,11 @@ pub const DIRECTORY: &str = "/snapshots";
 pub const RECEIVER_ADDRESS: &str = "receiver";
 /// Responses above this size hold a block.
 const CONTROL_MESSAGE_BYTES: usize = 4096;
+
+thread_local! {
+    /// The signal of the donors of the calling test.
+    pub static ARE_QUERIES_LATE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Describes a file with seeded random content.
 #[derive(Clone, Copy)]
@@ -91,7 +97,7 @@ pub fn save_snapshot(
     }
     let manifest = Manifest {
         cluster_id: CLUSTER_ID,
-        group_id: GROUP_ID,
+        group_id: repository.group_id(),
         last_applied_index,
         raft_state: Bytes::from_static(b"membership"),
         contents,
@@ -178,7 +184,8 @@ impl DonorNode {
         let node = Arc::new(Self {
             address: address.to_owned(),
             storage: Storage::open(SimulatedFileSystem::new(0)),
-            donor: Donor::new(BlockingExecutor::Inline),
+            donor: Donor::new(BlockingExecutor::Inline)
+                .with_lateness_signal(|| ARE_QUERIES_LATE.get()),
             link: Mutex::new(Link {
                 time_per_block: Duration::from_millis(10),
                 failure_probability: 0.0,

@@ -1,6 +1,7 @@
 //! Tests of snapshot transfer between simulated nodes.
 
 mod donor_faults;
+mod download_order;
 mod fetch;
 mod fixture;
 mod pacing;
