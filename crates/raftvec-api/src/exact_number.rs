@@ -35,6 +35,11 @@ impl ExactNumber {
         })
     }
 
+    /// Returns the nearest float.
+    pub(crate) fn to_float(self) -> f64 {
+        f64::from_bits({ self.nearest_float }.unsigned_abs()).copysign(self.nearest_float as f64)
+    }
+
     /// Returns a number that differs by `step`, which is 1 or -1, with no other number between.
     pub(crate) fn add_step(mut self, step: i16) -> Self {
         self.remainder += step;

@@ -5,12 +5,15 @@
 
 mod alternatives;
 mod apply_error;
+mod candidates;
 mod coverage;
 mod datetime;
 mod error;
 mod exact_number;
 mod filter_builder;
 mod filter_size;
+mod formula;
+mod fusion;
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {
     tonic::include_proto!("raftvec.v1");
@@ -25,6 +28,7 @@ mod payload;
 mod payload_editor;
 mod predicate;
 mod projection;
+mod query_tree;
 mod refusal_counts;
 pub mod shard_sizing;
 pub mod sharding;
@@ -41,9 +45,11 @@ mod write_id;
 
 pub use alternatives::Alternatives;
 pub use apply_error::{ApplyError, ApplyErrorKind};
+pub use candidates::{Candidates, SourcedHit};
 pub use coverage::{check_complete, check_generation_redundant};
 pub use error::Result;
 pub use exact_number::ExactNumber;
+pub use formula::{extract_formula_value, parse_datetime_seconds};
 pub use generated::*;
 pub use item::JsonSparseVector;
 pub use json_scanner::find_field_range;

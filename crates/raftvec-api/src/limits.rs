@@ -36,6 +36,22 @@ pub const MAX_SPARSE_FIELD_COUNT: usize = 8;
 pub const MAX_SPARSE_TERM_COUNT: usize = 1 << 16;
 /// Magnitude of a value in a sparse vector. Below it, no score overflows a float32.
 pub const MAX_SPARSE_VALUE: f32 = 1e15;
+/// Size of the options of a text.
+pub const MAX_BM25_OPTIONS_BYTES: usize = 64 << 10;
+/// Prefetches of a query, at all depths together.
+pub const MAX_PREFETCH_COUNT: usize = 64;
+/// Nesting of prefetches. With [`MAX_FILTER_DEPTH`], it stays within the nesting of protobuf decoders.
+pub const MAX_PREFETCH_DEPTH: usize = 8;
+/// The sum of the `k` of a query's prefetches.
+pub const MAX_PREFETCHED_HIT_COUNT: usize = 10_000;
+/// Weight of a prefetch in a fusion.
+pub const MAX_FUSION_WEIGHT: f32 = 1e6;
+/// Constants, variables and operators in a formula.
+pub const MAX_FORMULA_EXPRESSION_COUNT: usize = 1_024;
+/// Nesting of a formula's expressions.
+pub const MAX_FORMULA_DEPTH: usize = 32;
+/// Distinct scores, payload keys and conditions in a formula.
+pub const MAX_FORMULA_VARIABLE_COUNT: usize = 64;
 /// Nesting of `and`, `or` and `not` in a filter. Protobuf decoders stop at 100 nested messages,
 /// and each level takes two.
 pub const MAX_FILTER_DEPTH: usize = 40;

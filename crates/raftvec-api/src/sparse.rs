@@ -2,8 +2,8 @@
 
 use crate::write_request::Operation;
 use crate::{
-    CollectionSpec, ConditionalUpsert, Error, Item, Result, ShardRoute, SparseVector, Upsert,
-    move_step,
+    CollectionSpec, ConditionalUpsert, Document, Error, Item, ItemId, Result, ShardRoute,
+    SparseVector, Upsert, move_step,
 };
 
 impl CollectionSpec {
@@ -67,6 +67,41 @@ impl Operation {
         (items.iter().flat_map(|item| &item.sparse_vectors))
             .chain(updates.iter().flat_map(|update| &update.sparse_vectors))
     }
+
+    /// Lists the id and the sparse vectors of each item that a caller writes.
+    pub fn list_sparse_vectors_mut(&mut self) -> Vec<(&Option<ItemId>, &mut [SparseVector])> {
+        match self {
+            Self::Upsert(Upsert { items })
+            | Self::ConditionalUpsert(ConditionalUpsert { items, .. }) => Vec::from_iter(
+                items
+                    .iter_mut()
+                    .map(|item| (&item.id, &mut item.sparse_vectors[..])),
+            ),
+            Self::UpdateVectors(update) => Vec::from_iter(
+                update
+                    .items
+                    .iter_mut()
+                    .map(|item| (&item.id, &mut item.sparse_vectors[..])),
+            ),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns whether a router has a text to embed.
+    pub fn has_document(&self) -> bool {
+        (self.iter_sparse_vectors()).any(|vector| vector.document.is_some())
+    }
+}
+
+impl crate::read_request::Operation {
+    /// Returns whether a router has a text to embed.
+    pub fn has_document(&self) -> bool {
+        let Self::Query(query) = self else {
+            return false;
+        };
+        let mut vectors = query.iter_parts().flat_map(|part| &part.sparse_vector);
+        vectors.any(|vector| vector.document.is_some())
+    }
 }
 
 impl SparseVector {
@@ -76,6 +111,20 @@ impl SparseVector {
             field: field.into(),
             indices,
             values,
+            document: None,
+        }
+    }
+
+    /// Returns the vector that a router computes from `text` with the default options.
+    pub fn from_text(field: impl Into<String>, text: impl Into<String>) -> Self {
+        let document = Document {
+            text: text.into(),
+            options: None,
+        };
+        Self {
+            field: field.into(),
+            document: Some(Box::new(document)),
+            ..Self::default()
         }
     }
 }

@@ -10,6 +10,7 @@ use raftvec_api::{
 };
 use tokio::time::{Instant, timeout_at};
 
+use crate::documents::{embed_read, embed_write};
 use crate::read::Reader;
 use crate::read::admission::{admit_lookup, is_lookup};
 use crate::read::layout_refresh::refresh_layout_in_background;
@@ -147,6 +148,7 @@ impl Client {
                 deadline_extension,
                 ..route
             };
+            let operation = &embed_write(&route.collection.spec, operation).await?;
             Writer {
                 route: &route,
                 caller_write_id,
@@ -225,6 +227,7 @@ impl Client {
                 if options.node_id.is_none() && is_lookup(operation) {
                     admit_lookup(&mut route)?;
                 }
+                let operation = &embed_read(&route.collection.spec, operation).await?;
                 Reader {
                     route: &route,
                     request,

@@ -17,6 +17,8 @@
 //! ```
 
 // Each module depends only on those of earlier lines:
+// - offload: long computations on other threads.
+// - documents: the BM25 vectors of a request's texts.
 // - transport: one call to one node.
 // - replicas: the observed load, latency and health of each node and replica.
 // - routing: the cached topology and layouts, and the route of one request.
@@ -28,6 +30,8 @@
 mod admin;
 mod attempts;
 mod client;
+mod documents;
+mod offload;
 mod read;
 mod replicas;
 mod routing;
@@ -38,7 +42,8 @@ mod write;
 
 pub use admin::REQUEST_ID_METADATA_KEY;
 pub use client::{Client, RequestOptions};
-pub use read::fan_out_memory::reserve_read_copies;
+pub use offload::run_by_size;
+pub use read::fan_out_memory::{reserve_query_copies, reserve_read_copies};
 pub use session::Session;
 pub use shard_caller::ShardCaller;
 pub use transport::connector::NodeConnector;

@@ -141,6 +141,15 @@ impl Session {
         &self.target.tenant
     }
 
+    /// Returns whether the collection had the sparse field `name` when the client last used it.
+    pub fn has_sparse_field(&self, name: &str) -> bool {
+        let collection = self
+            .client
+            .topology
+            .find_collection(&self.target.collection);
+        collection.is_some_and(|collection| collection.spec.get_sparse_field_index(name).is_some())
+    }
+
     /// Returns the timeout of each read.
     pub fn get_read_timeout(&self) -> Duration {
         self.read_options.timeout.min(MAX_TIMEOUT)

@@ -11,9 +11,8 @@ use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, Result, WriteResponse};
 use raftvec_auth::{Action, Caller};
-use raftvec_client::{Client, Session};
+use raftvec_client::{Client, Session, run_by_size};
 use raftvec_mutation::Mutation;
-use raftvec_query::run_by_size;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{HttpError, HttpResult};

@@ -2,16 +2,20 @@
 
 use std::num::NonZeroU32;
 
+use raftvec_api::limits::{MAX_PREFETCH_COUNT, MAX_PREFETCH_DEPTH};
 use raftvec_api::{Error, QueryCursor, Result};
-use raftvec_query::{DEFAULT_LIMIT, Grouping, Mmr, Origin, QueryPlan, SearchAfter};
+use raftvec_query::{DEFAULT_LIMIT, Grouping, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::context::Context;
+use crate::json::bounded::BoundedList;
 use crate::json::filter::JsonFilter;
-use crate::json::point::parse_vector;
+use crate::json::point::{parse_vector, split_by_generation};
+use crate::json::ranking::{RANKING_KEYS, parse_ranking};
 use crate::json::record::{Selection, WithPayload, WithVector};
-use crate::json::{PointId, ShardKey, Unsupported, UnsupportedEntries, parse_json};
+use crate::json::sparse::parse_sparse_vector;
+use crate::json::{PointId, ShardKey, Unsupported, parse_json};
 use crate::tenant_session::ShardKeys;
 
 /// The body of `points/query`, `points/query/groups` and the older `points/search`.
@@ -33,7 +37,7 @@ pub struct QueryBody<'a> {
     with_payload: WithPayload,
     #[serde(alias = "with_vectors")]
     with_vector: WithVector,
-    prefetch: UnsupportedEntries,
+    prefetch: Option<&'a RawValue>,
     lookup_from: Unsupported,
     group_by: Option<String>,
     group_size: Option<NonZeroU32>,
@@ -56,13 +60,14 @@ impl QueryBody<'_> {
             ));
         }
         let query = (self.query).map(|query| parse_query(context, query, self.using));
-        let (origin, mmr) = query
+        let (scoring, mmr) = query
             .transpose()
             .map_err(|error| error.add_context("query"))?
             .unzip();
         let selection = Selection::new(self.with_payload, self.with_vector, false);
         let plan = QueryPlan {
-            origin,
+            scoring,
+            prefetch: parse_prefetches(context, self.prefetch, 1, &mut 0)?,
             mmr: mmr.flatten(),
             filter: self.filter.map(Into::into),
             is_exact: self.params.is_some_and(|params| params.exact == Some(true)),
@@ -78,8 +83,86 @@ impl QueryBody<'_> {
 
 /// Qdrant's other search parameters set the search effort, which raftvec calibrates by itself.
 #[derive(Deserialize)]
+#[expect(dead_code, reason = "some fields are only accepted or refused")]
 struct SearchParameters {
     exact: Option<bool>,
+    idf: Option<IdfScope>,
+    max_sparse_dims: Unsupported,
+}
+
+/// The statistics are always those of the whole tenant.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum IdfScope {
+    Global,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "some fields are only accepted or refused")]
+struct PrefetchBody<'a> {
+    #[serde(borrow)]
+    query: &'a RawValue,
+    prefetch: Option<&'a RawValue>,
+    using: Option<String>,
+    filter: Option<JsonFilter>,
+    params: Option<SearchParameters>,
+    score_threshold: Option<f32>,
+    limit: Option<NonZeroU32>,
+    lookup_from: Unsupported,
+}
+
+/// Parses one prefetch or a list at `depth`, and adds their number to `total_count`.
+fn parse_prefetches(
+    context: &Context,
+    json: Option<&RawValue>,
+    depth: usize,
+    total_count: &mut usize,
+) -> Result<Vec<Prefetch>> {
+    let elements = match json {
+        None => return Ok(Vec::new()),
+        Some(json) if json.get().starts_with('{') => vec![json],
+        Some(json) => {
+            parse_json::<BoundedList<_, MAX_PREFETCH_COUNT>>(json.get().as_bytes())
+                .map_err(|error| error.add_context("prefetch"))?
+                .0
+        }
+    };
+    *total_count += elements.len();
+    if *total_count > MAX_PREFETCH_COUNT || depth > MAX_PREFETCH_DEPTH && !elements.is_empty() {
+        return Err(Error::invalid_argument(format!(
+            "prefetch: a query can have {MAX_PREFETCH_COUNT} prefetches, nested {MAX_PREFETCH_DEPTH} deep"
+        )));
+    }
+    let prefetches = elements.into_iter().enumerate().map(|(index, json)| {
+        parse_prefetch(context, json, depth, total_count)
+            .map_err(|error| error.add_context(format_args!("prefetch[{index}]")))
+    });
+    prefetches.collect()
+}
+
+fn parse_prefetch(
+    context: &Context,
+    json: &RawValue,
+    depth: usize,
+    total_count: &mut usize,
+) -> Result<Prefetch> {
+    let body: PrefetchBody = parse_json(json.get().as_bytes())?;
+    let (scoring, mmr) =
+        parse_query(context, body.query, body.using).map_err(|error| error.add_context("query"))?;
+    if mmr.is_some() {
+        return Err(Error::invalid_argument(
+            "query: mmr is not supported in a prefetch",
+        ));
+    }
+    Ok(Prefetch {
+        scoring,
+        prefetch: parse_prefetches(context, body.prefetch, depth + 1, total_count)?,
+        filter: body.filter.map(Into::into),
+        is_exact: body.params.is_some_and(|params| params.exact == Some(true)),
+        score_threshold: body.score_threshold,
+        limit: body.limit,
+    })
 }
 
 /// The fields of the previous page's last hit, or none for the first page.
@@ -134,8 +217,28 @@ fn parse_query(
     context: &Context,
     query: &RawValue,
     using: Option<String>,
-) -> Result<(Origin, Option<Mmr>)> {
-    let NearestQuery { nearest, name, mmr } = if query.get().starts_with('{') {
+) -> Result<(Scoring, Option<Mmr>)> {
+    let entries = match query.get().starts_with('{') {
+        true => split_by_generation(query)?,
+        false => Vec::new(),
+    };
+    let has_key = |keys: &[&str]| entries.iter().any(|(key, _)| keys.contains(&key.as_str()));
+    if has_key(&RANKING_KEYS) {
+        if let Some(using) = using.filter(|name| !name.is_empty()) {
+            return Err(Error::invalid_argument(format!(
+                "using is {using:?}, but a fusion or formula uses no vector"
+            )));
+        }
+        let ranking = parse_ranking(context.body.expand(query))?;
+        return Ok((Scoring::Ranking(Box::new(ranking)), None));
+    }
+    if has_key(&["text"]) && !has_key(&["model"]) {
+        return Err(Error::invalid_argument(
+            "a text query on a payload field is not supported; for a sparse field, add \"model\": \"qdrant/bm25\"",
+        ));
+    }
+    let is_wrapped = query.get().starts_with('{') && !has_key(&["indices", "values", "text"]);
+    let NearestQuery { nearest, name, mmr } = if is_wrapped {
         parse_json(query.get().as_bytes())?
     } else {
         NearestQuery {
@@ -150,20 +253,26 @@ fn parse_query(
         )));
     }
     let generation = using.or(name).unwrap_or_default();
-    let model = context.models.get_model(&generation)?.to_owned();
-    let origin = if matches!(nearest.get().as_bytes(), [b'"' | b'0'..=b'9', ..]) {
-        let PointId(id) = parse_json(nearest.get().as_bytes())?;
-        Origin::Item {
-            id,
+    let get_model = || context.models.get_model(&generation).map(str::to_owned);
+    let scoring = if nearest.get().starts_with('{') {
+        Scoring::SparseVector(Box::new(parse_sparse_vector(
             generation,
-            model,
+            context.body.expand(nearest),
+        )?))
+    } else if matches!(nearest.get().as_bytes(), [b'"' | b'0'..=b'9', ..]) {
+        let PointId(id) = parse_json(nearest.get().as_bytes())?;
+        Scoring::Item {
+            id,
+            model: get_model()?,
+            generation,
         }
     } else {
-        Origin::Vector(parse_vector(generation, context.body.expand(nearest))?.with_model(model))
+        let model = get_model()?;
+        Scoring::Vector(parse_vector(generation, context.body.expand(nearest))?.with_model(model))
     };
     let mmr = mmr.map(|mmr| Mmr {
         diversity: mmr.diversity,
         candidates_limit: mmr.candidates_limit,
     });
-    Ok((origin, mmr))
+    Ok((scoring, mmr))
 }

@@ -15,8 +15,7 @@ pub const MAX_SEARCH_COUNT: usize = 1_000;
 
 /// Refuses a batch that asks for too many hits in total.
 pub fn check_batch_hit_count(searches: &[Search]) -> Result<()> {
-    let count_hits =
-        |search: &Search| search.get_candidate_count() as usize * search.get_tenant_count();
+    let count_hits = |search: &Search| search.count_read_hits();
     let hit_count: usize = searches.iter().map(count_hits).sum();
     if hit_count > MAX_BATCH_ITEM_COUNT {
         return Err(Error::invalid_argument(format!(

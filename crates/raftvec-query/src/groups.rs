@@ -18,6 +18,8 @@ use crate::hit_source::{HitSource, RankedHits, TenantHit};
 const DEFAULT_GROUP_SIZE: u32 = 3;
 /// The first round reads this many hits for each one of the result.
 const OVERSAMPLING_FACTOR: u32 = 2;
+/// For each later round of a query with prefetches.
+const PREFETCH_GROWTH_FACTOR: usize = 4;
 /// Each later round lists the ids of these hits in its filter.
 const MAX_SKIPPED_HIT_COUNT: usize = 5_000;
 
@@ -78,6 +80,9 @@ impl Grouping {
         let deadline = source.start_timeout();
         // The response selects the requested parts again.
         source.projection.include_payload_path(&self.path);
+        if source.has_prefetch() {
+            return self.collect_ranked_groups(caller, source, deadline).await;
+        }
         let result_count = (self.group_count * self.group_size) as u32;
         let first_count = (result_count * OVERSAMPLING_FACTOR).min(MAX_K as u32);
         let mut count = first_count;
@@ -107,6 +112,34 @@ impl Grouping {
             } else {
                 first_count
             };
+            wait_for_queries(caller, source.tenants.len(), deadline).await?;
+        }
+    }
+
+    /// A narrower filter would change the scores of a fusion. Each round therefore raises the limits
+    /// of the prefetches instead, and the groups are those of the last round alone.
+    async fn collect_ranked_groups(
+        mut self,
+        caller: &Caller,
+        source: &mut HitSource,
+        deadline: Instant,
+    ) -> Result<Vec<Group>> {
+        source.raise_prefetch_limits(self.group_size);
+        let mut previous_count = 0;
+        loop {
+            let RankedHits { hits, metric } = source.find_hits(MAX_K as u32, None).await?;
+            for hit in &hits {
+                self.add_hit(hit);
+            }
+            if self.build_next_condition().is_none()
+                || [previous_count, MAX_K].contains(&hits.len())
+                || !source.raise_prefetch_limits(PREFETCH_GROWTH_FACTOR)
+            {
+                return Ok(self.into_sorted_groups(metric));
+            }
+            previous_count = hits.len();
+            self.groups.clear();
+            self.indexes_by_id.clear();
             wait_for_queries(caller, source.tenants.len(), deadline).await?;
         }
     }

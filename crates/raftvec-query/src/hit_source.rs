@@ -2,14 +2,17 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use prost::Message;
+use raftvec_api::limits::{MAX_K, MAX_PREFETCHED_HIT_COUNT};
 use raftvec_api::{
-    Error, Filter, Hit, Item, ItemId, Metric, Projection, Query, QueryCursor, Result, Scroll,
+    Candidates, Error, Filter, Hit, ItemId, Metric, Projection, Query, QueryCursor, Result, Scroll,
     Vector,
 };
-use raftvec_client::{Session, reserve_read_copies};
+use raftvec_client::{Session, reserve_query_copies};
 
 use crate::full_page::read_full_page;
 
@@ -29,11 +32,7 @@ pub struct TenantHit {
 impl TenantHit {
     /// Returns about the number of bytes that the hit occupies.
     pub(crate) fn measure_bytes(&self) -> usize {
-        let measure_item = |item: &Item| {
-            let vector_bytes = item.vectors.iter().map(|vector| vector.values.len());
-            item.payload.len() + vector_bytes.sum::<usize>()
-        };
-        size_of::<Self>() + self.hit.item.as_ref().map_or(0, measure_item)
+        size_of::<Self>() + self.hit.encoded_len()
     }
 
     pub(crate) fn get_id(&self) -> Option<&ItemId> {
@@ -65,8 +64,8 @@ pub struct TenantCursor {
 
 pub struct HitSource {
     pub tenants: Vec<Session>,
-    /// Without one, the hits are in id order. It names one generation for all tenants.
-    pub vector: Option<Vector>,
+    /// Without one, the hits are in id order. It has only what scores the hits, and the prefetches.
+    pub query: Option<Query>,
     pub filter: Option<Filter>,
     /// Each with the index of its tenant.
     pub excluded_ids: Vec<(usize, ItemId)>,
@@ -87,36 +86,40 @@ impl HitSource {
             .get_or_insert_with(|| Instant::now() + timeout)
     }
 
-    /// Searches near the stored vector of an item, which is not itself a hit.
-    pub async fn use_stored_vector(&mut self, id: ItemId, generation: String) -> Result<()> {
-        let projection = Projection {
-            generations: vec![generation.clone()],
-            ..Projection::new(false, true)
-        };
-        let _reservation = reserve_read_copies(None, Some(&projection), None, self.tenants.len())?;
-        let reads = (0..self.tenants.len()).map(async |tenant_index| {
-            let session = self.get_session(tenant_index)?;
-            let items = session.get(vec![id.clone()], projection.clone()).await?;
-            let vector = items.first().and_then(|item| item.find_vector(&generation));
-            Ok::<_, Error>(vector.map(|vector| (tenant_index, vector.clone())))
-        });
-        let vectors = futures::future::try_join_all(Vec::from_iter(reads)).await?;
-        let mut vectors = vectors.into_iter().flatten();
-        let (tenant_index, vector) = vectors.next().ok_or_else(|| {
-            Error::not_found(format!(
-                "query: no item with id {id} has a vector of generation {generation:?}"
-            ))
-        })?;
-        if let Some((other_index, _)) = vectors.next() {
-            let [first, second] =
-                [tenant_index, other_index].map(|index| self.tenants[index].get_tenant());
-            return Err(Error::invalid_argument(format!(
-                "query: id {id} exists in tenants {first:?} and {second:?}; send its vector instead"
-            )));
+    /// Returns whether the query has prefetches. Its scores then depend on its filter and their limits.
+    pub fn has_prefetch(&self) -> bool {
+        self.query
+            .as_ref()
+            .is_some_and(|query| !query.prefetch.is_empty())
+    }
+
+    /// Returns the dense vector that gives the hits their scores.
+    pub fn get_vector(&self) -> Option<&Vector> {
+        self.query.as_ref()?.vector.as_ref()
+    }
+
+    /// Returns the sum of the limits of all prefetches.
+    pub fn count_prefetched_hits(&self) -> usize {
+        let parts = self
+            .query
+            .iter()
+            .flat_map(|query| query.iter_parts().skip(1));
+        parts.map(|part| part.k as usize).sum()
+    }
+
+    /// Multiplies the limit of each prefetch by up to `factor`, and returns whether any has grown.
+    pub fn raise_prefetch_limits(&mut self, factor: usize) -> bool {
+        let hit_count = self.count_prefetched_hits();
+        let factor = factor
+            .min(MAX_PREFETCHED_HIT_COUNT / hit_count.max(1))
+            .max(1);
+        for part in self.query.iter_mut().flat_map(|query| &mut query.prefetch) {
+            let Ok(()) = part.visit_parts_mut(&mut |part| {
+                part.k = (part.k as usize * factor).min(MAX_K) as u32;
+                Ok::<_, Infallible>(())
+            });
         }
-        self.vector = Some(vector);
-        self.excluded_ids.push((tenant_index, id));
-        Ok(())
+        self.count_prefetched_hits() > hit_count
     }
 
     /// Returns the best `count` hits that also match `condition`. It fails unless every tenant
@@ -126,12 +129,11 @@ impl HitSource {
             return self.find_tenant_hits(0, count, condition).await;
         }
         let concurrent_count = self.tenants.len().min(CONCURRENT_TENANT_COUNT);
-        let _reservation = reserve_read_copies(
-            self.filter.as_ref(),
-            Some(&self.projection),
-            self.vector.as_ref(),
-            concurrent_count,
-        )?;
+        let query = self.build_query(0, count, condition);
+        let _reservation = reserve_query_copies(&query, concurrent_count)?;
+        if self.has_prefetch() {
+            return Box::pin(self.rank_across_tenants(&query, condition)).await;
+        }
         let mut parts = stream::iter(0..self.tenants.len())
             .map(|tenant_index| self.find_tenant_hits(tenant_index, count, condition))
             .buffered(CONCURRENT_TENANT_COUNT);
@@ -145,6 +147,39 @@ impl HitSource {
             merged.hits.truncate(count as usize);
         }
         Ok(merged)
+    }
+
+    /// Merges each prefetch across the tenants, so that ranks and distributions are those of all of them.
+    async fn rank_across_tenants(
+        &self,
+        query: &Query,
+        condition: Option<&Filter>,
+    ) -> Result<RankedHits> {
+        let read_tenant = async |tenant_index| {
+            let query = Query {
+                defers_ranking: true,
+                ..self.build_query(tenant_index, query.k, condition)
+            };
+            Ok::<_, Error>((
+                tenant_index,
+                self.get_session(tenant_index)?.query(query).await?,
+            ))
+        };
+        let mut results = stream::iter(0..self.tenants.len())
+            .map(read_tenant)
+            .buffered(CONCURRENT_TENANT_COUNT);
+        let mut candidates = Candidates::default();
+        while let Some((tenant_index, result)) = results.try_next().await? {
+            candidates.add_result(query, tenant_index, result)?;
+        }
+        let (hits, metric) = candidates.rank_hits(query)?;
+        let hits = hits
+            .into_iter()
+            .map(|(tenant_index, hit)| TenantHit { tenant_index, hit });
+        Ok(RankedHits {
+            hits: hits.collect(),
+            metric: Some(metric),
+        })
     }
 
     /// Reads `hits` again with the current `projection`. Returns `None` if one of them no longer
@@ -213,6 +248,25 @@ impl HitSource {
         }
     }
 
+    fn build_query(&self, tenant_index: usize, count: u32, condition: Option<&Filter>) -> Query {
+        Query {
+            k: count,
+            filter: self.build_filter(tenant_index, condition),
+            projection: Some(self.projection.clone()),
+            exact: self.is_exact,
+            // Hits with equal scores and ids are merged in the order of their tenants.
+            search_after: self.cursor.as_ref().map(|cursor| {
+                Box::new(QueryCursor {
+                    is_inclusive: tenant_index > cursor.tenant_index,
+                    ..cursor.position.clone()
+                })
+            }),
+            // This field needs cluster version 4, and a query without prefetch does not.
+            score_threshold: self.score_threshold.filter(|_| self.has_prefetch()),
+            ..self.query.clone().unwrap_or_default()
+        }
+    }
+
     async fn find_tenant_hits(
         &self,
         tenant_index: usize,
@@ -220,32 +274,19 @@ impl HitSource {
         condition: Option<&Filter>,
     ) -> Result<RankedHits> {
         let session = self.get_session(tenant_index)?;
-        let filter = self.build_filter(tenant_index, condition);
-        let (hits, metric) = if self.vector.is_some() {
-            let query = Query {
-                vector: self.vector.clone(),
-                k: count,
-                filter,
-                projection: Some(self.projection.clone()),
-                exact: self.is_exact,
-                effective_k: None,
-                // Hits with equal scores and ids are merged in the order of their tenants.
-                search_after: self.cursor.as_ref().map(|cursor| {
-                    Box::new(QueryCursor {
-                        is_inclusive: tenant_index > cursor.tenant_index,
-                        ..cursor.position.clone()
-                    })
-                }),
-                ..Default::default()
-            };
+        let query = self.build_query(tenant_index, count, condition);
+        let (hits, metric) = if self.query.is_some() {
             let result = session.query(query).await?;
             let (metric, mut hits) = (result.metric(), result.hits);
-            if let Some(threshold) = self.score_threshold {
+            if let Some(threshold) = self.score_threshold.filter(|_| !self.has_prefetch()) {
                 hits.retain(|hit| metric.compare_scores(hit.score, threshold).is_lt());
             }
             (hits, Some(metric))
         } else {
-            (self.list_in_id_order(&session, count, filter).await?, None)
+            (
+                self.list_in_id_order(&session, count, query.filter).await?,
+                None,
+            )
         };
         let hits = Vec::from_iter(hits.into_iter().map(|hit| TenantHit { tenant_index, hit }));
         Ok(RankedHits { hits, metric })
@@ -268,6 +309,7 @@ impl HitSource {
         Ok(Vec::from_iter(items.into_iter().map(|item| Hit {
             item: Some(item),
             score: SCORE_WITHOUT_QUERY,
+            ..Hit::default()
         })))
     }
 }

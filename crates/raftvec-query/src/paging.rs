@@ -38,7 +38,7 @@ pub fn create_cursor(hit: SearchAfter, tenants: &[Session]) -> Result<TenantCurs
 pub async fn read_page(source: &mut HitSource, offset: u32, limit: u32) -> Result<RankedHits> {
     let (mut earlier_keys, mut tier_start) = (HashSet::new(), 0);
     let mut tier_end = offset + limit;
-    if offset > 0 && source.vector.is_some() && !source.is_exact {
+    if offset > 0 && source.get_vector().is_some() && !source.is_exact && !source.has_prefetch() {
         source.start_timeout();
         let projection = std::mem::take(&mut source.projection);
         for end in iter_tier_ends(offset, limit) {

@@ -3,7 +3,9 @@
 use std::num::NonZeroU32;
 
 use raftvec_api::limits::MAX_K;
-use raftvec_api::{Error, Filter, ItemId, Projection, QueryCursor, Result, Vector};
+use raftvec_api::{
+    Error, Filter, ItemId, Projection, QueryCursor, Ranking, Result, SparseVector, Vector,
+};
 
 /// The number of hits or groups of a request without a limit.
 pub const DEFAULT_LIMIT: u32 = 10;
@@ -12,10 +14,12 @@ pub const DEFAULT_LIMIT: u32 = 10;
 #[derive(Default)]
 pub struct QueryPlan {
     /// Without one, the hits are in id order.
-    pub origin: Option<Origin>,
+    pub scoring: Option<Scoring>,
+    /// If there are any, their hits are the only candidates.
+    pub prefetch: Vec<Prefetch>,
     /// Selects hits that are not near each other.
     pub mmr: Option<Mmr>,
-    /// The condition on every hit.
+    /// The condition on every hit, also of the prefetches.
     pub filter: Option<Filter>,
     /// Compares with every vector instead of using the index.
     pub is_exact: bool,
@@ -31,15 +35,30 @@ pub struct QueryPlan {
     pub projection: Projection,
 }
 
-/// What the hits are near.
-pub enum Origin {
-    /// A vector of the request.
+/// A query whose hits another one scores again. The fields are as in [`QueryPlan`].
+#[expect(missing_docs)]
+pub struct Prefetch {
+    pub scoring: Scoring,
+    pub prefetch: Vec<Self>,
+    pub filter: Option<Filter>,
+    pub is_exact: bool,
+    pub score_threshold: Option<f32>,
+    pub limit: Option<NonZeroU32>,
+}
+
+/// What gives the hits their scores.
+pub enum Scoring {
+    /// A dense vector of the request.
     Vector(Vector),
+    /// A sparse vector or a text of the request.
+    SparseVector(Box<SparseVector>),
+    /// A fusion or a formula, which needs a prefetch.
+    Ranking(Box<Ranking>),
     /// The stored vector of an item, which is not itself a hit.
     Item {
         /// It must exist in exactly one of the query's tenants.
         id: ItemId,
-        /// The name of the vector.
+        /// The name of the generation or the sparse field.
         generation: String,
         /// As in [`Vector::model`].
         model: String,
@@ -83,11 +102,17 @@ impl QueryPlan {
         }
         (self.mmr.iter().try_for_each(Mmr::validate))
             .map_err(|error| error.add_context("query"))?;
-        if self.origin.is_none() && self.score_threshold.is_some() {
+        if self.scoring.is_none() && self.score_threshold.is_some() {
             return Err(Error::invalid_argument("score_threshold needs a query"));
         }
+        if !self.prefetch.is_empty() && (self.scoring.is_none() || self.search_after.is_some()) {
+            return Err(Error::invalid_argument(
+                "prefetch needs a query, and takes no search_after",
+            ));
+        }
+        check_prefetch_limits(&self.prefetch)?;
         if self.search_after.is_some()
-            && (self.origin.is_none() || self.offset > 0 || self.mmr.is_some())
+            && (self.scoring.is_none() || self.offset > 0 || self.mmr.is_some())
         {
             return Err(Error::invalid_argument(
                 "search_after needs a query, and takes neither offset nor mmr",
@@ -95,6 +120,18 @@ impl QueryPlan {
         }
         Ok(())
     }
+}
+
+fn check_prefetch_limits(prefetch: &[Prefetch]) -> Result<()> {
+    prefetch.iter().enumerate().try_for_each(|(index, part)| {
+        match part.limit.filter(|limit| limit.get() as usize > MAX_K) {
+            Some(limit) => Err(Error::invalid_argument(format!(
+                "limit {limit} exceeds {MAX_K}"
+            ))),
+            None => check_prefetch_limits(&part.prefetch),
+        }
+        .map_err(|error| error.add_context(format_args!("prefetch[{index}]")))
+    })
 }
 
 impl Mmr {

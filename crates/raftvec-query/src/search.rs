@@ -3,16 +3,16 @@
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use raftvec_api::{Error, ErrorCode, Projection, Result};
+use raftvec_api::{Error, ErrorCode, Projection, Query, Result};
 use raftvec_auth::Caller;
-use raftvec_client::Session;
+use raftvec_client::{Session, run_by_size};
 
 use crate::groups::{Group, Grouping};
 use crate::hit_source::{HitSource, RankedHits, TenantHit};
 use crate::mmr::select_diverse_hits;
-use crate::offload::run_by_size;
 use crate::paging::{create_cursor, read_page};
-use crate::plan::{Mmr, Origin, QueryPlan};
+use crate::plan::{Mmr, QueryPlan};
+use crate::stored_vectors::{StoredVector, build_query};
 use crate::vector_names::check_vector_names;
 
 const DEFAULT_DIVERSITY: f32 = 0.5;
@@ -21,7 +21,7 @@ const DEFAULT_DIVERSITY: f32 = 0.5;
 pub struct SearchResult {
     /// Best first, or in the order in which MMR selected them.
     pub hits: Vec<TenantHit>,
-    /// Absent if the plan has no origin.
+    /// Absent if the plan has no dense vector.
     pub generation: Option<String>,
 }
 
@@ -30,14 +30,14 @@ pub struct GroupsResult {
     /// In the order of their best hits. The payloads also have the key of the grouping, which
     /// [`Projection::select_payload`] removes unless it was requested.
     pub groups: Vec<Group>,
-    /// Absent if the plan has no origin.
+    /// Absent if the plan has no dense vector.
     pub generation: Option<String>,
 }
 
 /// A validated plan and the tenants that it reads.
 pub struct Search {
     source: HitSource,
-    origin: Option<Origin>,
+    stored_vectors: Vec<StoredVector>,
     mmr: Option<Mmr>,
     /// The limit plus the offset.
     hit_count: u32,
@@ -51,11 +51,14 @@ impl Search {
         plan.validate()?;
         let hit_count = plan.get_hit_count();
         let cursor = plan.search_after.map(|hit| create_cursor(hit, &tenants));
+        let mut stored_vectors = Vec::new();
+        let query = (plan.scoring)
+            .map(|scoring| build_query(scoring, plan.prefetch, &[], &mut stored_vectors));
         Ok(Self {
             source: HitSource {
                 tenants,
                 cursor: cursor.transpose()?,
-                vector: None,
+                query,
                 filter: plan.filter,
                 excluded_ids: Vec::new(),
                 is_exact: plan.is_exact,
@@ -63,7 +66,7 @@ impl Search {
                 projection: Projection::default(),
                 deadline: None,
             },
-            origin: plan.origin,
+            stored_vectors,
             mmr: plan.mmr,
             hit_count,
             offset: plan.offset,
@@ -76,8 +79,14 @@ impl Search {
         self.source.tenants.len()
     }
 
+    /// Returns the number of hits that the search and its prefetches read from all tenants.
+    pub(crate) fn count_read_hits(&self) -> usize {
+        (self.get_candidate_count() as usize + self.source.count_prefetched_hits())
+            * self.get_tenant_count()
+    }
+
     /// Returns the number of items that the search reads from each tenant.
-    pub(crate) fn get_candidate_count(&self) -> u32 {
+    fn get_candidate_count(&self) -> u32 {
         let candidates_limit = self.mmr.and_then(|mmr| mmr.candidates_limit);
         candidates_limit.map_or(self.hit_count, NonZeroU32::get)
     }
@@ -126,7 +135,9 @@ impl Search {
     /// Returns whether `find_page` reads payloads or vectors of candidates outside the page.
     fn reads_unused_data(&self) -> bool {
         let projection = &self.projection;
+        // Reading the page again by its ids would change the scores of a fusion.
         (projection.payload || projection.vectors)
+            && !self.source.has_prefetch()
             && (self.offset > 0 || self.get_candidate_count() > self.hit_count)
     }
 
@@ -161,31 +172,22 @@ impl Search {
         Ok(GroupsResult { groups, generation })
     }
 
-    /// Gives the source its vector, and returns that vector's generation.
+    /// Gives the source the stored vectors, and returns the generation of its dense vectors.
     async fn prepare_source(&mut self) -> Result<Option<String>> {
         let source = &mut self.source;
         if source.tenants.len() > 1 {
             source.start_timeout();
         }
         check_vector_names(&source.get_session(0)?, &self.projection).await?;
-        if let Some(Origin::Item {
-            id,
-            generation,
-            model,
-        }) = &self.origin
-        {
-            source
-                .use_stored_vector(id.clone(), generation.clone())
-                .await?;
-            source.vector = source.vector.take().map(|vector| vector.with_model(model));
+        for vector in &self.stored_vectors {
+            source.start_timeout();
+            Box::pin(vector.load_into(source)).await?;
         }
-        if let Some(Origin::Vector(vector)) = self.origin.take() {
-            source.vector = Some(vector);
+        if self.mmr.is_some() && source.get_vector().is_none() {
+            return Err(Error::invalid_argument("query: mmr needs a dense vector"));
         }
-        Ok(source
-            .vector
-            .as_ref()
-            .map(|vector| vector.generation.clone()))
+        let vector = source.query.as_ref().and_then(Query::find_dense_vector);
+        Ok(vector.map(|vector| vector.generation.clone()))
     }
 
     async fn find_diverse_hits(&mut self, mmr: Mmr, generation: String) -> Result<Vec<TenantHit>> {
@@ -207,8 +209,7 @@ impl Search {
         let hit_count = (self.hit_count - candidate_offset) as usize;
         let vector_bytes = self
             .source
-            .vector
-            .as_ref()
+            .get_vector()
             .map_or(0, |vector| vector.values.len());
         run_by_size(hit_count * hits.len() * vector_bytes, move || {
             let hits = select_diverse_hits(

@@ -12,10 +12,9 @@ pub async fn check_vector_names(session: &Session, projection: &Projection) -> R
     let generations = Box::pin(session.describe(Describe::default()))
         .await?
         .generations;
-    match names
-        .iter()
-        .find(|name| !generations.iter().any(|status| status.has_name(name)))
-    {
+    match names.iter().find(|name| {
+        !generations.iter().any(|status| status.has_name(name)) && !session.has_sparse_field(name)
+    }) {
         Some(name) => Err(Error::not_found(format!(
             "with_vector: generation {name:?} does not exist"
         ))),

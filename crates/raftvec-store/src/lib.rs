@@ -23,6 +23,7 @@ mod placement;
 mod prefetch;
 mod purge;
 mod quarantine;
+mod query_parts;
 mod read;
 mod rows;
 mod shard;

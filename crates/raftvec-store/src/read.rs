@@ -141,33 +141,35 @@ impl View {
         let find_item =
             |&Neighbor { row, score }| Some((generation.find_item(&self.items, row)?, score));
         let (locations, scores): (Vec<_>, Vec<_>) = neighbors.iter().filter_map(find_item).unzip();
-        let alias_projection = self.limit_projection_to_alias(query, generation);
+        let alias_projection =
+            self.limit_projection_to_alias(query.projection.as_ref(), Some(vector));
         let projection = alias_projection.as_ref().or(query.projection.as_ref());
         let items = self.project_items(&locations, projection, deadline)?;
         let hits = std::iter::zip(items, scores).map(|(item, score)| Hit {
             item: Some(item),
             score,
+            ..Hit::default()
         });
         Ok(QueryResult {
             generation: vector.generation.clone(),
             metric: generation.metadata.spec.metric,
             hits: hits.collect(),
             has_id_order: query.exact || query.search_after.is_some(),
-            statistics: None,
+            ..QueryResult::default()
         })
     }
 
     /// A query that names no generation gets the vectors that it got before the rename.
-    fn limit_projection_to_alias(
+    pub fn limit_projection_to_alias(
         &self,
-        query: &Query,
-        generation: &Generation,
+        projection: Option<&Projection>,
+        vector: Option<&Vector>,
     ) -> Option<Projection> {
-        let projection = query.projection.as_ref()?;
+        let projection = projection?;
         let is_limited = projection.vectors
             && projection.generations.is_empty()
-            && query.vector.as_ref()?.generation.is_empty()
-            && self.has_unnamed_alias(generation);
+            && vector?.generation.is_empty()
+            && self.has_unnamed_alias(&self.generations[self.resolve_generation("").ok()?]);
         let fields = self.config.spec.sparse_fields.iter();
         let names = fields
             .map(|field| field.name.clone())

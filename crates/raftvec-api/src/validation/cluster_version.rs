@@ -19,6 +19,8 @@ impl read_request::Operation {
             Self::Query(query) if query.search_after.is_some() => "search_after",
             Self::Query(query) if has_model(&query.vector) => MODEL_FEATURE,
             Self::Query(query) if query.sparse_vector.is_some() => "a sparse vector",
+            Self::Query(query) if !query.prefetch.is_empty() => "prefetch",
+            Self::Query(query) if query.score_threshold.is_some() => "Query.score_threshold",
             _ => return Ok(()),
         };
         check_cluster_version(feature, CLUSTER_VERSION_4, cluster_version)

@@ -2,6 +2,8 @@
 
 mod cluster_version;
 mod field_checks;
+mod formula;
+mod query;
 mod resharding;
 mod sparse;
 
@@ -34,6 +36,7 @@ impl WriteRequest {
             operation.encoded_len(),
             0..=MAX_REQUEST_BYTES,
         )?;
+        target.check_documents_embedded(|| operation.has_document())?;
         match operation {
             Operation::Upsert(upsert) => check_batch("items", &upsert.items, Item::validate),
             Operation::Delete(list) => check_batch("ids", &list.ids, ItemId::validate),
@@ -75,14 +78,22 @@ impl ReadRequest {
     /// Checks everything that does not depend on the collection's state.
     pub fn validate(&self) -> Result<()> {
         use read_request::Operation;
-        require_field("target", self.target.as_ref())?.validate()?;
+        let target = require_field("target", self.target.as_ref())?;
+        target.validate()?;
         check_range(
             "request size in bytes",
             self.encoded_len(),
             0..=MAX_REQUEST_BYTES,
         )?;
-        match require_field("operation", self.operation.as_ref())? {
-            Operation::Query(query) => query.validate(),
+        let operation = require_field("operation", self.operation.as_ref())?;
+        target.check_documents_embedded(|| operation.has_document())?;
+        match operation {
+            Operation::Query(query) => {
+                if query.view.is_some() {
+                    require_field("target.route", target.route.as_ref())?;
+                }
+                query.validate()
+            }
             Operation::Get(get) => {
                 get.projection.iter().try_for_each(Projection::validate)?;
                 check_batch("ids", &get.ids, ItemId::validate)
@@ -101,28 +112,6 @@ impl ReadRequest {
             Operation::ExportRows(export) => export.validate(&self.target),
             Operation::ListPlacements(query) => query.validate(&self.target),
         }
-    }
-}
-
-impl crate::Query {
-    fn validate(&self) -> Result<()> {
-        match &self.sparse_vector {
-            Some(vector) => self.validate_sparse_query(vector)?,
-            None if self.has_idf_weights || self.only_statistics => {
-                return Err(Error::invalid_argument(
-                    "has_idf_weights and only_statistics need a sparse_vector",
-                ));
-            }
-            None => require_field("query vector", self.vector.as_ref())?.validate()?,
-        }
-        check_range(
-            "k",
-            self.k as usize,
-            usize::from(!self.only_statistics)..=MAX_K,
-        )?;
-        self.projection.iter().try_for_each(Projection::validate)?;
-        (self.search_after.iter()).try_for_each(|cursor| cursor.validate())?;
-        check_filter(self.filter.as_ref())
     }
 }
 

@@ -1,8 +1,12 @@
 //! The checks on sparse fields, their vectors and their queries.
 
+use prost::Message;
+
 use super::field_checks::{check_distinct, check_enum, check_name, check_range};
-use crate::limits::{MAX_SPARSE_FIELD_COUNT, MAX_SPARSE_TERM_COUNT, MAX_SPARSE_VALUE};
-use crate::{CollectionSpec, Error, Query, Result, SparseModifier, SparseVector};
+use crate::limits::{
+    MAX_BM25_OPTIONS_BYTES, MAX_SPARSE_FIELD_COUNT, MAX_SPARSE_TERM_COUNT, MAX_SPARSE_VALUE,
+};
+use crate::{CollectionSpec, Error, Query, Result, SparseModifier, SparseVector, Target};
 
 impl CollectionSpec {
     pub(super) fn validate_sparse_fields(&self) -> Result<()> {
@@ -31,6 +35,15 @@ impl SparseVector {
 
     fn check_terms(&self) -> Result<()> {
         let term_count = self.indices.len();
+        if let Some(document) = &self.document {
+            check_range("number of indices beside a document", term_count, 0..=0)?;
+            let options_bytes = document.options.as_ref().map_or(0, Message::encoded_len);
+            check_range(
+                "size of options in bytes",
+                options_bytes,
+                0..=MAX_BM25_OPTIONS_BYTES,
+            )?;
+        }
         check_range("number of indices", term_count, 0..=MAX_SPARSE_TERM_COUNT)?;
         if self.values.len() != term_count {
             return Err(Error::invalid_argument(format!(
@@ -63,6 +76,21 @@ pub(super) fn check_sparse_vectors(vectors: &[SparseVector]) -> Result<()> {
     )?;
     vectors.iter().try_for_each(SparseVector::validate)?;
     check_distinct("sparse field", vectors, |vector| &vector.field)
+}
+
+impl Target {
+    /// A shard would take a document for an empty vector.
+    pub(super) fn check_documents_embedded(
+        &self,
+        has_document: impl FnOnce() -> bool,
+    ) -> Result<()> {
+        match self.route.is_some() && has_document() {
+            true => Err(Error::invalid_argument(
+                "a request with target.route cannot have a document",
+            )),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Query {

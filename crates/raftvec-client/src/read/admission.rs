@@ -10,7 +10,7 @@ use crate::routing::Route;
 /// Returns whether the cost of `operation` does not grow with its tenant.
 pub(crate) fn is_lookup(operation: &Operation) -> bool {
     match operation {
-        Operation::Query(query) => !query.exact,
+        Operation::Query(query) => query.iter_parts().all(|part| !part.exact),
         Operation::Get(_) => true,
         _ => false,
     }

@@ -14,16 +14,22 @@ const MIN_MERGED_K: u32 = 10;
 
 /// Returns the first request for each of `shard_count` shards.
 pub(crate) fn build_shard_query(query: &Query, shard_count: usize) -> Query {
-    let k = compute_shard_k(query.k, shard_count);
-    // Each other hit is in a hit's shard with probability 1 / `shard_count`. The mean rank of a hit
-    // within its shard is therefore that of a search for `effective_k` hits.
-    let effective_k = (k < query.k && query.k >= MIN_MERGED_K)
-        .then(|| 1 + (query.k - 1).div_ceil(shard_count as u32));
+    let (k, effective_k) = compute_shard_share(query.k, shard_count);
     Query {
         k,
         effective_k,
         ..query.clone()
     }
+}
+
+/// Returns the `k` and the `effective_k` of that request.
+pub(crate) fn compute_shard_share(k: u32, shard_count: usize) -> (u32, Option<u32>) {
+    let shard_k = compute_shard_k(k, shard_count);
+    // Each other hit is in a hit's shard with probability 1 / `shard_count`. The mean rank of a hit
+    // within its shard is therefore that of a search for `effective_k` hits.
+    let effective_k =
+        (shard_k < k && k >= MIN_MERGED_K).then(|| 1 + (k - 1).div_ceil(shard_count as u32));
+    (shard_k, effective_k)
 }
 
 /// Returns the number of hits to request first from each of `shard_count` shards.
@@ -39,7 +45,14 @@ pub(crate) fn find_truncated_responses(
     shard_k: u32,
 ) -> Vec<usize> {
     let results: Option<Vec<_>> = responses.iter().map(get_query_result).collect();
-    let results = results.filter(|_| shard_k < k).unwrap_or_default();
+    find_truncated_results(&results.unwrap_or_default(), k, shard_k)
+}
+
+/// Like [`find_truncated_responses`], once every shard has answered.
+pub(crate) fn find_truncated_results(results: &[&QueryResult], k: u32, shard_k: u32) -> Vec<usize> {
+    if shard_k >= k {
+        return Vec::new();
+    }
     let is_truncated = |result: &QueryResult| {
         result.hits.get(shard_k as usize - 1).is_some_and(|last| {
             let hits = results.iter().flat_map(|result| &result.hits);

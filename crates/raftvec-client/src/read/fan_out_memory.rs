@@ -2,9 +2,10 @@
 //! a response, it is never refused in a process without a limit.
 
 use prost::Message;
+use raftvec_api::limits::MAX_FORMULA_EXPRESSION_COUNT;
 use raftvec_api::payload_edit::{Change, Selection};
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, Filter, PayloadEdit, Projection, Result, Vector};
+use raftvec_api::{Error, Filter, PayloadEdit, Projection, Query, Result, Vector};
 use raftvec_resources::{Reservation, get_memory_budget};
 
 /// A field is in a destination's operation, in the request of an attempt, and in its encoding.
@@ -26,6 +27,31 @@ pub fn reserve_read_copies(
         + projection.map_or(0, estimate_projection_copies)
         // The copies of a vector share its values, so only the encoding counts.
         + vector.map_or(0, Message::encoded_len);
+    reserve_bytes(byte_count * destination_count, destination_count)
+}
+
+/// Like [`reserve_read_copies`], for all parts of a query.
+pub fn reserve_query_copies(
+    query: &Query,
+    destination_count: usize,
+) -> Result<Reservation<'static>> {
+    let estimate_part = |part: &Query| {
+        let ranking_bytes = part.ranking.as_ref().map_or(0, Message::encoded_len);
+        let sparse_bytes = part.sparse_vector.as_ref().map_or(0, Message::encoded_len);
+        (size_of::<Query>() + sparse_bytes) * COPIES_PER_DESTINATION
+            + ranking_bytes.min(MAX_FORMULA_EXPRESSION_COUNT) * MEMORY_PER_VALUE_BYTES
+            + part.vector.as_ref().map_or(0, Message::encoded_len)
+    };
+    let byte_count = MEMORY_PER_READ_BYTES
+        + query
+            .iter_filters()
+            .map(estimate_filter_copies)
+            .sum::<usize>()
+        + query
+            .projection
+            .as_ref()
+            .map_or(0, estimate_projection_copies)
+        + query.iter_parts().map(estimate_part).sum::<usize>();
     reserve_bytes(byte_count * destination_count, destination_count)
 }
 

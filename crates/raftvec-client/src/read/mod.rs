@@ -4,8 +4,10 @@ pub(crate) mod admission;
 pub(crate) mod all_tenants;
 pub(crate) mod fan_out;
 pub(crate) mod fan_out_memory;
+mod hybrid;
 pub(crate) mod layout_refresh;
 pub(crate) mod merge;
+mod term_weights;
 
 use std::collections::HashSet;
 
@@ -58,6 +60,11 @@ impl Reader<'_> {
             return self.read_shard(shard_index, operation).await;
         }
         // Boxed, so that the future of a read from one shard is small.
+        if let Operation::Query(query) = operation
+            && (query.sparse_vector.is_some() || !query.prefetch.is_empty())
+        {
+            return Box::pin(self.read_hybrid_query(query)).await;
+        }
         Box::pin(self.read_all_shards(operation)).await
     }
 
@@ -195,6 +202,15 @@ impl Reader<'_> {
         shard_index: u32,
         operation: &Operation,
     ) -> Result<ReadResponse> {
+        Ok(self.read_replica(shard_index, operation).await?.0)
+    }
+
+    /// Returns a shard's response, and the id of the node that gave it.
+    async fn read_replica(
+        &self,
+        shard_index: u32,
+        operation: &Operation,
+    ) -> Result<(ReadResponse, u64)> {
         let shard = self.route.get_shard(shard_index)?;
         let destination = Destination {
             class: self.classify_read(shard_index, operation),
@@ -213,10 +229,10 @@ impl Reader<'_> {
             if let Some(read) = self.route.get_ranked_read() {
                 host.admission_limits.record_limit(read, limit);
             }
-            result
+            result.map(|response| (response, host.node.id))
         })
         .await?;
-        shard.observe_token(response.token.as_ref());
+        shard.observe_token(response.0.token.as_ref());
         Ok(response)
     }
 

@@ -5,6 +5,7 @@ mod cluster_identity;
 mod deleted_collections;
 mod expensive_reads;
 mod filled_pages;
+mod hybrid;
 mod keyed_writes;
 mod latency;
 mod mock;

@@ -209,13 +209,14 @@ async fn hits_are_merged_in_the_order_of_the_metric() {
                 let hits = vec![Hit {
                     item: None,
                     score: call.route.shard_index as f32,
+                    ..Hit::default()
                 }];
                 Ok(ReadResult::Query(QueryResult {
                     generation: "v1".into(),
                     metric: metric.into(),
                     hits,
                     has_id_order: false,
-                    statistics: None,
+                    ..QueryResult::default()
                 }))
             })
             .open_session();
@@ -233,7 +234,11 @@ async fn equal_scores_are_merged_by_id_for_an_exact_query() {
         .script_reads(move |call| {
             let item = Some(build_item(call.route.shard_index.into(), 1));
             Ok(ReadResult::Query(QueryResult {
-                hits: vec![Hit { item, score: 1.0 }],
+                hits: vec![Hit {
+                    item,
+                    score: 1.0,
+                    ..Hit::default()
+                }],
                 ..Default::default()
             }))
         })
@@ -255,13 +260,14 @@ fn answer_query(request: &ReadRequest, distances: impl Iterator<Item = u32>) -> 
     let hits = distances.map(|distance| Hit {
         item: None,
         score: distance as f32,
+        ..Hit::default()
     });
     ReadResult::Query(QueryResult {
         generation: "v1".into(),
         metric: Metric::Euclidean.into(),
         hits: hits.take(query.k as usize).collect(),
         has_id_order: false,
-        statistics: None,
+        ..QueryResult::default()
     })
 }
 

@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 use super::bounded::Bounded;
 use super::{PointId, describe_mismatch};
 
-type ParseResult<T> = Result<T, String>;
+pub(super) type ParseResult<T> = Result<T, String>;
 /// The limit allows a `has_id` condition with 100,000 UUIDs.
 type FilterValue = Bounded<Value, { 4 << 20 }>;
 
@@ -38,7 +38,7 @@ fn require_object(value: &Value) -> ParseResult<&Map<String, Value>> {
 }
 
 /// Lists an object's fields. A null field counts as absent.
-fn list_fields(value: &Value) -> ParseResult<Vec<(&str, &Value)>> {
+pub(super) fn list_fields(value: &Value) -> ParseResult<Vec<(&str, &Value)>> {
     Ok(require_object(value)?
         .iter()
         .filter(|(_, value)| !value.is_null())
@@ -92,7 +92,7 @@ fn parse_clauses(value: &Value) -> ParseResult<Filter> {
     Ok(combine_filters(operands, Filter::and))
 }
 
-fn parse_condition(value: &Value) -> ParseResult<Filter> {
+pub(super) fn parse_condition(value: &Value) -> ParseResult<Filter> {
     match list_fields(value)?[..] {
         [("has_id", ids)] => {
             parse_list(ids, |id| PointId::try_from(Bounded(id.clone()))).map(Filter::has_id)
@@ -107,7 +107,7 @@ fn parse_condition(value: &Value) -> ParseResult<Filter> {
     }
 }
 
-fn parse_string<'a>(value: &'a Value, field: &str) -> ParseResult<&'a str> {
+pub(super) fn parse_string<'a>(value: &'a Value, field: &str) -> ParseResult<&'a str> {
     value
         .as_str()
         .ok_or_else(|| format!("{field}: {}", describe_mismatch(value, "a string")))

@@ -9,7 +9,9 @@ pub mod filter;
 pub mod generation;
 pub mod output;
 pub mod point;
+pub mod ranking;
 pub mod record;
+pub mod sparse;
 
 use raftvec_api::{Error, ItemId, Result, item_id};
 use serde::de::{Error as _, IgnoredAny};

@@ -6,13 +6,14 @@ use std::fmt;
 
 use bytes::Bytes;
 use raftvec_api::limits::MAX_DIMENSION;
-use raftvec_api::{BackfillVector, Error, Item, ItemId, ItemVectors, Result, Vector};
+use raftvec_api::{BackfillVector, Error, Item, ItemId, ItemVectors, Result, SparseVector, Vector};
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::body::JsonBody;
 use super::bounded::BoundedList;
+use super::sparse::parse_sparse_vector;
 use super::{PointId, describe_mismatch};
 
 #[derive(Deserialize)]
@@ -26,8 +27,12 @@ pub struct Point<'a> {
 
 impl Point<'_> {
     pub fn into_item(self, body: &JsonBody) -> Result<Item> {
+        let NamedVectors {
+            vectors,
+            sparse_vectors,
+        } = parse_item_vectors(body, &self.id.0, self.vector)?;
         Ok(Item {
-            vectors: parse_item_vectors(body, &self.id.0, self.vector)?,
+            vectors,
             id: Some(self.id.0),
             payload: self
                 .payload
@@ -35,7 +40,7 @@ impl Point<'_> {
                 .transpose()?
                 .unwrap_or_default(),
             version: 0,
-            sparse_vectors: Vec::new(),
+            sparse_vectors,
         })
     }
 }
@@ -57,10 +62,14 @@ pub struct PointVectors<'a> {
 
 impl PointVectors<'_> {
     pub fn into_item_vectors(self, body: &JsonBody) -> Result<ItemVectors> {
+        let NamedVectors {
+            vectors,
+            sparse_vectors,
+        } = parse_item_vectors(body, &self.id.0, self.vector)?;
         Ok(ItemVectors {
-            vectors: parse_item_vectors(body, &self.id.0, self.vector)?,
+            vectors,
             id: Some(self.id.0),
-            sparse_vectors: Vec::new(),
+            sparse_vectors,
         })
     }
 }
@@ -92,12 +101,15 @@ impl PointBatch<'_> {
                 })?;
             check_column_length("batch.vectors", vectors.len(), items.len())?;
             for (item, vector) in items.iter_mut().zip(vectors) {
-                let vector =
-                    parse_vector(generation.clone(), body.expand(vector)).map_err(|error| {
-                        error
-                            .add_context(format_args!("id {}", item.id.clone().unwrap_or_default()))
-                    })?;
-                item.vectors.push(vector);
+                add_vector(
+                    generation.clone(),
+                    body.expand(vector),
+                    &mut item.vectors,
+                    &mut item.sparse_vectors,
+                )
+                .map_err(|error| {
+                    error.add_context(format_args!("id {}", item.id.clone().unwrap_or_default()))
+                })?;
             }
         }
         if let Some(BoundedList(payloads)) = self.payloads {
@@ -139,7 +151,16 @@ impl BackfillPoint<'_> {
                 "id {id}: version is missing; send the version that was returned with the payload that you embedded"
             ))
         })?;
-        let vectors = parse_item_vectors(body, &id, self.vector)?;
+        let NamedVectors {
+            vectors,
+            sparse_vectors,
+        } = parse_item_vectors(body, &id, self.vector)?;
+        if let Some(vector) = sparse_vectors.first() {
+            return Err(Error::invalid_argument(format!(
+                "id {id}: vector {:?} is sparse, which a backfill does not take; use points/vectors",
+                vector.field
+            )));
+        }
         Ok(vectors.into_iter().map(move |vector| BackfillVector {
             id: Some(id.clone()),
             version,
@@ -148,20 +169,49 @@ impl BackfillPoint<'_> {
     }
 }
 
-fn parse_item_vectors(body: &JsonBody, id: &ItemId, json: &RawValue) -> Result<Vec<Vector>> {
-    split_by_generation(json)
-        .and_then(|entries| {
-            entries
-                .into_iter()
-                .map(|(generation, values)| parse_vector(generation, body.expand(values)))
-                .collect()
-        })
-        .map_err(|error| error.add_context(format_args!("id {id}")))
+#[derive(Default)]
+struct NamedVectors {
+    vectors: Vec<Vector>,
+    sparse_vectors: Vec<SparseVector>,
+}
+
+fn parse_item_vectors(body: &JsonBody, id: &ItemId, json: &RawValue) -> Result<NamedVectors> {
+    let parse_entries = || {
+        let mut named = NamedVectors::default();
+        for (name, values) in split_by_generation(json)? {
+            add_vector(
+                name,
+                body.expand(values),
+                &mut named.vectors,
+                &mut named.sparse_vectors,
+            )?;
+        }
+        Ok::<_, Error>(named)
+    };
+    parse_entries().map_err(|error| error.add_context(format_args!("id {id}")))
+}
+
+/// An object is a sparse vector, and anything else a dense one.
+fn add_vector(
+    name: String,
+    json: &[u8],
+    vectors: &mut Vec<Vector>,
+    sparse_vectors: &mut Vec<SparseVector>,
+) -> Result<()> {
+    // A list would otherwise start with the capacity for four.
+    if json.starts_with(b"{") {
+        sparse_vectors.reserve_exact(usize::from(sparse_vectors.is_empty()));
+        sparse_vectors.push(parse_sparse_vector(name, json)?);
+    } else {
+        vectors.reserve_exact(usize::from(vectors.is_empty()));
+        vectors.push(parse_vector(name, json)?);
+    }
+    Ok(())
 }
 
 /// An object is keyed by generation, and anything else belongs to the unnamed generation. Repeated
 /// keys are kept, so that validation refuses them.
-fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> {
+pub fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> {
     struct EntryVisitor;
 
     impl<'de> Visitor<'de> for EntryVisitor {

@@ -5,7 +5,9 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use axum::http::HeaderValue;
-use raftvec_api::{CollectionSpec, Describe, Description, Error, GenerationSpec, Result, Topology};
+use raftvec_api::{
+    CollectionSpec, Describe, Description, Error, GenerationSpec, Result, SparseFieldSpec, Topology,
+};
 use raftvec_auth::Action;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,6 +17,7 @@ use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::bounded::Bounded;
 use crate::json::generation::{VectorParameters, format_parameters};
+use crate::json::sparse::{SparseParameters, format_sparse_parameters};
 use crate::json::{Ignored, UnsupportedEntries};
 
 /// A proxy asks several nodes in turn for the catalog, which can take longer than clients wait.
@@ -37,7 +40,7 @@ struct CreateBody {
     replication_factor: Option<NonZeroU32>,
     /// Not a field of Qdrant.
     target_shard_item_count: Option<std::num::NonZeroU64>,
-    sparse_vectors: UnsupportedEntries,
+    sparse_vectors: Option<Bounded<Value>>,
     strict_mode_config: UnsupportedEntries,
     metadata: UnsupportedEntries,
     write_consistency_factor: Ignored,
@@ -68,6 +71,16 @@ fn parse_generations(context: &Context, vectors: Value) -> Result<Vec<Generation
         .collect()
 }
 
+fn parse_sparse_fields(fields: Value) -> Result<Vec<SparseFieldSpec>> {
+    let fields: BTreeMap<String, SparseParameters> = serde_path_to_error::deserialize(fields)
+        .map_err(|error| Error::invalid_argument(format!("sparse_vectors: {error}")))?;
+    Ok(Vec::from_iter(
+        fields
+            .into_iter()
+            .map(|(name, parameters)| parameters.into_spec(name)),
+    ))
+}
+
 pub async fn create_collection(context: Context) -> HttpResult {
     let client = context.get_admin_client()?;
     let body: CreateBody = context.parse_body()?;
@@ -78,8 +91,16 @@ pub async fn create_collection(context: Context) -> HttpResult {
         target_shard_item_count: body.target_shard_item_count.map_or(0, Into::into),
         multi_tenant: body.sharding_method == Some(ShardingMethod::Custom),
         generations: parse_generations(&context, body.vectors.0)?,
+        sparse_fields: (body.sparse_vectors)
+            .map_or(Ok(Vec::new()), |fields| parse_sparse_fields(fields.0))?,
         ..CollectionSpec::default()
     };
+    if spec.generations.is_empty() && !spec.sparse_fields.is_empty() {
+        return Err(Error::invalid_argument(
+            "vectors is empty; a collection with only sparse vectors is not supported",
+        )
+        .into());
+    }
     // The result may reveal that the token's collection has been deleted.
     context.invalidate_token();
     // CreateCollection accepts a repeated specification, but Qdrant's clients expect a conflict.
@@ -187,7 +208,7 @@ fn format_config(spec: &CollectionSpec, description: &Description) -> Value {
             .map(|generation| (&generation.name, format_parameters(generation)))
             .collect(),
     };
-    json!({
+    let mut config = json!({
         "params": {
             "vectors": vectors,
             "shard_number": spec.shard_count,
@@ -204,7 +225,11 @@ fn format_config(spec: &CollectionSpec, description: &Description) -> Value {
             "deleted_threshold": 0.0,
             "vacuum_min_vector_number": 100,
         },
-    })
+    });
+    for field in &spec.sparse_fields {
+        config["params"]["sparse_vectors"][&field.name] = format_sparse_parameters(field);
+    }
+    config
 }
 
 fn iter_specs(topology: &Topology) -> impl Iterator<Item = &CollectionSpec> {

@@ -1,6 +1,6 @@
 //! Chooses the threads for a read by its measured cost, and evaluates it there.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -97,14 +97,15 @@ impl ReadExecutor {
             if is_limited_hedge {
                 deadline = Deadline::at(Instant::now() + MAX_HEDGE_COST);
             }
-            let filter = read
-                .request
-                .operation
-                .as_ref()
-                .and_then(Operation::find_filter);
-            let _filter_reservation = filter
-                .map(estimate_filter_bytes)
-                .map(reserve_request)
+            let filter_bytes = match &read.request.operation {
+                Some(Operation::Query(query)) => {
+                    query.iter_filters().map(estimate_filter_bytes).sum()
+                }
+                Some(operation) => operation.find_filter().map_or(0, estimate_filter_bytes),
+                None => 0,
+            };
+            let _filter_reservation = (filter_bytes > 0)
+                .then(|| reserve_request(filter_bytes))
                 .transpose()?;
             let (result, cpu_time) = evaluate_read(&read, &deadline);
             // A refused query says nothing about the cost of its class, and a stopped one only
@@ -135,8 +136,7 @@ impl ReadExecutor {
             _ if shard.may_scan(&read.request) => return (Work::Scan, None),
             _ => return (Work::SlowRead, None),
         };
-        let Query { vector, filter, .. } = query;
-        let filter_bytes = filter.as_ref().map_or(0, Message::encoded_len);
+        let filter_bytes: usize = query.iter_filters().map(Message::encoded_len).sum();
         let may_scan = filter_bytes > MAX_CHEAP_FILTER_BYTES || shard.may_scan(&read.request);
         let may_wait = shard.may_wait_for_disk(&read.request);
         let class = self.hasher.hash_one((
@@ -146,16 +146,9 @@ impl ReadExecutor {
                 may_scan,
                 may_wait,
                 query.exact,
+                query.only_statistics,
             ),
-            vector.as_ref().map(|vector| &vector.generation),
-            (query.sparse_vector.as_ref()).map(|vector| {
-                (
-                    &vector.field,
-                    vector.indices.len().checked_ilog2(),
-                    query.only_statistics,
-                )
-            }),
-            query.k.checked_ilog2(),
+            PartShapes(query),
             filter_bytes.checked_ilog(4),
             &query.projection,
             (shard.get_unlinked_count() / SIGNIFICANT_UNLINKED_COUNT).checked_ilog2(),
@@ -166,6 +159,21 @@ impl ReadExecutor {
             (false, false) => Work::SlowRead,
         };
         (work, Some(class))
+    }
+}
+
+/// Hashes what each part of a query searches, and for how many hits.
+struct PartShapes<'a>(&'a Query);
+
+impl Hash for PartShapes<'_> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        for part in self.0.iter_parts() {
+            let generation = part.vector.as_ref().map(|vector| &vector.generation);
+            let terms = (part.sparse_vector.as_ref())
+                .map(|vector| (&vector.field, vector.indices.len().checked_ilog2()));
+            let variable_count = part.get_formula().map(|formula| formula.variables.len());
+            (generation, terms, part.k.checked_ilog2(), variable_count).hash(state);
+        }
     }
 }
 

@@ -14,7 +14,7 @@ impl Shard {
     /// Returns whether `request` may read vectors or payloads that are not in memory.
     pub fn may_wait_for_disk(&self, request: &ReadRequest) -> bool {
         let (searched, projection) = match &request.operation {
-            Some(Operation::Query(query)) => (query.vector.as_ref(), &query.projection),
+            Some(Operation::Query(query)) => (query.find_dense_vector(), &query.projection),
             Some(Operation::Get(get)) => (None, &get.projection),
             Some(Operation::Scroll(scroll)) => (None, &scroll.projection),
             Some(Operation::Count(_)) => (None, &None),

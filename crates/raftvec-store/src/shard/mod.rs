@@ -8,6 +8,7 @@ mod pipeline;
 mod planning;
 mod purge;
 mod recorded_writes;
+mod retained_views;
 mod statistics;
 
 use std::collections::VecDeque;
@@ -19,18 +20,22 @@ use parking_lot::{Mutex, RwLock};
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::sharding::get_tenant;
-use raftvec_api::{ItemId, ReadRequest, ReadResponse, Result, SessionToken, Target, require_field};
+use raftvec_api::{
+    ItemId, Query, ReadRequest, ReadResponse, Result, SessionToken, Target, require_field,
+};
 use raftvec_resources::Deadline;
 use raftvec_snapshot::{Manifest, Repository, confirm_loaded_files};
 
 use self::digest::DigestCalculator;
 pub use self::recorded_writes::RecordedWrites;
+use self::retained_views::RetainedViews;
 pub use self::statistics::ShardStatistics;
 use crate::apply::State;
 use crate::filter::Priority;
 use crate::index_removal::RemovalQueue;
 use crate::item::{Id, Key};
 use crate::placement::Scope;
+use crate::query_parts::has_search;
 use crate::read::check_deadline;
 use crate::rows::Location;
 use crate::snapshot::restore_state;
@@ -52,6 +57,7 @@ pub struct Shard {
     /// Equal to the view in `state` whenever that is not locked for writing. It is replaced only
     /// while `removal_queue` is locked.
     published_view: ArcSwap<View>,
+    retained_views: RetainedViews,
     client_count: AtomicUsize,
 }
 
@@ -67,6 +73,7 @@ impl Shard {
             removal_queue: Mutex::default(),
             digests: Mutex::default(),
             digest_calculator: Mutex::default(),
+            retained_views: RetainedViews::default(),
             client_count: AtomicUsize::new(0),
         }
     }
@@ -97,12 +104,17 @@ impl Shard {
         deadline: &Deadline,
     ) -> Result<ReadResponse> {
         let scope = Scope::from_read(operation);
-        let mut view = self.published_view.load();
+        let view_request = match operation {
+            Operation::Query(query) => query.view.as_deref(),
+            _ => None,
+        };
+        let mut view = (view_request.and_then(|request| self.retained_views.find_view(request)))
+            .map_or_else(|| self.published_view.load(), Guard::from_inner);
         let tenant = view.check_target(target, scope)?;
         let result = match operation {
             Operation::Query(query) => ReadResult::Query(
                 view.select_view(tenant)?
-                    .query_items(tenant, query, deadline)?,
+                    .evaluate_query(tenant, query, deadline)?,
             ),
             Operation::Get(get) => {
                 let mut locations;
@@ -136,6 +148,9 @@ impl Shard {
         };
         // A filter that was stopped has returned arbitrary matches.
         check_deadline(deadline, 0)?;
+        if let Some(request) = view_request {
+            self.retained_views.retain_view(&view, request);
+        }
         Ok(ReadResponse {
             admission_limit: 0,
             token: Some(view.create_scoped_token(tenant, scope)),
@@ -151,14 +166,20 @@ impl Shard {
     /// Returns whether the time of a read may grow with its tenant's size to many milliseconds.
     pub fn may_scan(&self, request: &ReadRequest) -> bool {
         let tenant = get_tenant(&request.target);
-        let has_bounded_cost = |query| self.published_view.load().has_bounded_cost(tenant, query);
-        match &request.operation {
-            Some(Operation::Query(query)) => match query.sparse_vector {
-                Some(_) => (self.published_view.load()).is_costly_sparse_query(tenant, query),
+        let is_costly = |query: &Query| {
+            let view = self.published_view.load();
+            match query.sparse_vector {
+                Some(_) => view.is_costly_sparse_query(tenant, query),
                 None => {
-                    query.exact || query.filter.is_some() && has_bounded_cost(query) == Ok(false)
+                    query.exact
+                        || query.filter.is_some()
+                            && view.has_bounded_cost(tenant, query) == Ok(false)
                 }
-            },
+            }
+        };
+        match &request.operation {
+            Some(Operation::Query(query)) if query.prefetch.is_empty() => is_costly(query),
+            Some(Operation::Query(query)) => has_search(query, &[], &is_costly),
             Some(Operation::Count(count)) => count.filter.is_some(),
             Some(
                 Operation::Scroll(_) | Operation::ExportRows(_) | Operation::ListPlacements(_),
@@ -201,6 +222,7 @@ impl Shard {
     /// Does a few milliseconds of index work for each generation, and returns whether there was
     /// any. Queries create work too, so call it periodically even without writes.
     pub fn run_index_maintenance(&self) -> bool {
+        self.retained_views.release_expired_views();
         // A sweep that starts now would miss the remaining rows of a large deletion.
         if let Some(mut queue) = self.removal_queue.try_lock()
             && queue.remove_unreachable_rows(&self.published_view.load())
@@ -276,6 +298,7 @@ impl Shard {
         *state = new_state;
         *queue = RemovalQueue::default();
         self.digests.lock().clear();
+        self.retained_views.release_all_views();
         *self.digest_calculator.lock() = calculator;
         self.publish_view(&state);
     }

@@ -119,6 +119,7 @@ impl View {
         result.hits = Vec::from_iter(std::iter::zip(page.items, scores).map(|(item, score)| Hit {
             item: Some(item),
             score,
+            ..Hit::default()
         }));
         Ok(result)
     }

@@ -2,6 +2,7 @@
 
 mod files;
 mod random_writes;
+mod retained_views;
 mod writes;
 
 use crate::support::*;

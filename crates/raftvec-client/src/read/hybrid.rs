@@ -1,0 +1,245 @@
+//! Queries with sparse parts or prefetches, on a tenant of several shards.
+//!
+//! Each shard answers all parts from one view, and the ranking follows the merge. The result
+//! therefore does not depend on the layout. See journal/1740-statistics-across-shards.md.
+
+use std::time::Duration;
+
+use futures::future::{Either, select, try_join_all};
+use raftvec_api::read_request::Operation;
+use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::{
+    Candidates, Query, QueryResult, ReadResponse, Result, SessionToken, ViewRequest,
+};
+use raftvec_resources::Reservation;
+use raftvec_sparse::TermStatistics;
+use tokio::time::{Instant, timeout};
+
+use crate::read::Reader;
+use crate::read::fan_out::{compute_shard_k, compute_shard_share, find_truncated_results};
+use crate::read::fan_out_memory::reserve_query_copies;
+use crate::read::merge::extract_query_result;
+use crate::read::term_weights::{
+    apply_statistics, list_statistics, needs_statistics, select_prefetch, sum_statistics,
+};
+use crate::transport::response_memory::reserve_shard_result;
+
+/// A view must outlast the slowest shard of its round, which may be slower than the previous round.
+const RETENTION_FACTOR: u32 = 4;
+const MIN_RETENTION: Duration = Duration::from_millis(100);
+/// The replica with the view gets this much longer than it took before. Then another one is asked too.
+const REPLICA_WAIT_MARGIN: Duration = Duration::from_millis(10);
+
+struct ShardAnswer {
+    result: QueryResult,
+    token: SessionToken,
+    source: AnswerSource,
+    _reservation: Option<Reservation<'static>>,
+}
+
+/// Where the view of an answer is.
+#[derive(Clone, Copy)]
+struct AnswerSource {
+    node_id: u64,
+    position: Option<u64>,
+    latency: Duration,
+}
+
+fn list_results(answers: &[ShardAnswer]) -> Vec<&QueryResult> {
+    Vec::from_iter(answers.iter().map(|answer| &answer.result))
+}
+
+impl Reader<'_> {
+    pub(super) async fn read_hybrid_query(&self, query: &Query) -> Result<ReadResponse> {
+        let _reservation = reserve_query_copies(query, self.route.shard_indexes.len())?;
+        let spec = &self.route.collection.spec;
+        let answers = match query.iter_parts().any(|part| needs_statistics(spec, part)) {
+            true if !query.only_statistics => self.search_with_statistics(query).await?,
+            _ => self.search_shards(query, None, &[]).await?,
+        };
+        let results = list_results(&answers);
+        let has_statistics =
+            query.prefetch.is_empty() && results.iter().all(|result| result.statistics.is_some());
+        let sum = has_statistics
+            .then(|| sum_statistics(results))
+            .transpose()?;
+        let (mut candidates, mut token) = (Candidates::default(), SessionToken::default());
+        for answer in answers {
+            token.merge(&answer.token);
+            candidates.add_result(query, 0, answer.result)?;
+        }
+        let mut result = match query.defers_ranking {
+            true => candidates.into_deferred_result(),
+            false => {
+                (candidates.into_ranked_result(query)).map_err(|error| error.add_token(&token))?
+            }
+        };
+        result.statistics = sum.map(|sum| {
+            Box::new(raftvec_api::TermStatistics {
+                item_count: sum.row_count,
+                document_frequencies: sum.document_frequencies,
+            })
+        });
+        Ok(ReadResponse {
+            token: Some(token),
+            result: Some(ReadResult::Query(result)),
+            ..ReadResponse::default()
+        })
+    }
+
+    /// Returns answers whose weights are exactly those of the views that they were read from.
+    async fn search_with_statistics(&self, query: &Query) -> Result<Vec<ShardAnswer>> {
+        let spec = &self.route.collection.spec;
+        let parts = query
+            .iter_parts()
+            .filter(|part| needs_statistics(spec, part));
+        let mut start_time = Instant::now();
+        let mut sums =
+            try_join_all(Vec::from_iter(parts.map(|part| self.read_statistics(part)))).await?;
+        let mut sources = Vec::new();
+        loop {
+            let retention = MIN_RETENTION.max(RETENTION_FACTOR * start_time.elapsed());
+            start_time = Instant::now();
+            let weighted_query = apply_statistics(spec, query, &sums)?;
+            let answers = self
+                .search_shards(&weighted_query, Some(retention), &sources)
+                .await?;
+            let searched_sums = list_statistics(spec, query, &list_results(&answers))?;
+            if searched_sums == sums {
+                return Ok(answers);
+            }
+            sums = searched_sums;
+            sources = Vec::from_iter(answers.iter().map(|answer| answer.source));
+        }
+    }
+
+    async fn read_statistics(&self, part: &Query) -> Result<TermStatistics> {
+        let query = Query {
+            sparse_vector: part.sparse_vector.clone(),
+            only_statistics: true,
+            ..Query::default()
+        };
+        sum_statistics(list_results(&self.search_shards(&query, None, &[]).await?))
+    }
+
+    /// Returns one answer from each shard, which has every hit that the merged result needs from it.
+    /// `sources` is empty, or names the view to read on each shard.
+    async fn search_shards(
+        &self,
+        query: &Query,
+        retention: Option<Duration>,
+        sources: &[AnswerSource],
+    ) -> Result<Vec<ShardAnswer>> {
+        let shard_count = self.route.shard_indexes.len();
+        let search_shard = |index: usize, share_count| {
+            let source = sources.get(index).copied();
+            let mut query = build_shard_request(query, share_count);
+            query.view = retention.map(|retention| {
+                Box::new(ViewRequest {
+                    position: source.and_then(|source| source.position),
+                    retention_ms: retention.as_millis() as u64,
+                })
+            });
+            self.search_shard(
+                self.route.shard_indexes[index],
+                Operation::Query(query),
+                source,
+            )
+        };
+        let mut answers =
+            try_join_all((0..shard_count).map(|index| search_shard(index, shard_count))).await?;
+        // A replacement may have lost hits to a delete, which makes room for those of other shards.
+        let mut is_replaced = vec![false; shard_count];
+        loop {
+            let mut indexes = find_truncated_shards(query, &list_results(&answers));
+            indexes.retain(|&index| !std::mem::replace(&mut is_replaced[index], true));
+            if indexes.is_empty() {
+                return Ok(answers);
+            }
+            let replacements =
+                try_join_all(indexes.iter().map(|&index| search_shard(index, 1))).await?;
+            for (index, answer) in std::iter::zip(indexes, replacements) {
+                answers[index] = answer;
+            }
+        }
+    }
+
+    async fn search_shard(
+        &self,
+        shard_index: u32,
+        operation: Operation,
+        source: Option<AnswerSource>,
+    ) -> Result<ShardAnswer> {
+        let start_time = Instant::now();
+        let (response, node_id) = match source.filter(|_| self.node_id.is_none()) {
+            Some(source) => {
+                Box::pin(self.read_preferred_replica(shard_index, &operation, source)).await?
+            }
+            None => self.read_replica(shard_index, &operation).await?,
+        };
+        let (response, reservation) = reserve_shard_result(Ok(response));
+        let mut response = response?;
+        let token = response.token.take().unwrap_or_default();
+        Ok(ShardAnswer {
+            result: extract_query_result(response)?,
+            source: AnswerSource {
+                node_id,
+                position: token.positions.get(&shard_index).copied(),
+                latency: start_time.elapsed(),
+            },
+            token,
+            _reservation: reservation,
+        })
+    }
+
+    /// Asks the replica of `source`, and any other if that one fails or is late.
+    async fn read_preferred_replica(
+        &self,
+        shard_index: u32,
+        operation: &Operation,
+        source: AnswerSource,
+    ) -> Result<(ReadResponse, u64)> {
+        let reader = Reader {
+            node_id: Some(source.node_id),
+            ..*self
+        };
+        let mut preferred = Box::pin(reader.read_replica(shard_index, operation));
+        let fallback = Box::pin(self.read_replica(shard_index, operation));
+        match timeout(source.latency + REPLICA_WAIT_MARGIN, &mut preferred).await {
+            Ok(Ok(response)) => Ok(response),
+            Ok(Err(_)) => fallback.await,
+            Err(_) => match select(preferred, fallback).await {
+                Either::Left((Err(_), fallback)) => fallback.await,
+                Either::Left((result, _)) | Either::Right((result, _)) => result,
+            },
+        }
+    }
+}
+
+/// Returns the request for a shard that is expected to have one of `share_count` equal shares of the hits.
+fn build_shard_request(query: &Query, share_count: usize) -> Query {
+    let mut query = Query {
+        defers_ranking: true,
+        ..query.clone()
+    };
+    let Ok(()) = query.visit_parts_mut(&mut |part| {
+        if part.prefetch.is_empty() {
+            (part.k, part.effective_k) = compute_shard_share(part.k, share_count);
+        }
+        Ok::<_, std::convert::Infallible>(())
+    });
+    query
+}
+
+/// Returns the index of each shard that may hold further hits of a part, once for each such part.
+fn find_truncated_shards(query: &Query, results: &[&QueryResult]) -> Vec<usize> {
+    if query.prefetch.is_empty() {
+        return find_truncated_results(results, query.k, compute_shard_k(query.k, results.len()));
+    }
+    let parts = query.prefetch.iter().enumerate();
+    Vec::from_iter(
+        parts.flat_map(|(index, part)| {
+            find_truncated_shards(part, &select_prefetch(results, index))
+        }),
+    )
+}

@@ -1,0 +1,182 @@
+//! Evaluates all parts of a query on one view. See journal/1741-prefetch-and-fusion.md.
+
+use std::collections::{BTreeSet, HashSet};
+
+use raftvec_api::formula_variable::Kind as VariableKind;
+use raftvec_api::{
+    Candidates, Filter, Formula, Hit, Item, ItemId, Metric, PayloadPath, Query, QueryResult,
+    Result, extract_formula_value,
+};
+use raftvec_resources::Deadline;
+
+use crate::read::check_deadline;
+use crate::view::View;
+
+fn get_id(hit: &Hit) -> Option<&ItemId> {
+    hit.item.as_ref()?.id.as_ref()
+}
+
+/// Returns the search of `part` alone, for hits that also match `filters`.
+fn extract_search(part: &Query, filters: &[&Filter]) -> Query {
+    Query {
+        vector: part.vector.clone(),
+        sparse_vector: part.sparse_vector.clone(),
+        has_idf_weights: part.has_idf_weights,
+        k: part.k,
+        effective_k: part.effective_k,
+        exact: part.exact,
+        filter: match *filters {
+            [] => None,
+            [filter] => Some(filter.clone()),
+            _ => Some(Filter::and(filters.iter().copied().cloned())),
+        },
+        ..Query::default()
+    }
+}
+
+/// Returns whether `predicate` holds for the search of a part of `query` that has no prefetch.
+pub(crate) fn has_search(
+    query: &Query,
+    filters: &[&Filter],
+    predicate: &impl Fn(&Query) -> bool,
+) -> bool {
+    let filters = Vec::from_iter(filters.iter().copied().chain(&query.filter));
+    match query.prefetch.is_empty() {
+        true => predicate(&extract_search(query, &filters)),
+        false => (query.prefetch.iter()).any(|part| has_search(part, &filters, predicate)),
+    }
+}
+
+impl View {
+    /// Evaluates a query with or without prefetches.
+    pub fn evaluate_query(
+        &self,
+        tenant: &str,
+        query: &Query,
+        deadline: &Deadline,
+    ) -> Result<QueryResult> {
+        if query.prefetch.is_empty() {
+            let mut result = self.query_items(tenant, query, deadline)?;
+            let metric = result.metric();
+            (result.hits).retain(|hit| query.passes_threshold(hit.score, metric));
+            return Ok(result);
+        }
+        let mut result = self.evaluate_part(tenant, query, &[], deadline)?;
+        if !query.defers_ranking {
+            // A filter that was stopped has returned arbitrary matches, on which a formula may fail.
+            check_deadline(deadline, 0)?;
+            let mut candidates = Candidates::default();
+            candidates.add_result(query, 0, result)?;
+            result = candidates.into_ranked_result(query)?;
+        }
+        let dense_vector = query.find_dense_vector();
+        if let Some(vector) = dense_vector {
+            result.generation.clone_from(&vector.generation);
+        }
+        let alias_projection =
+            self.limit_projection_to_alias(query.projection.as_ref(), dense_vector);
+        let projection = alias_projection.as_ref().or(query.projection.as_ref());
+        let ids = Vec::from_iter(result.hits.iter().filter_map(get_id).cloned());
+        let locations = self.search_items(tenant, &ids, deadline)?;
+        let page = self.get_items(&locations, projection, deadline)?;
+        for (hit, item) in std::iter::zip(&mut result.hits, page.items) {
+            hit.item = Some(item);
+        }
+        Ok(result)
+    }
+
+    /// Returns the result of `part` as with `defers_ranking`. `filters` are those of the parts above it.
+    fn evaluate_part(
+        &self,
+        tenant: &str,
+        part: &Query,
+        filters: &[&Filter],
+        deadline: &Deadline,
+    ) -> Result<QueryResult> {
+        check_deadline(deadline, 0)?;
+        let filters = Vec::from_iter(filters.iter().copied().chain(&part.filter));
+        if part.prefetch.is_empty() {
+            return self.query_items(tenant, &extract_search(part, &filters), deadline);
+        }
+        let prefetch = part.prefetch.iter().enumerate().map(|(index, part)| {
+            (self.evaluate_part(tenant, part, &filters, deadline))
+                .map_err(|error| error.add_context(format_args!("prefetch[{index}]")))
+        });
+        let prefetch = prefetch.collect::<Result<Vec<_>>>()?;
+        // These include every hit of this shard that remains after the merge with the other shards.
+        let hits = prefetch.iter().flat_map(|result| &result.hits);
+        let ids = Vec::from_iter(
+            BTreeSet::from_iter(hits.filter_map(get_id))
+                .into_iter()
+                .cloned(),
+        );
+        let result = if part.ranking.is_some() {
+            let mut hits = Vec::from_iter(ids.iter().map(|id| Hit {
+                item: Some(Item {
+                    id: Some(id.clone()),
+                    ..Item::default()
+                }),
+                ..Hit::default()
+            }));
+            if let Some(formula) = part.get_formula() {
+                self.read_variables(tenant, formula, &ids, &mut hits, deadline)?;
+            }
+            QueryResult {
+                metric: Metric::Dot.into(),
+                hits,
+                ..QueryResult::default()
+            }
+        } else {
+            let search = Query {
+                k: ids.len().max(1) as u32,
+                effective_k: None,
+                exact: true,
+                filter: Some(Filter::has_id(ids)),
+                ..extract_search(part, &[])
+            };
+            self.query_items(tenant, &search, deadline)?
+        };
+        Ok(QueryResult { prefetch, ..result })
+    }
+
+    /// Sets the `variables` of `hits`, which are those of `ids`.
+    fn read_variables(
+        &self,
+        tenant_name: &str,
+        formula: &Formula,
+        ids: &[ItemId],
+        hits: &mut [Hit],
+        deadline: &Deadline,
+    ) -> Result<()> {
+        let tenant = self.get_tenant(tenant_name);
+        let locations = self.search_items(tenant_name, ids, deadline)?;
+        for variable in &formula.variables {
+            let values: Vec<f64> = match &variable.kind {
+                Some(VariableKind::Condition(condition)) => {
+                    let filter =
+                        Filter::and([Filter::has_id(ids.iter().cloned()), condition.clone()]);
+                    let filter = self.create_item_filter(&tenant, Some(&filter), deadline)?;
+                    let matches: HashSet<_> = (filter.iter_matches())
+                        .map(|item| self.items.get_key(item).id.to_message())
+                        .collect();
+                    ids.iter().map(|id| matches.contains(id).into()).collect()
+                }
+                Some(kind @ (VariableKind::NumberKey(key) | VariableKind::DatetimeKey(key))) => {
+                    let path = PayloadPath::parse_as(key, true)?;
+                    let is_datetime = matches!(kind, VariableKind::DatetimeKey(_));
+                    let values = locations.iter().map(|&location| {
+                        let payload = &self.items.get_payload(location);
+                        check_deadline(deadline, payload.len())?;
+                        Ok(extract_formula_value(&path, is_datetime, payload))
+                    });
+                    values.collect::<Result<_>>()?
+                }
+                Some(VariableKind::PrefetchIndex(_)) | None => vec![0.0; ids.len()],
+            };
+            for (hit, value) in std::iter::zip(&mut *hits, values) {
+                hit.variables.push(value);
+            }
+        }
+        Ok(())
+    }
+}
