@@ -11,6 +11,7 @@ mod backlog;
 mod budget;
 mod deficit;
 mod page_faults;
+mod query_delay;
 mod query_gate;
 mod schedule;
 
@@ -21,9 +22,10 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 pub use crate::backlog::{
     LateQueries, are_queries_late, get_late_queries, has_missed_latency_target, has_query_backlog,
-    report_query_backlog, report_query_delay,
+    record_query_wait,
 };
 pub use crate::page_faults::PageFaultPermit;
+pub use crate::query_delay::get_query_delay;
 pub use crate::query_gate::QueryPermit;
 use crate::schedule::Schedule;
 pub use crate::schedule::get_thread_cpu_time;

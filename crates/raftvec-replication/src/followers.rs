@@ -32,6 +32,7 @@ pub(crate) struct LogPin {
 pub(crate) struct FollowerLoad {
     pub pending_work_count: u64,
     pub available_memory_bytes: u64,
+    pub max_write_rate: u64,
     /// The follower had received the log through this index.
     pub log_index: u64,
 }
@@ -41,6 +42,7 @@ impl Default for FollowerLoad {
         Self {
             pending_work_count: 0,
             available_memory_bytes: u64::MAX,
+            max_write_rate: u64::MAX,
             log_index: u64::MAX,
         }
     }
@@ -223,6 +225,7 @@ impl Followers {
                 available_memory_bytes: worst
                     .available_memory_bytes
                     .min(load.available_memory_bytes),
+                max_write_rate: worst.max_write_rate.min(load.max_write_rate),
                 log_index: worst.log_index.min(load.log_index),
             })
     }

@@ -271,6 +271,7 @@ impl Instance {
                 .get_available_memory_bytes()
                 .saturating_sub(self.get_unapplied_bytes()),
             header,
+            max_write_rate: state_machine.get_max_write_rate(),
         })
     }
 

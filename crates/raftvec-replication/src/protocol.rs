@@ -133,6 +133,10 @@ pub(crate) struct AppendResponse {
     /// The follower's poll may have skipped the leader. Release 0.3.0 neither sends nor reads it.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub header: Option<IncarnationHeader>,
+    /// [`crate::StateMachine::get_max_write_rate`] of the follower. Release 0.3.0 neither sends nor
+    /// reads it.
+    #[serde(deserialize_with = "deserialize_or_max")]
+    pub max_write_rate: u64,
 }
 
 fn deserialize_or_max<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {

@@ -120,6 +120,13 @@ impl Replica {
         follower_count.max(self.group.state_machine.get_pending_work_count())
     }
 
+    /// On a leader, returns the least [`crate::StateMachine::get_max_write_rate`] of this replica
+    /// and the followers that respond.
+    pub fn get_max_write_rate(&self) -> u64 {
+        let follower_rate = self.get_worst_follower_load().max_write_rate;
+        follower_rate.min(self.group.state_machine.get_max_write_rate())
+    }
+
     /// On a leader, returns the least [`crate::StateMachine::get_available_memory_bytes`] of the
     /// followers that respond.
     pub fn get_follower_memory_bytes(&self) -> u64 {

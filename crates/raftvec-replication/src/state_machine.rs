@@ -53,6 +53,12 @@ pub trait StateMachine: Send + Sync + 'static {
         0
     }
 
+    /// Returns the bytes per second that the group should write at most, or `u64::MAX`. Followers
+    /// report it to their leader.
+    fn get_max_write_rate(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Returns how much data the state may still add. Followers report it to their leader.
     fn get_available_memory_bytes(&self) -> u64 {
         u64::MAX

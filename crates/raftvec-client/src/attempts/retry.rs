@@ -202,6 +202,11 @@ impl<'a> ShardCall<'a> {
         }
         if !self.destination.is_unrestricted_lookup() {
             sleep_until(self.next_attempt_time).await;
+            while self.destination.is_write()
+                && (self.shard).has_recently_committed(primary.get_node_id(), self.hedge_delay)
+            {
+                sleep(self.hedge_delay).await;
+            }
             if self.hedge_permit.is_none() {
                 self.hedge_permit = Some(self.hedge_policy.acquire_permit().await);
             }
@@ -350,6 +355,7 @@ impl<'a> ShardCall<'a> {
         request.record_success(latency.min(self.hedge_delay));
         if self.destination.is_write() {
             *self.shard.leader_node_id.lock() = Some(replica.get_node_id());
+            (self.hedge_policy.last_success_time).set(Some(Instant::now()));
         }
         // If the winner was slow too, as during an election, the race says nothing about the others.
         if latency < self.hedge_delay {

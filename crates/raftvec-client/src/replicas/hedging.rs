@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::replicas::replica::RequestClass;
+use crate::replicas::timestamp::Timestamp;
 
 const MEAN_MULTIPLE: u32 = 4;
 /// The factor by which the calls that are in progress at one time can raise a timeout.
@@ -60,6 +61,8 @@ pub(crate) struct HedgePolicy {
     /// How long an attempt runs alone. It follows the mean latency, so that a saturated shard does
     /// not receive every request twice.
     pub delay: AdaptiveTimeout,
+    /// Only writes set it.
+    pub last_success_time: Timestamp,
     permits: Semaphore,
 }
 
@@ -71,6 +74,7 @@ impl HedgePolicy {
             } else {
                 MIN_SCAN_OR_WRITE_DELAY
             }),
+            last_success_time: Timestamp::new(),
             permits: Semaphore::new(MAX_HEDGED_CALL_COUNT),
         }
     }

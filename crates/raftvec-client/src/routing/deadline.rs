@@ -6,8 +6,9 @@ use std::time::Duration;
 use raftvec_api::{Error, Node, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::replicas::replica::RequestClass;
 use crate::replicas::timestamp::Timestamp;
-use crate::routing::Route;
+use crate::routing::{Route, ShardState};
 
 /// The time before the first confirmation of a leader, and between two.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,6 +45,15 @@ impl Route<'_> {
         extended.map_or(self.deadline, |time| {
             time.clamp(self.deadline, self.deadline + MAX_EXTENSION)
         })
+    }
+}
+
+impl ShardState {
+    /// Returns whether the last write that this client has seen succeed did so on `node_id`, less
+    /// than `max_age` ago. A write that waits on that node then needs no test of its leadership.
+    pub fn has_recently_committed(&self, node_id: u64, max_age: Duration) -> bool {
+        let policy = &self.hedge_policies[RequestClass::Write as usize];
+        policy.last_success_time.is_within(max_age) && *self.leader_node_id.lock() == Some(node_id)
     }
 }
 
@@ -104,6 +114,11 @@ impl<'a> CallDeadline<'a> {
         loop {
             sleep(CONFIRMATION_INTERVAL).await;
             let (start_time, target) = (Instant::now(), self.route.build_target(self.shard_index));
+            let shard = self.route.get_shard(self.shard_index);
+            if shard.is_ok_and(|shard| shard.has_recently_committed(node.id, CONFIRMATION_INTERVAL))
+            {
+                return start_time - CONFIRMATION_INTERVAL;
+            }
             let connector = &self.route.topology.connector;
             let confirmation = connector.confirm_leadership(node, target.route.unwrap_or_default());
             if let Ok(Ok(true)) = timeout(CONFIRMATION_TIMEOUT, confirmation).await {

@@ -76,3 +76,31 @@ async fn extension_ends_after_ten_minutes() {
         TIMEOUT + Duration::from_mins(10)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_wait_on_a_leader_that_commits_are_not_hedged_and_are_extended() {
+    const WRITE_COUNT: usize = 400;
+    let mut cluster = MockCluster::new(1).script_writes(|call| match call.node_id {
+        1 => Ok(()),
+        _ => Err(Error {
+            leader_node_id: Some(1),
+            ..Error::new(ErrorCode::NotLeader, "not the leader")
+        }),
+    });
+    cluster.write_duration = TIMEOUT + Duration::from_secs(1);
+    // Only the first writes need a confirmation.
+    cluster.majority_end_time = Instant::now() + TIMEOUT;
+    let cluster = Arc::new(cluster);
+    let client = Client::with_connector(["seed"], cluster.clone()).with_extended_write_timeouts();
+    let mut writes = tokio::task::JoinSet::new();
+    for _ in 0..WRITE_COUNT {
+        writes.spawn(measure_write(client.clone()));
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let half_time = Instant::now() - Duration::from_millis(25) * WRITE_COUNT as u32;
+    let results = writes.join_all().await;
+    assert!(results.iter().all(|(result, _)| result.is_ok()));
+    let calls = cluster.writes.lock();
+    let mut late_calls = calls.iter().filter(|call| call.arrival_time >= half_time);
+    assert!(late_calls.all(|call| call.node_id == 1));
+}

@@ -152,6 +152,7 @@ impl PeerClient {
             pending_work_count,
             available_memory_bytes,
             header,
+            max_write_rate,
         } = response?;
         let group = &self.network.group;
         match group.merge_header(self.target, header) {
@@ -169,6 +170,7 @@ impl PeerClient {
                 FollowerLoad {
                     pending_work_count,
                     available_memory_bytes,
+                    max_write_rate,
                     log_index: match &result {
                         Ok(Some(matching)) => matching.index,
                         _ => 0,

@@ -6,8 +6,6 @@ use std::time::{Duration, Instant};
 use raftvec_api::limits::MAX_ADMISSION_RANK;
 use raftvec_api::{Error, Result};
 
-/// A query that waited longer than this for a thread reveals a backlog.
-const MIN_BACKLOG_WAIT: Duration = Duration::from_millis(3);
 /// The work that waited for an election saturates a busy node for about this long. Even a sixteenth
 /// of the cores for delayed reads then makes new reads late (journal 223).
 const MAX_DEFERRAL: Duration = Duration::from_millis(1_500);
@@ -170,10 +168,8 @@ impl Job {
     }
 
     pub(super) fn run(self, start_time: Instant) {
-        let wait = start_time - self.arrival_time;
-        if wait > MIN_BACKLOG_WAIT && self.flow.has_latency_target() {
-            raftvec_priority::report_query_backlog();
-            raftvec_priority::report_query_delay(wait);
+        if self.flow.has_latency_target() {
+            raftvec_priority::record_query_wait(start_time, start_time - self.arrival_time);
         }
         CURRENT_LANE.set(Some(self.flow.work.get_lane()));
         ADMISSION_LIMIT.set(self.admission_limit);
@@ -195,10 +191,9 @@ mod tests {
 
     #[test]
     fn late_read_of_vectors_on_disk_is_reported() {
-        let initial_count = raftvec_priority::get_late_queries().count;
         let job = Job::new(Flow::new(1, Work::WaitingRead), drop);
         assert!(job.flow.has_latency_target());
         job.run(Instant::now() + Duration::from_millis(20));
-        assert!(raftvec_priority::get_late_queries().count > initial_count);
+        assert!(raftvec_priority::are_queries_late());
     }
 }

@@ -20,6 +20,7 @@ use crate::resharding::{
 };
 use crate::scheduler::Scheduler;
 use crate::shard_machine::command_scope::get_read_scope;
+use crate::write::admission::admit_write;
 use crate::write::deleted_writes::check_deleted_writes;
 use crate::write::record_quota::check_record_quota;
 use crate::write::vector_load::measure_vector_load;
@@ -102,6 +103,8 @@ impl ShardService {
         shard: Arc<ShardReplica>,
         request: WriteRequest,
     ) -> Result<WriteResponse> {
+        // The checks follow the wait, so that their results are current.
+        admit_write(&shard, &request).await?;
         if !(request.operation.as_ref()).is_some_and(write_request::Operation::is_recovery_step) {
             wait_for_override_recovery(&shard).await?;
         }

@@ -9,7 +9,9 @@ pub(crate) mod memory_pressure;
 pub(crate) mod read_usage;
 pub(crate) mod restore_reservation;
 pub(crate) mod tenant_locks;
+pub(crate) mod write_budget;
 mod write_id_change;
+pub(crate) mod write_pacer;
 pub(crate) mod write_pause;
 
 use std::panic::resume_unwind;
@@ -34,7 +36,11 @@ use crate::shard_machine::memory_pressure::{apply_entries, has_memory_for_comman
 use crate::shard_machine::read_usage::{ReadUsage, Usage};
 use crate::shard_machine::restore_reservation::RestoreReservation;
 use crate::shard_machine::tenant_locks::TenantLocks;
+use crate::shard_machine::write_budget::{
+    compute_entry_cost, get_max_write_rate, record_applied_cost,
+};
 use crate::shard_machine::write_id_change::decode_write_id_change;
+use crate::shard_machine::write_pacer::WritePacer;
 use crate::shard_machine::write_pause::WritePause;
 
 /// Queries scan this many vectors in under a millisecond, until the background threads have linked
@@ -51,6 +57,9 @@ pub struct ShardMachine {
     pub write_pause: WritePause,
     pub tenant_locks: TenantLocks,
     pub link_throttle: LinkThrottle,
+    pub write_pacer: WritePacer,
+    /// Identifies the replica to the node's write budget.
+    write_budget_key: u64,
     pub read_usage: ReadUsage,
     pub read_latency: LatencyCounts,
     pub write_latency: LatencyCounts,
@@ -72,6 +81,8 @@ impl ShardMachine {
             write_pause: WritePause::default(),
             tenant_locks: TenantLocks::default(),
             link_throttle: LinkThrottle::default(),
+            write_pacer: WritePacer::default(),
+            write_budget_key: rand::random(),
             read_usage: ReadUsage::default(),
             read_latency: LatencyCounts::default(),
             write_latency: LatencyCounts::default(),
@@ -83,9 +94,12 @@ impl ShardMachine {
 impl StateMachine for ShardMachine {
     fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Result<Vec<Bytes>, ApplyError> {
         let results = apply_entries(&self.shard, entries);
+        let mut cost = 0;
         for command in entries.iter().flat_map(|(_, command)| command) {
             self.announced_growth.observe_applied_command(command);
+            cost += compute_entry_cost(command.len());
         }
+        record_applied_cost(self.write_budget_key, cost);
         self.announced_growth.update_reservations(&self.shard);
         results
     }
@@ -139,6 +153,10 @@ impl StateMachine for ShardMachine {
 
     fn get_pending_work_count(&self) -> u64 {
         self.shard.get_index_backlog_count()
+    }
+
+    fn get_max_write_rate(&self) -> u64 {
+        get_max_write_rate()
     }
 
     fn get_available_memory_bytes(&self) -> u64 {

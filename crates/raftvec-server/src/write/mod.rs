@@ -1,5 +1,6 @@
 //! Checks, throttles and proposes writes on a leader.
 
+pub(crate) mod admission;
 pub(crate) mod deleted_writes;
 pub(crate) mod record_quota;
 pub(crate) mod vector_load;
