@@ -1,6 +1,7 @@
 //! Chooses the replica for an attempt.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -9,6 +10,10 @@ use crate::replicas::admission_limits::RankedRead;
 use crate::replicas::batching::{Dispatch, compute_max_delay};
 use crate::replicas::replica::{Health, Replica, RequestClass};
 use crate::routing::ShardState;
+
+/// A read joins an open batch only if its replica is at most this much slower than the best one.
+/// A batch that one shard has opened on a busy node would otherwise attract the reads of all shards.
+const MAX_BATCH_LATENCY_EXCESS: Duration = Duration::from_millis(3);
 
 /// Which replicas may take a request.
 #[derive(Clone, Copy)]
@@ -87,19 +92,23 @@ impl ShardState {
                 replica.host.batcher.join_batch(&send_times)?,
             ))
         };
+        let best_replica = self.choose_replica(destination, read, |_| true)?;
+        let max_latency =
+            best_replica.estimate_latency(destination.class) + MAX_BATCH_LATENCY_EXCESS;
         let open_batch = || {
-            let replica = self.choose_replica(destination, read, |_| true)?;
             let mut send_time = now;
             if self.has_lookups_in_flight() {
-                send_time += connector.get_batch_delay(&replica.host.node).min(max_delay);
-                replica.host.batcher.open_batch(send_time);
+                let host = &best_replica.host;
+                send_time += connector.get_batch_delay(&host.node).min(max_delay);
+                host.batcher.open_batch(send_time);
             }
-            Some((replica, send_time))
+            (best_replica, send_time)
         };
         let (replica, send_time) = (self.replicas.load().iter())
             .filter(|replica| replica.get_health() == Health::Healthy && replica.admits(read))
+            .filter(|replica| replica.estimate_latency(destination.class) <= max_latency)
             .find_map(join_open_batch)
-            .or_else(open_batch)?;
+            .unwrap_or_else(open_batch);
         Some(Dispatch {
             replica,
             send_time: (send_time > now).then_some(send_time),
@@ -109,9 +118,6 @@ impl ShardState {
     }
 
     fn has_lookups_in_flight(&self) -> bool {
-        self.replicas.load().iter().any(|replica| {
-            let mut classes = RequestClass::LOOKUPS.into_iter();
-            classes.any(|class| replica.host.get_in_flight_count(class) > 0)
-        })
+        (self.replicas.load().iter()).any(|replica| replica.host.count_lookups() > 0)
     }
 }

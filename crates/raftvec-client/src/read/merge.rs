@@ -146,6 +146,7 @@ pub(crate) fn merge_read_results(
     };
     Ok(ReadResponse {
         admission_limit: 0,
+        queue_delay_us: 0,
         token: Some(token),
         result: Some(result),
     })

@@ -223,7 +223,10 @@ impl Reader<'_> {
                 .read(&host.node, request, dispatch.send_time)
                 .await;
             let limit = match &mut result {
-                Ok(response) => std::mem::take(&mut response.admission_limit),
+                Ok(response) => {
+                    host.record_queue_delay(std::mem::take(&mut response.queue_delay_us));
+                    std::mem::take(&mut response.admission_limit)
+                }
                 Err(error) => error.admission_limit,
             };
             if let Some(read) = self.route.get_ranked_read() {

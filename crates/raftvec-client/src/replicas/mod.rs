@@ -5,5 +5,6 @@ pub(crate) mod batching;
 pub(crate) mod hedging;
 pub(crate) mod latency_estimate;
 pub(crate) mod node_health;
+pub(crate) mod queue_delay;
 pub(crate) mod replica;
 pub(crate) mod timestamp;

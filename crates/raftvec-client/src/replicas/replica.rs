@@ -11,13 +11,18 @@ use tokio::time::Instant;
 
 use crate::replicas::admission_limits::{AdmissionLimits, RankedRead};
 use crate::replicas::batching::Batcher;
-use crate::replicas::latency_estimate::{LatencyEstimate, MIN_REQUEST_COST};
+use crate::replicas::latency_estimate::LatencyEstimate;
 use crate::replicas::node_health::NodeHealth;
+use crate::replicas::queue_delay::QueueDelay;
 use crate::replicas::timestamp::Timestamp;
 
+/// Replicas that answer within this time count as equally fast.
+const MIN_LATENCY: Duration = Duration::from_millis(1);
+/// Keeps the cost of all requests in flight within 64 bits.
+const MAX_LATENCY: Duration = Duration::from_secs(1);
 /// Forwarding costs CPU on two nodes, so the local node is preferred until its load exceeds that of
 /// a remote one by this much.
-const REMOTE_LOAD_PENALTY: u64 = 16 * MIN_REQUEST_COST;
+const REMOTE_LOAD_PENALTY: u64 = 16 * (MIN_LATENCY.as_micros() as u64).pow(2);
 /// Bounds the memory of one class of reads. It covers the 100 ms of delay at which a node begins
 /// to refuse them itself.
 const MAX_IN_FLIGHT_COUNT: u32 = 16_384;
@@ -83,6 +88,7 @@ pub(crate) struct NodeState {
     pub health: NodeHealth,
     pub batcher: Batcher,
     pub admission_limits: AdmissionLimits,
+    queue_delay: QueueDelay,
     loads: PerClass<ClassLoad>,
 }
 
@@ -94,12 +100,23 @@ impl NodeState {
             health: NodeHealth::new(),
             batcher: Batcher::default(),
             admission_limits: AdmissionLimits::default(),
+            queue_delay: QueueDelay::default(),
             loads: PerClass::default(),
         }
     }
 
     pub fn get_in_flight_count(&self, class: RequestClass) -> u32 {
         self.loads[class as usize].in_flight_count.load(Relaxed)
+    }
+
+    /// Stores the `queue_delay_us` of a response.
+    pub fn record_queue_delay(&self, delay_us: u32) {
+        (self.queue_delay).record_report(delay_us, self.count_lookups().max(1));
+    }
+
+    pub fn count_lookups(&self) -> u32 {
+        let classes = RequestClass::LOOKUPS.into_iter();
+        classes.map(|class| self.get_in_flight_count(class)).sum()
     }
 
     pub fn is_saturated(&self, class: RequestClass) -> bool {
@@ -123,6 +140,7 @@ impl InFlightRequest {
         if load.in_flight_count.fetch_add(1, Relaxed) == 0 {
             load.wait_start_time.set(Some(send_time));
         }
+        (replica.latencies[class as usize].in_flight_count).fetch_add(1, Relaxed);
         Self { replica, class }
     }
 
@@ -137,7 +155,7 @@ impl InFlightRequest {
             host.health.record_wait(load.get_wait());
             load.wait_start_time.set(Some(Instant::now()));
             latencies[self.class as usize]
-                .record_latency(latency, host.get_in_flight_count(self.class));
+                .record_latency(latency.saturating_sub(host.queue_delay.estimate_delay(0)));
         }
     }
 }
@@ -146,6 +164,7 @@ impl Drop for InFlightRequest {
     fn drop(&mut self) {
         let load = &self.replica.host.loads[self.class as usize];
         load.in_flight_count.fetch_sub(1, Relaxed);
+        (self.replica.latencies[self.class as usize].in_flight_count).fetch_sub(1, Relaxed);
     }
 }
 
@@ -187,16 +206,23 @@ impl Replica {
         self.host.node.id
     }
 
-    /// Returns the cost of the requests of `class` in flight, and of one more.
+    /// Returns the expected latency of a request. It is at least the present wait for the node's next
+    /// response, or a replica that has just stalled could receive every request until the first hedge.
+    pub fn estimate_latency(&self, class: RequestClass) -> Duration {
+        if !class.is_lookup() {
+            return MIN_LATENCY;
+        }
+        let queue_delay = (self.host.queue_delay).estimate_delay(self.host.count_lookups());
+        let latency = self.latencies[class as usize].sample_mean() + queue_delay;
+        let response_wait = self.host.loads[class as usize].get_wait();
+        latency.max(response_wait).clamp(MIN_LATENCY, MAX_LATENCY)
+    }
+
+    /// Returns the cost of the requests of `class` in flight, and of one more. Each weighs the square
+    /// of the latency, because the round trip, which all replicas share, hides much of a difference.
     pub fn estimate_load(&self, class: RequestClass) -> u64 {
-        let in_flight_count = self.host.get_in_flight_count(class);
-        let request_cost = if class.is_lookup() {
-            let response_wait = self.host.loads[class as usize].get_wait();
-            self.latencies[class as usize].compute_request_cost(in_flight_count, response_wait)
-        } else {
-            MIN_REQUEST_COST
-        };
-        (u64::from(in_flight_count) + 1) * request_cost
+        let request_cost = (self.estimate_latency(class).as_micros() as u64).pow(2);
+        (u64::from(self.host.get_in_flight_count(class)) + 1) * request_cost
             + u64::from(!self.host.is_local) * REMOTE_LOAD_PENALTY
     }
 

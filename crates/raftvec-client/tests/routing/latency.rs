@@ -172,3 +172,40 @@ async fn reads_that_wait_for_an_outage_retry_rarely_and_yield_to_new_ones() {
         .count();
     assert_eq!(delayed_count, reads.len() - timely_count);
 }
+
+/// Each client sends each shard a read every 50 ms or so, so no replica's own latency is current.
+#[tokio::test(start_paused = true)]
+async fn slow_node_gets_only_the_reads_that_it_answers_in_time() {
+    const CLIENT_COUNT: usize = 8;
+    for batch_delay_ms in [0, 5] {
+        let mut cluster = (MockCluster::new(48).with_tenants())
+            .script_reads(|_| Ok(ReadResult::Page(ItemPage::default())));
+        // The load is 87% of the capacity, and a third of it is three times the capacity of node 1.
+        cluster.service_times = Some([1_200, 240, 240].map(Duration::from_micros));
+        cluster.batch_delay = Duration::from_millis(batch_delay_ms);
+        let cluster = Arc::new(cluster);
+        let clients =
+            [(); CLIENT_COUNT].map(|()| Client::with_connector(["seed"], cluster.clone()));
+        let mut reads = JoinSet::new();
+        for (index, client) in (0..16_000).zip(clients.iter().cycle()) {
+            let tenant = (index * 7_919 % 1_009).to_string();
+            let (session, start_time) = (client.open_session("items"), Instant::now());
+            reads.spawn(async move {
+                let session = session.with_tenant(&tenant);
+                let result = session.get(build_ids([1]), Projection::default()).await;
+                result.map(|_| start_time.elapsed()).unwrap()
+            });
+            if index % CLIENT_COUNT == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        let mut latencies = reads.join_all().await;
+        latencies.sort();
+        let p99 = latencies[latencies.len() * 99 / 100];
+        let attempt_ratio = cluster.reads.lock().len() as f64 / latencies.len() as f64;
+        assert!(
+            p99 < LATENCY_LIMIT && attempt_ratio < 1.05,
+            "batch_delay_ms={batch_delay_ms} p99={p99:?} attempt_ratio={attempt_ratio}"
+        );
+    }
+}

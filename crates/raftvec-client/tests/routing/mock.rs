@@ -45,6 +45,10 @@ pub struct MockCluster {
     /// Nodes whose responses take twice as long.
     pub slow_node_ids: Mutex<Vec<u64>>,
     pub batch_delay: Duration,
+    /// With it, each node evaluates its reads in turn, takes this long for each, and reports their wait.
+    pub service_times: Option<[Duration; 3]>,
+    /// When each node will have evaluated its queued reads.
+    queue_end_times: Mutex<[Instant; 3]>,
     /// The time that a node evaluates each read. It refuses the hedge of such a read.
     pub evaluation_duration: Duration,
     /// The time that node 1 works on each write.
@@ -101,6 +105,8 @@ impl MockCluster {
             election_end_time: Instant::now().into(),
             slow_node_ids: Mutex::default(),
             batch_delay: Duration::ZERO,
+            service_times: None,
+            queue_end_times: [Instant::now(); 3].into(),
             evaluation_duration: Duration::ZERO,
             response_delay: Duration::from_millis(1),
             write_duration: Duration::ZERO,
@@ -181,6 +187,18 @@ impl MockCluster {
         (call, Some(token))
     }
 
+    /// Returns the time for which the read has waited for earlier ones.
+    async fn wait_in_queue(&self, node: &Node) -> Duration {
+        let Some(service_times) = self.service_times else {
+            return Duration::ZERO;
+        };
+        let (index, arrival_time) = (node.id as usize - 1, Instant::now());
+        let start_time = self.queue_end_times.lock()[index].max(arrival_time);
+        self.queue_end_times.lock()[index] = start_time + service_times[index];
+        sleep_until(start_time + service_times[index]).await;
+        start_time - arrival_time
+    }
+
     async fn delay_response(&self, node: &Node) {
         if self.silent_node_ids.lock().contains(&node.id) {
             std::future::pending::<()>().await;
@@ -242,6 +260,7 @@ impl NodeConnector for MockCluster {
         }
         Ok(ReadResponse {
             admission_limit: 0,
+            queue_delay_us: self.wait_in_queue(node).await.as_micros() as u32,
             token,
             result: Some((self.read_script)(&call)?),
         })

@@ -10,7 +10,7 @@ use raftvec_api::read_request::Operation;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Error, Query, ReadRequest, ReadResponse, Result};
 use raftvec_mutation::Mutation;
-use raftvec_priority::get_thread_cpu_time;
+use raftvec_priority::{get_query_delay, get_thread_cpu_time};
 use raftvec_replication::ReadPermit;
 use raftvec_resources::Deadline;
 
@@ -118,6 +118,7 @@ impl ReadExecutor {
             // Threads can produce responses faster than the runtime takes them.
             let mut response = result?;
             response.admission_limit = get_admission_limit();
+            response.queue_delay_us = get_query_delay().as_micros() as u32;
             Ok((reserve_response(response.encoded_len())?, response))
         };
         let (_reservation, response) = self

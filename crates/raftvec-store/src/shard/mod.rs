@@ -153,6 +153,7 @@ impl Shard {
         }
         Ok(ReadResponse {
             admission_limit: 0,
+            queue_delay_us: 0,
             token: Some(view.create_scoped_token(tenant, scope)),
             result: Some(result),
         })
