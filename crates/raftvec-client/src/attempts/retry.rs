@@ -6,7 +6,7 @@
 //! Writes are hedged too, since the shard deduplicates them: that finds the successor of a silent
 //! leader without abandoning a leader that is only slow.
 //!
-//! The hedge of a lookup, and the attempt that follows a read's refusal for overload, are paid from
+//! The hedge of a lookup, and the attempts that follow a read's refusal for overload, are paid from
 //! the client's budget. The failover from a silent, dead or recovering replica is free.
 
 use std::future::{pending, poll_fn};
@@ -79,7 +79,8 @@ pub(crate) struct ShardCall<'a> {
     /// Nodes that have failed in this round.
     failed_node_ids: Vec<u64>,
     last_error: Option<Error>,
-    overload_retry_permit: Option<SemaphorePermit<'a>>,
+    /// Whether the budget has paid for the rounds that follow a read's refusal for overload.
+    are_rounds_paid: bool,
 }
 
 impl<'a> ShardCall<'a> {
@@ -102,7 +103,7 @@ impl<'a> ShardCall<'a> {
             pending_replicas: Vec::new(),
             failed_node_ids: Vec::new(),
             last_error: None,
-            overload_retry_permit: None,
+            are_rounds_paid: false,
         }
     }
 
@@ -151,7 +152,8 @@ impl<'a> ShardCall<'a> {
                 (result, request, latency, is_paid) = poll_fn(|context| poll_attempts(&mut attempts, context)) => match result {
                     Ok(response) => {
                         self.handle_success(&request, latency);
-                        self.route.topology.attempt_budget.record_success(is_paid);
+                        let paid_count = u32::from(is_paid) + u32::from(self.are_rounds_paid);
+                        self.route.topology.attempt_budget.record_success(paid_count);
                         return Ok(response);
                     }
                     Err(error) => self.handle_error(&request.replica, error)?,
@@ -344,10 +346,13 @@ impl<'a> ShardCall<'a> {
         {
             return false;
         }
-        if self.overload_retry_permit.is_none() {
-            self.overload_retry_permit = self.shard.overload_retry_permits.try_acquire().ok();
+        // A refused write is only slowed. The permits of further rounds bound its retries.
+        if self.destination.is_write() {
+            return true;
         }
-        self.overload_retry_permit.is_some()
+        self.are_rounds_paid =
+            self.are_rounds_paid || self.route.topology.attempt_budget.try_withdraw();
+        self.are_rounds_paid
     }
 
     fn handle_success(&self, request: &InFlightRequest, latency: Duration) {

@@ -43,9 +43,9 @@ impl AttemptBudget {
         is_free
     }
 
-    /// Records a successful call. `is_refunded` is whether an attempt that was paid for answered it.
-    pub fn record_success(&self, is_refunded: bool) {
-        let amount = 1 + ATTEMPT_COST * u32::from(is_refunded);
+    /// Records a successful call. `refund_count` payments have led to its answer.
+    pub fn record_success(&self, refund_count: u32) {
+        let amount = 1 + ATTEMPT_COST * refund_count;
         // A full budget is not written, so its cache line does not move between the callers' cores.
         _ = self.balance.try_update(Relaxed, Relaxed, |balance| {
             (balance < MAX_BALANCE).then(|| MAX_BALANCE.min(balance + amount))

@@ -35,9 +35,6 @@ use crate::routing::layout_cache::LayoutCache;
 use crate::routing::topology::TopologyCache;
 use crate::routing::write_id_allocator::WriteIdAllocator;
 
-/// Calls to one shard that retry `OVERLOADED` at a time. The others return it to their callers, so
-/// that retries do not multiply the load.
-const MAX_OVERLOAD_RETRY_COUNT: usize = 16;
 const MAX_LAYOUT_REFRESH_COUNT: usize = 16;
 /// A node stops a request this long before the deadline, so that its explanation arrives in time.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(100);
@@ -99,8 +96,6 @@ pub(crate) struct ShardState {
     /// The preferred leader is first.
     pub replicas: ArcSwap<Vec<Arc<Replica>>>,
     pub leader_node_id: Mutex<Option<u64>>,
-    /// A call holds one permit while it retries after `OVERLOADED`.
-    pub overload_retry_permits: Semaphore,
     /// The highest log index in any response.
     pub observed_index: AtomicU64,
     pub write_ids: WriteIdAllocator,
@@ -112,7 +107,6 @@ impl ShardState {
         Self {
             index,
             replicas: ArcSwap::default(),
-            overload_retry_permits: Semaphore::new(MAX_OVERLOAD_RETRY_COUNT),
             leader_node_id: Mutex::new(None),
             observed_index: AtomicU64::new(0),
             write_ids: WriteIdAllocator::new(),

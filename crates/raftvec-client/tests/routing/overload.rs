@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftvec_api::limits::MAX_ADMISSION_RANK;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::*;
@@ -10,7 +11,7 @@ use raftvec_client::Session;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::mock::{Call, MockCluster};
+use crate::mock::{Call, MockCluster, build_ids};
 
 const READ_COUNT: usize = 2_000;
 
@@ -107,4 +108,41 @@ async fn hedges_that_lose_are_a_small_share_of_the_reads() {
     }
     let call_count = cluster.reads.lock().len();
     assert!(call_count < 5 * READ_COUNT * 23 / 20, "{call_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_reads_of_all_shards_retry_within_one_budget_and_refused_writes_all_wait() {
+    let end_time = tokio::time::Instant::now() + Duration::from_secs(3);
+    let check_overload = move |time| match time < end_time {
+        true => Err(Error::overloaded("the queue is full")),
+        false => Ok(()),
+    };
+    let (_, session) = (MockCluster::new(48).with_tenants())
+        .script_reads(move |call| check_overload(call.arrival_time).map(|()| ReadResult::Count(1)))
+        .script_writes(move |call| check_overload(call.arrival_time))
+        .open_session();
+    let sessions = Vec::from_iter((0..1_000).map(|index| session.with_tenant(index.to_string())));
+    let (reads, writes) = tokio::join!(
+        join_all(sessions.iter().map(|session| session.count(None))),
+        join_all(
+            sessions
+                .iter()
+                .map(|session| session.delete(build_ids([1])))
+        ),
+    );
+    assert!(reads.iter().filter(|result| result.is_ok()).count() <= 130);
+    assert!(writes.iter().all(Result::is_ok));
+    assert_eq!(sessions[0].count(None).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_refused_read_retries_until_the_overload_ends() {
+    let end_time = tokio::time::Instant::now() + Duration::from_secs(3);
+    let (_, session) = MockCluster::new(1)
+        .script_reads(move |call| match call.arrival_time < end_time {
+            true => Err(Error::overloaded("the queue is full")),
+            false => Ok(ReadResult::Count(1)),
+        })
+        .open_session();
+    assert_eq!(session.count(None).await, Ok(1));
 }
