@@ -10,6 +10,7 @@ mod keyed_request;
 mod model_header;
 mod query_body;
 mod refusal_layer;
+mod refusal_pacer;
 mod response_writer;
 mod routes;
 mod session_header;

@@ -3,11 +3,13 @@
 use std::sync::{Arc, Mutex, OnceLock};
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode};
-use axum::middleware::{Next, from_fn};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use raftvec_api::{HTTP_REFUSALS, RefusalDetail};
+
+use crate::refusal_pacer::RefusalPacer;
 
 /// An extension of a request, in which its route records what the request addresses.
 #[derive(Default)]
@@ -33,12 +35,16 @@ impl RequestTarget {
 }
 
 /// Adds the layer to `router`, outside every layer that can refuse a request. A response that it has
-/// counted has a [`RefusalDetail`] as an extension.
+/// counted has a [`RefusalDetail`] as an extension. It also delays frequent refusals for overload.
 pub fn add_refusal_layer(router: Router) -> Router {
-    router.layer(from_fn(record_refusal))
+    router.layer(from_fn_with_state(Arc::default(), record_refusal))
 }
 
-async fn record_refusal(mut request: Request, next: Next) -> Response {
+async fn record_refusal(
+    State(pacer): State<Arc<RefusalPacer>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let target = Arc::<RequestTarget>::default();
     request.extensions_mut().insert(target.clone());
     let is_get_request = request.method() == Method::GET;
@@ -56,6 +62,9 @@ async fn record_refusal(mut request: Request, next: Next) -> Response {
         );
         HTTP_REFUSALS.record_detail(&detail);
         response.extensions_mut().insert(detail);
+    }
+    if response.status() == StatusCode::TOO_MANY_REQUESTS {
+        pacer.delay_refusal().await;
     }
     response
 }
