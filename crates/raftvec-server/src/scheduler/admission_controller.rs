@@ -72,12 +72,15 @@ pub struct AdmissionController {
 }
 
 impl AdmissionController {
-    pub fn new(now: Instant) -> Self {
+    /// `excess_ratio` is a lower bound on the flow's load over the capacity.
+    pub fn new(now: Instant, excess_ratio: f64) -> Self {
+        let admitted_share = excess_ratio.recip().clamp(MIN_SHARE, 1.0);
+        let integral = -admitted_share.ln();
         Self {
-            integral: 0.0,
-            admitted_share: 1.0,
+            integral,
+            admitted_share,
             update_time: now,
-            window_start: (now, 0.0),
+            window_start: (now, integral),
             max_rank: 0,
         }
     }

@@ -22,6 +22,8 @@ const MAX_FLOW_COUNT: usize = 128;
 const SHARED_TENANT: TenantKey = TenantKey::MAX;
 /// A job that has waited longer does not count toward its tenant's usual use.
 const MAX_USUAL_WAIT: Duration = Duration::from_millis(10);
+/// The mean duration covers about this many jobs.
+const DURATION_SAMPLE_COUNT: u32 = 256;
 const CONTROLLER_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A job that has left the queue.
@@ -36,6 +38,10 @@ pub struct FairQueue {
     /// Jobs that have waited for less than `max_fifo_wait`, in the order of their arrival.
     recent_jobs: VecDeque<Job>,
     max_fifo_wait: Duration,
+    /// The jobs that can run at a time.
+    parallelism: u32,
+    /// Of the jobs that have a latency target.
+    mean_duration: Duration,
     /// No list is empty.
     jobs: HashMap<Flow, VecDeque<Job>>,
     /// The keys of `jobs`, by a lower bound on their tenant's virtual time and then by insertion.
@@ -56,10 +62,12 @@ pub struct FairQueue {
 }
 
 impl FairQueue {
-    pub fn new(max_fifo_wait: Duration) -> Self {
+    pub fn new(max_fifo_wait: Duration, parallelism: usize) -> Self {
         Self {
             recent_jobs: VecDeque::new(),
             max_fifo_wait,
+            parallelism: parallelism as u32,
+            mean_duration: Duration::ZERO,
             jobs: HashMap::new(),
             order: BTreeMap::new(),
             insertion_count: 0,
@@ -120,7 +128,8 @@ impl FairQueue {
     /// `delay` is the wait of the oldest job of the flow of `job`, if it has any.
     fn admit_job(&mut self, job: &mut Job, delay: Option<Duration>) -> bool {
         let (flow, now) = (job.flow, job.arrival_time);
-        let is_late = delay > Some(flow.get_queue_timeout() / ADMISSION_DELAY_DIVISOR);
+        let max_delay = flow.get_queue_timeout() / ADMISSION_DELAY_DIVISOR;
+        let is_late = delay > Some(max_delay);
         let (rank, is_overloaded) = (job.draw_admission_rank(), self.is_overloaded());
         let is_standing = if delay > Some(MAX_DELAY) {
             let period = self
@@ -132,10 +141,16 @@ impl FairQueue {
             self.late_periods.remove(&flow);
             false
         };
+        // A flood shows in the length of its queue long before a job has waited for `max_delay`.
+        let expected_wait = self.estimate_wait(flow);
+        let is_flood = delay > Some(MAX_DELAY) && expected_wait > max_delay;
         let starts_overload =
-            is_standing || (is_late && self.get_job_count() >= MIN_OVERLOAD_JOB_COUNT);
+            is_standing || is_flood || (is_late && self.get_job_count() >= MIN_OVERLOAD_JOB_COUNT);
         if starts_overload && flow.has_latency_target() {
-            (self.controllers.entry(flow)).or_insert_with(|| AdmissionController::new(now));
+            // The jobs that have arrived during `delay` need `expected_wait`.
+            let excess_ratio = expected_wait.div_duration_f64(delay.unwrap_or(MAX_DELAY));
+            (self.controllers.entry(flow))
+                .or_insert_with(|| AdmissionController::new(now, excess_ratio));
         }
         let Some(controller) = self.controllers.get_mut(&flow) else {
             return !is_late;
@@ -143,6 +158,14 @@ impl FairQueue {
         controller.record_arrival(now, rank, delay.unwrap_or_default());
         job.admission_limit = controller.get_limit();
         delay.is_none() || (!is_late && controller.admits(rank))
+    }
+
+    /// Returns the time that the jobs of `flow` would take by themselves, or zero if they are few.
+    fn estimate_wait(&self, flow: Flow) -> Duration {
+        match self.jobs.get(&flow).map_or(0, VecDeque::len) {
+            ..MIN_OVERLOAD_JOB_COUNT => Duration::ZERO,
+            job_count => self.mean_duration * job_count as u32 / self.parallelism,
+        }
     }
 
     /// Removes the next job among the flows that `is_eligible` accepts. A flow's last job does not
@@ -187,6 +210,10 @@ impl FairQueue {
     /// Records that a job of `flow` ran for `duration` after `wait`.
     pub fn charge_flow(&mut self, flow: Flow, duration: Duration, wait: Duration) {
         let slot = get_slot(flow);
+        if flow.has_latency_target() {
+            self.mean_duration = (self.mean_duration * (DURATION_SAMPLE_COUNT - 1) + duration)
+                / DURATION_SAMPLE_COUNT;
+        }
         if flow.has_latency_target() && wait < MAX_USUAL_WAIT && !self.is_overloaded() {
             self.weights.record_usage(slot, duration);
         }
@@ -258,7 +285,8 @@ mod tests {
         (max_fifo_wait, wait): (Duration, Duration),
         flows: [(Flow, Duration); N],
     ) -> [usize; N] {
-        let (mut queue, now, mut counts) = (FairQueue::new(max_fifo_wait), Instant::now(), [0; N]);
+        let (mut queue, now, mut counts) =
+            (FairQueue::new(max_fifo_wait, 1), Instant::now(), [0; N]);
         for (flow, _) in flows.repeat(170) {
             assert!(push_job(&mut queue, flow, now));
         }
@@ -320,7 +348,7 @@ mod tests {
         for (wait, expected_tenants) in
             [(MILLISECOND, [1, 1, 1, 2]), (2 * MILLISECOND, [1, 2, 1, 1])]
         {
-            let (mut queue, start) = (FairQueue::new(MILLISECOND), Instant::now());
+            let (mut queue, start) = (FairQueue::new(MILLISECOND, 1), Instant::now());
             for tenant in [1, 1, 1, 2] {
                 assert!(push_job(
                     &mut queue,
@@ -338,7 +366,7 @@ mod tests {
 
     #[test]
     fn only_the_delayed_flow_is_refused() {
-        let (mut queue, start) = (FairQueue::new(Duration::ZERO), Instant::now());
+        let (mut queue, start) = (FairQueue::new(Duration::ZERO, 1), Instant::now());
         let [first, second] = [1, 2].map(|tenant| Flow::new(tenant, Work::Scan));
         let timeout = first.get_queue_timeout();
         assert!(push_job(&mut queue, first, start));

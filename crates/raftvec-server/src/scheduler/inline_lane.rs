@@ -35,7 +35,7 @@ impl InlineLane {
         Arc::new(Self {
             max_worker_count,
             state: Mutex::new(State {
-                queue: FairQueue::new(MAX_FIFO_WAIT),
+                queue: FairQueue::new(MAX_FIFO_WAIT, max_worker_count),
                 worker_count: 0,
                 next_caller_slice_time: Instant::now(),
             }),

@@ -52,6 +52,8 @@ struct Outcome {
     offered_counts: [u32; 3],
     timely_counts: [u32; 3],
     refused_counts: [u32; 3],
+    /// The jobs that have reached a node.
+    sent_counts: [u32; 3],
 }
 
 struct Simulation {
@@ -79,7 +81,7 @@ impl Simulation {
     fn start() -> Self {
         let mut simulation = Self {
             queues: Vec::from_iter(
-                (0..NODE_COUNT).map(|_| FairQueue::new(Duration::from_millis(10))),
+                (0..NODE_COUNT).map(|_| FairQueue::new(Duration::from_millis(10), 1)),
             ),
             now: Instant::now(),
             rng: SmallRng::seed_from_u64(1),
@@ -139,6 +141,7 @@ impl Simulation {
             self.outcome.refused_counts[kind] += node_indexes.len() as u32;
             return;
         }
+        self.outcome.sent_counts[kind] += node_indexes.len() as u32;
         self.queries.push(Query {
             tenant,
             start_time: self.now,
@@ -243,4 +246,14 @@ fn small_tenant_that_floods_a_node_gets_the_spare_capacity_and_delays_no_other()
         outcome.timely_counts[1] > 3 * STEPS_PER_SECOND / 10,
         "{outcome:?}"
     );
+}
+
+#[test]
+fn routers_stop_a_flood_before_its_node_has_received_a_second_of_work() {
+    let load = Load {
+        hot: 12.0,
+        ..USUAL_LOAD
+    };
+    let outcome = Simulation::start().run(load, 1);
+    assert!(outcome.sent_counts[1] < STEPS_PER_SECOND, "{outcome:?}");
 }

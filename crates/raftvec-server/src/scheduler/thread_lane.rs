@@ -48,7 +48,7 @@ impl ThreadLane {
             max_thread_count,
             can_add_thread: Box::new(can_add_thread),
             state: Mutex::new(State {
-                queue: FairQueue::new(Duration::ZERO),
+                queue: FairQueue::new(Duration::ZERO, shared_thread_count),
                 running_flows: Vec::new(),
                 assigned_jobs: VecDeque::new(),
                 thread_count: 0,
