@@ -30,8 +30,6 @@ static BUDGET: LazyLock<Mutex<Budget>> = LazyLock::new(|| {
 #[derive(Clone, Copy)]
 pub(crate) struct Period {
     pub priority: ThreadPriority,
-    /// The thread's present share of all cores.
-    pub core_percent: u32,
     pub start_time: Instant,
     pub end_time: Instant,
     pub cpu_time: Duration,
@@ -85,7 +83,7 @@ impl Budget {
         if self.has_quota {
             self.charge_quota(now, get_process_cpu_time());
         }
-        let share = self.core_count * f64::from(period.core_percent) / 100.0;
+        let share = self.core_count * f64::from(period.priority.get_core_percent()) / 100.0;
         let share_end_time = &mut self.share_end_times[period.priority as usize];
         let start_time = period.start_time - MAX_CREDIT_AGE * period.has_deficit.into();
         let paid_time = start_time.max(*share_end_time) + period.cpu_time.div_f64(share);
@@ -135,7 +133,6 @@ mod tests {
                 if now >= *wake_time + PERIOD {
                     let period = Period {
                         priority,
-                        core_percent: priority.get_core_percent(),
                         start_time: *wake_time,
                         end_time: now,
                         cpu_time: PERIOD,
@@ -169,7 +166,6 @@ mod tests {
         let is_awake = |&index: &u32| {
             let period = Period {
                 priority: Reduced,
-                core_percent: 40,
                 start_time: start_time + PERIOD * index,
                 end_time: start_time + PERIOD * (index + 1),
                 cpu_time: PERIOD,

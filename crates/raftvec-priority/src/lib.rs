@@ -4,6 +4,9 @@
 //! timer tick while a request waits for its core. And it gets a whole core whenever the threads that
 //! serve requests share the others. Background work therefore calls [`yield_if_due`] in its loops.
 //!
+//! Work takes what queries leave until its deadline. All such work shares one small part of a saturated
+//! node, and only work that is due gets the larger share of its [`ThreadPriority`].
+//!
 //! The threads that make queries cheaper also get their share against any number of blocking query
 //! threads, each of which takes a [`QueryPermit`] for a job.
 
@@ -17,6 +20,8 @@ mod schedule;
 
 use std::cell::RefCell;
 use std::io;
+use std::panic::resume_unwind;
+use std::time::{Duration, Instant};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
@@ -35,11 +40,11 @@ pub use crate::schedule::get_thread_cpu_time;
 /// recovery, is not used.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
-    /// 40%, for work that makes queries cheaper, or less after [`set_urgency`].
+    /// 40%, for work that makes queries cheaper or is overdue.
     Reduced,
     /// 25%, for work that adds a replica.
     Low,
-    /// 5%, for work that can wait for a few seconds.
+    /// 5%, for work that can wait. Every thread has it before its [`set_deadline`].
     Lowest,
 }
 
@@ -98,10 +103,24 @@ pub fn yield_if_due() {
     SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(Schedule::yield_if_due));
 }
 
-/// Sets the share of the calling background thread: that of [`ThreadPriority::Lowest`] at an
-/// `urgency` of 0, and that of its own priority from 1 on.
-pub fn set_urgency(urgency: f64) {
-    SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(|state| state.set_urgency(urgency)));
+/// Gives the calling background thread the share of [`ThreadPriority::Lowest`] until `deadline`, or
+/// from now on without one. A new background thread is due at once.
+pub fn set_deadline(deadline: Option<Instant>) {
+    SCHEDULE.with_borrow_mut(|schedule| schedule.as_mut().map(|state| state.deadline = deadline));
+}
+
+/// Runs `work` on a new background thread, and waits for it. After `max_deferral`, it gets the share of
+/// [`ThreadPriority::Reduced`]. The calling thread could not regain its own priority afterwards.
+pub fn run_in_background<T: Send>(max_deferral: Duration, work: impl FnOnce() -> T + Send) -> T {
+    let run_work = || {
+        lower_thread_priority(ThreadPriority::Reduced);
+        set_deadline(Instant::now().checked_add(max_deferral));
+        let output = work();
+        release_reserved_core();
+        output
+    };
+    std::thread::scope(|scope| scope.spawn(run_work).join())
+        .unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// Ends the pause of query threads that the calling background thread may have caused. Call it

@@ -21,7 +21,8 @@ const MIN_PERIOD: Duration = Duration::from_millis(1);
 /// The state of one background thread.
 pub(crate) struct Schedule {
     priority: ThreadPriority,
-    core_percent: u32,
+    /// `None` if the work is never due.
+    pub deadline: Option<Instant>,
     next_yield_time: Instant,
     period_start: Sample,
     /// The thread's `schedstat` file, if queries pause for its priority and the kernel has one.
@@ -37,7 +38,7 @@ impl Schedule {
         };
         Self {
             priority,
-            core_percent: priority.get_core_percent(),
+            deadline: Some(Instant::now()),
             next_yield_time: Instant::now(),
             period_start: Sample::measure(statistics_file.as_ref()),
             statistics_file,
@@ -45,10 +46,12 @@ impl Schedule {
         }
     }
 
-    pub fn set_urgency(&mut self, urgency: f64) {
-        let min_percent = ThreadPriority::Lowest.get_core_percent();
-        let range = f64::from(self.priority.get_core_percent() - min_percent);
-        self.core_percent = min_percent + (range * urgency.clamp(0.0, 1.0)) as u32;
+    /// Returns the priority whose share the thread has at `time`.
+    fn get_priority(&self, time: Instant) -> ThreadPriority {
+        match self.deadline {
+            Some(deadline) if time >= deadline => self.priority,
+            _ => ThreadPriority::Lowest,
+        }
     }
 
     pub fn yield_if_due(&mut self) {
@@ -61,7 +64,8 @@ impl Schedule {
         }
         // A yield forfeits the rest of the time slice, so with a fixed interval a saturated core
         // would starve the thread.
-        let percent = self.core_percent.max(MIN_TIME_SLICE_PERCENT);
+        let percent =
+            (self.get_priority(start_time).get_core_percent()).max(MIN_TIME_SLICE_PERCENT);
         let interval = start_time.elapsed() * percent / (100 - percent);
         if self.period_start.time.elapsed() >= MIN_PERIOD {
             self.end_period();
@@ -78,9 +82,9 @@ impl Schedule {
         }
     }
 
-    fn update_deficit(&mut self, usage: Usage) {
+    fn update_deficit(&mut self, priority: ThreadPriority, usage: Usage) {
         let was_due = self.deficit.is_due();
-        (self.deficit).record_usage(usage, self.core_percent);
+        (self.deficit).record_usage(usage, priority.get_core_percent());
         if self.deficit.is_due() {
             QUERY_GATE.reserve_core();
         } else if was_due {
@@ -92,14 +96,17 @@ impl Schedule {
         let end = Sample::measure(self.statistics_file.as_ref());
         let start = std::mem::replace(&mut self.period_start, end);
         let cpu_time = end.cpu_time - start.cpu_time;
-        self.update_deficit(Usage {
-            cpu_time,
-            run_queue_time: end.run_queue_time.saturating_sub(start.run_queue_time),
-            query_cpu_time: end.query_cpu_time - start.query_cpu_time,
-        });
+        let priority = self.get_priority(end.time);
+        self.update_deficit(
+            priority,
+            Usage {
+                cpu_time,
+                run_queue_time: end.run_queue_time.saturating_sub(start.run_queue_time),
+                query_cpu_time: end.query_cpu_time - start.query_cpu_time,
+            },
+        );
         let sleep_duration = charge_period(Period {
-            priority: self.priority,
-            core_percent: self.core_percent,
+            priority,
             start_time: start.time,
             end_time: end.time,
             cpu_time,
@@ -153,4 +160,24 @@ pub(crate) fn read_cpu_clock(clock: libc::clockid_t) -> Duration {
     // SAFETY: `time` is writable. The call cannot fail with the clocks of this thread and process.
     unsafe { libc::clock_gettime(clock, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_gets_the_share_of_its_priority_only_from_its_deadline_on() {
+        let (mut schedule, now) = (Schedule::new(ThreadPriority::Reduced), Instant::now());
+        let times = [now, now + MIN_PERIOD];
+        for (deadline, expected_percents) in [
+            (schedule.deadline, [40, 40]),
+            (Some(times[1]), [5, 40]),
+            (None, [5, 5]),
+        ] {
+            schedule.deadline = deadline;
+            let percents = times.map(|time| schedule.get_priority(time).get_core_percent());
+            assert_eq!(percents, expected_percents);
+        }
+    }
 }

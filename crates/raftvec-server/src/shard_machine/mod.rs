@@ -14,7 +14,6 @@ mod write_id_change;
 pub(crate) mod write_pacer;
 pub(crate) mod write_pause;
 
-use std::panic::resume_unwind;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raftvec_api::{Collection, ReplicaStatus};
 use raftvec_cluster::{ReadTotals, WriteIdChange, WriteIdSet};
-use raftvec_priority::{ThreadPriority, lower_thread_priority};
+use raftvec_priority::run_in_background;
 use raftvec_replication::{ApplyError, RecoveryWork, SnapshotWriter, StateMachine};
 use raftvec_resources::get_background_thread_count;
 use raftvec_snapshot::{Manifest, Repository};
@@ -46,6 +45,9 @@ use crate::shard_machine::write_pause::WritePause;
 /// Queries scan this many vectors in under a millisecond, until the background threads have linked
 /// them.
 const MAX_RELINKED_COUNT: u64 = 100_000;
+
+/// A save that has taken this long no longer waits for queries, so that a replay stays short.
+const MAX_SAVE_DEFERRAL: Duration = Duration::from_secs(30);
 
 /// The CPU time of a read outside the store, for its socket, TLS and encoding, on a fast machine.
 const READ_OVERHEAD: Duration = Duration::from_micros(50);
@@ -114,14 +116,8 @@ impl StateMachine for ShardMachine {
 
     fn capture_snapshot(&self) -> Box<dyn SnapshotWriter> {
         let snapshot = self.shard.capture_snapshot();
-        // A thread of the blocking pool could not regain its priority afterwards.
         Box::new(move |repository: &Repository| {
-            let write = || {
-                lower_thread_priority(ThreadPriority::Lowest);
-                snapshot.write(repository)
-            };
-            std::thread::scope(|scope| scope.spawn(write).join())
-                .unwrap_or_else(|panic| resume_unwind(panic))
+            run_in_background(MAX_SAVE_DEFERRAL, || snapshot.write(repository))
         })
     }
 

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use raftvec_priority::{
-    ThreadPriority, lower_thread_priority, release_reserved_core, set_urgency, yield_if_due,
+    ThreadPriority, lower_thread_priority, release_reserved_core, set_deadline, yield_if_due,
 };
 use raftvec_replication::{Replica, ReplicaPhase};
 use raftvec_resources::get_background_thread_count;
 use tokio_util::sync::CancellationToken;
 
 use crate::ClusterNode;
+use crate::shard_machine::ShardMachine;
 use crate::shard_machine::link_throttle::get_urgent_value_count;
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -24,10 +25,6 @@ const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica whose backlog delays writes gets this many steps for each step of another one. With equal
 /// turns, a bulk load would advance at one replica's share of the node's linking rate.
 const THROTTLED_STEP_RATIO: usize = 8;
-
-/// Work that has been pending for this long gets the whole share, so that a lasting overload cannot
-/// defer the calibrations that make queries cheaper.
-const MAX_DEFERRAL: Duration = Duration::from_secs(60);
 
 /// Starts the workers, which run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
@@ -69,17 +66,14 @@ impl Worker {
                 None if self.clone().spawn_thread().is_ok() => return,
                 None => {}
             }
-            let start_time = Instant::now();
-            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster, start_time.elapsed())
-            {
-            }
+            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster) {}
             timeout = THREAD_IDLE_TIMEOUT;
         }
     }
 
     fn poll_for_work(&self) {
         let idle_since = Instant::now();
-        while !self.stop.is_cancelled() && !maintain_indexes(&self.cluster, Duration::ZERO) {
+        while !self.stop.is_cancelled() && !maintain_indexes(&self.cluster) {
             std::thread::sleep(if idle_since.elapsed() < LONG_IDLE_THRESHOLD {
                 IDLE_INTERVAL
             } else {
@@ -89,25 +83,17 @@ impl Worker {
     }
 }
 
-/// Returns how much of their share the workers take from queries: nothing until the largest backlog,
-/// or the time since they were idle, has reached half of its limit, and all at that limit.
-fn compute_urgency(backlog_fraction: f64, busy_duration: Duration) -> f64 {
-    let fraction = backlog_fraction.max(busy_duration.div_duration_f64(MAX_DEFERRAL));
-    (2.0 * fraction - 1.0).clamp(0.0, 1.0)
+/// Returns whether readiness waits for the maintenance of `machine`, or its backlog makes queries dear.
+fn is_maintenance_due(machine: &ShardMachine) -> bool {
+    machine.is_cold.load(Relaxed)
+        || machine.shard.count_unmaintained_values() >= get_urgent_value_count()
 }
 
 /// Does one round of work on the replicas, and returns whether there was any.
-fn maintain_indexes(cluster: &ClusterNode, busy_duration: Duration) -> bool {
+fn maintain_indexes(cluster: &ClusterNode) -> bool {
     let replicas = cluster.list_replicas();
-    let value_counts = replicas.iter().map(|replica| {
-        // Readiness waits for the maintenance of a cold replica.
-        match replica.machine.is_cold.load(Relaxed) {
-            true => u64::MAX,
-            false => replica.machine.shard.count_unmaintained_values(),
-        }
-    });
-    let backlog_fraction = value_counts.max().unwrap_or(0) as f64 / get_urgent_value_count() as f64;
-    set_urgency(compute_urgency(backlog_fraction, busy_duration));
+    let is_due = (replicas.iter()).any(|replica| is_maintenance_due(&replica.machine));
+    set_deadline(is_due.then(Instant::now));
     let did_work = run_round(
         &replicas,
         |replica| {
@@ -180,22 +166,6 @@ fn is_recovering(replica: &Replica) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn urgency_rises_with_the_backlog_or_its_age() {
-        for (quarter_count, expected_urgency) in [(0, 0.0), (2, 0.0), (3, 0.5), (4, 1.0), (9, 1.0)]
-        {
-            let backlog_fraction = f64::from(quarter_count) / 4.0;
-            assert_eq!(
-                compute_urgency(backlog_fraction, Duration::ZERO),
-                expected_urgency
-            );
-            assert_eq!(
-                compute_urgency(0.0, MAX_DEFERRAL * quarter_count / 4),
-                expected_urgency
-            );
-        }
-    }
 
     #[test]
     fn other_replicas_get_a_step_only_once_the_loading_ones_have_no_work() {
