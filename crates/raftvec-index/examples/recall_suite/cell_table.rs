@@ -70,7 +70,8 @@ impl CellTable {
         store: &impl FileStore<Error = std::convert::Infallible>,
     ) -> Result<u64> {
         let saved = (self.history).save(config, &[self.index.capture()], store, |_, _| false)?;
-        let mut loaded = CellFiles::load(config, &saved.root, store, |_, _| true)?;
+        let live_slots = [vec![u64::MAX; self.slot_rows.len().div_ceil(64)]];
+        let mut loaded = CellFiles::load(config, &saved.root, store, &live_slots, false)?;
         (self.index, self.history) = (loaded.indexes.remove(0), loaded.history);
         Ok(saved.files.iter().map(|file| file.length).sum())
     }

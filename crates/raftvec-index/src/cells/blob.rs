@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
 
 use super::layout::LINE_BYTES;
 use crate::kernels::prefetch_line;
@@ -12,23 +13,34 @@ use crate::kernels::prefetch_line;
 #[repr(C, align(64))]
 pub(super) struct AlignedLine(pub [u8; LINE_BYTES]);
 
+#[derive(Clone)]
+enum Storage {
+    Heap(Arc<[AlignedLine]>),
+    /// An aligned part of a loaded file. The indirection keeps a cell small.
+    File(Arc<Bytes>),
+}
+
 /// Clones share the bytes.
 #[derive(Clone)]
 pub(super) struct Blob {
     /// Unique in this process.
     id: u64,
-    lines: Arc<[AlignedLine]>,
+    storage: Storage,
+}
+
+fn create_id() -> u64 {
+    static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+    NEXT_ID.fetch_add(1, Ordering::Relaxed)
 }
 
 impl Blob {
     /// Passes `line_count` zeroed lines to `fill`.
     pub fn new(line_count: usize, fill: impl FnOnce(&mut [AlignedLine])) -> Self {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let mut lines = Arc::from_iter(std::iter::repeat_n(AlignedLine::zeroed(), line_count));
         fill(Arc::get_mut(&mut lines).expect("the lines are not shared yet"));
         Self {
-            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
-            lines,
+            id: create_id(),
+            storage: Storage::Heap(lines),
         }
     }
 
@@ -39,23 +51,48 @@ impl Blob {
         })
     }
 
+    /// Like `from_bytes`, but without a copy if `bytes` is aligned.
+    pub fn from_file(bytes: Bytes) -> Self {
+        if bytemuck::try_cast_slice::<u8, AlignedLine>(&bytes).is_err() {
+            return Self::from_bytes(&bytes);
+        }
+        Self {
+            id: create_id(),
+            storage: Storage::File(bytes.into()),
+        }
+    }
+
+    /// Returns a blob with the same id that refers to no file.
+    pub fn copy_to_heap(&self) -> Self {
+        match self.storage {
+            Storage::Heap(_) => self.clone(),
+            Storage::File(_) => Self {
+                id: self.id,
+                storage: Storage::Heap(self.get_lines().into()),
+            },
+        }
+    }
+
     pub fn get_id(&self) -> u64 {
         self.id
     }
 
     #[inline(always)]
     pub fn get_lines(&self) -> &[AlignedLine] {
-        &self.lines
+        match &self.storage {
+            Storage::Heap(lines) => lines,
+            Storage::File(bytes) => bytemuck::cast_slice(bytes),
+        }
     }
 
     #[inline(always)]
     pub fn get_bytes(&self) -> &[u8] {
-        bytemuck::must_cast_slice(&self.lines)
+        bytemuck::must_cast_slice(self.get_lines())
     }
 
     /// Includes the line of the reference counts.
     pub fn get_memory_bytes(&self) -> usize {
-        (self.lines.len() + 1) * LINE_BYTES
+        (self.get_lines().len() + 1) * LINE_BYTES
     }
 }
 

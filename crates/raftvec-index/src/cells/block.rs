@@ -9,7 +9,7 @@
 use bytemuck::{cast_slice, cast_slice_mut, must_cast_mut, must_cast_ref};
 
 use super::blob::{AlignedLine, Blob};
-use super::encoding::{EncodedRow, decode_factors, split_code};
+use super::encoding::EncodedRow;
 use super::kernels::SignBlock;
 use super::layout::{LANE_COUNT, LINE_BYTES, Layout};
 
@@ -149,12 +149,5 @@ impl Block {
             code: self.get_code(layout, offset).to_vec(),
             squared_radius: 0.0,
         }
-    }
-
-    /// Returns the scales and the biases of a row's sketch and code.
-    pub fn get_factors(&self, layout: Layout, offset: usize) -> [(f32, f32); 2] {
-        let factors = split_batch(self.get_batch(layout, offset / LANE_COUNT)).1;
-        let (scale, bias, _) = split_code(self.get_code(layout, offset));
-        [decode_factors(factors[offset % LANE_COUNT]), (scale, bias)]
     }
 }

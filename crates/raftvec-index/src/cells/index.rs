@@ -1,156 +1,67 @@
 //! The public index of one table.
 
-use std::ops::Bound;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use hashbrown::HashSet;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::RwLock;
 
-use super::cell::Task;
-use super::directory::Directory;
-use super::encoding::{Centroid, EncodedRow, FramedRow};
 use super::frame::Frame;
-use super::layout::Layout;
-use super::locations::Locations;
-use super::rebuild::{Plan, Router};
-use super::search::{CellQuery, CellResults, SearchedTable};
-use super::writer::{RowBatches, Target, Writer};
+use super::partition::{CellCapture, CellStatistics, Partition, Placement};
+use super::replacement::{Replacement, ReplacementStep};
+use super::search::{CellQuery, CellResults};
 use crate::config::IndexConfig;
-use crate::metric::Metric;
 use crate::row_source::{RowSource, SearchError};
-
-/// Which cell an appended row enters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Placement {
-    /// That of the nearest centroid. It compares the row with a short code of every centroid.
-    Nearest,
-    /// One that every search scans, until maintenance moves the row. It takes constant time, for a
-    /// replay of the log.
-    Deferred,
-}
-
-/// Counters of a [`CellIndex`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct CellStatistics {
-    /// Appended minus removed rows.
-    pub row_count: usize,
-    /// The cells that hold them.
-    pub cell_count: usize,
-    /// The rows that wait for maintenance in full or replaced cells.
-    pub backlog_count: usize,
-    /// The bytes that the index has allocated, without those that only searches and captures still hold.
-    pub memory_bytes: usize,
-}
-
-/// The rows of a [`CellIndex`] at one time. Later changes do not affect it.
-#[derive(Clone)]
-pub struct CellCapture {
-    pub(super) frame: Arc<Frame>,
-    pub(super) directory: Arc<Directory>,
-}
 
 /// The cells of one table. All methods may be called concurrently.
 ///
 /// The caller assigns each row a slot, and passes a function `find_row` from slots to row numbers. It may
 /// assign a removed slot again once the searches that started before the removal have ended.
 pub struct CellIndex {
-    layout: Layout,
-    frame: Arc<Frame>,
-    /// The centroid of the cells that are not routed.
-    pub(super) origin: Centroid,
-    pub(super) locations: Arc<Locations>,
-    published: ArcSwap<Directory>,
-    /// Never held while a distance is computed, and never taken by a search.
-    pub(super) writer: Mutex<Writer>,
+    /// Replaced only while `replacement` is locked for writing.
+    partition: ArcSwap<Partition>,
+    /// Appends and removals hold it for reading, and also go to its partition.
+    replacement: RwLock<Option<Arc<Replacement>>>,
 }
 
 impl CellIndex {
     /// Creates an empty index. `frame` is the default, or fitted to vectors of `config`.
     pub fn new(config: IndexConfig, frame: Frame) -> Self {
-        let (layout, locations) = (Layout::new(config), Arc::new(Locations::new()));
-        let origin = Centroid::new(&vec![0.0; layout.dimension]);
+        Self::from_partition(Partition::new(config, frame))
+    }
+
+    pub(super) fn from_partition(partition: Partition) -> Self {
         Self {
-            layout,
-            frame: frame.into(),
-            writer: Writer::new(layout, locations.clone(), origin.clone()).into(),
-            origin,
-            locations,
-            published: ArcSwap::default(),
+            partition: ArcSwap::from_pointee(partition),
+            replacement: RwLock::default(),
         }
     }
 
-    pub(super) fn publish_changes(&self, writer: MutexGuard<Writer>) {
-        let replaced = self.published.swap(writer.copy_directory());
-        // The replaced blocks are freed after the lock.
-        drop((writer, replaced));
-    }
-
-    fn transform_row(&self, slot: u32, vector: &[f32]) -> Option<FramedRow> {
-        let is_zero_direction =
-            self.layout.metric == Metric::Cosine && vector.iter().all(|&value| value == 0.0);
-        Some(FramedRow {
-            slot,
-            values: self.frame.transform_row(self.layout, vector)?,
-            score_offset: if is_zero_direction { -0.5 } else { 0.0 },
-        })
-    }
-
-    fn create_router<'a>(&'a self, directory: &'a Directory) -> Router<'a> {
-        Router {
-            layout: self.layout,
-            directory,
-            origin: &self.origin,
-        }
+    pub(super) fn get_partition(&self) -> Arc<Partition> {
+        self.partition.load_full()
     }
 
     /// Adds vectors of the configured dimension under distinct unused slots. Searches that start after
-    /// this call find them. It reads no other row, and encodes without a lock.
+    /// this call find them. It reads no other row, and encodes without a lock that a search takes.
     pub fn append_rows(&self, rows: &[(u32, &[f32])], placement: Placement) {
-        let directory = self.published.load_full();
-        let (router, mut batches) = (self.create_router(&directory), RowBatches::new());
-        for &(slot, vector) in rows {
-            debug_assert!(!self.contains_slot(slot), "slot={slot} is in use");
-            match (self.transform_row(slot, vector), placement) {
-                (Some(row), Placement::Nearest) => {
-                    router.add_row(&mut batches, router.find_target(&row, None), &row);
-                }
-                (Some(row), Placement::Deferred) => {
-                    router.add_row(&mut batches, Target::Overflow, &row);
-                }
-                (None, _) => {
-                    let blank = EncodedRow::new_blank(self.layout, slot);
-                    batches.entry(Target::Exact).or_default().push(blank);
-                }
-            }
-        }
-        let (mut writer, mut rejected_slots) = (self.writer.lock(), HashSet::new());
-        for (&target, batch) in &batches {
-            match writer.resolve_target(target, &directory) {
-                Some(index) => writer.append_new_rows(index, batch),
-                None => rejected_slots.extend(batch.iter().map(|row| row.slot)),
-            }
-        }
-        self.publish_changes(writer);
-        // Another thread has replaced their cells. Each repetition needs another such replacement.
-        if !rejected_slots.is_empty() {
-            let rejected = rows
-                .iter()
-                .filter(|(slot, _)| rejected_slots.contains(slot));
-            self.append_rows(&Vec::from_iter(rejected.copied()), placement);
+        let replacement = self.replacement.read();
+        self.partition.load().append_rows(rows, placement);
+        if let Some(replacement) = &*replacement {
+            replacement.partition.append_rows(rows, Placement::Deferred);
         }
     }
 
     /// Removes the rows of `slots`. It ignores unused ones.
     pub fn remove_slots(&self, slots: &[u32]) {
-        let mut writer = self.writer.lock();
-        slots.iter().for_each(|&slot| writer.remove_slot(slot));
-        self.publish_changes(writer);
+        let replacement = self.replacement.read();
+        self.partition.load().remove_slots(slots);
+        if let Some(replacement) = &*replacement {
+            replacement.remove_slots(slots);
+        }
     }
 
     /// Returns whether `slot` has a row.
     pub fn contains_slot(&self, slot: u32) -> bool {
-        self.locations.find_location(slot).is_some()
+        self.partition.load().contains_slot(slot)
     }
 
     /// Returns the nearest rows for which `query.find_row` has a row number, nearest first. Each occurs at
@@ -164,16 +75,11 @@ impl CellIndex {
         query: &CellQuery,
         rows: &impl RowSource,
     ) -> Result<CellResults, SearchError> {
-        let table = SearchedTable {
-            layout: self.layout,
-            frame: &self.frame,
-            directory: &self.published.load(),
-            locations: &self.locations,
-        };
-        table.search(query, rows)
+        self.partition.load().search(query, rows)
     }
 
-    /// Splits, merges or drains one cell, in a few milliseconds. Several threads work on different cells.
+    /// Splits, merges or drains one cell, or else copies some from the loaded files, in a few milliseconds.
+    /// Several threads work on different cells.
     ///
     /// `rows` is any recent state. A row that is not live in it stays where it is, and is searchable.
     /// Returns false if there is nothing to do with these `rows`.
@@ -182,105 +88,52 @@ impl CellIndex {
         rows: &impl RowSource,
         find_row: impl Fn(u32) -> Option<u64>,
     ) -> bool {
-        let mut start = Bound::Unbounded;
-        while let Some((task, cell_index, directory)) = self.start_task(start) {
-            start = Bound::Excluded((task, cell_index));
-            let slots = Vec::from_iter(directory.get_cell(cell_index).iter_slots(self.layout));
-            // A new centroid needs at least half of the rows.
-            let min_count = if task == Task::Drain {
-                1
-            } else {
-                slots.len().div_ceil(2)
-            };
-            let framed_rows = self.read_rows(slots, min_count, rows, &find_row);
-            let mut plan = Plan::new(
-                self.create_router(&directory),
-                cell_index,
-                task,
-                &framed_rows,
-            );
-            plan.add_strays(|slots| self.read_rows(slots, 1, rows, &find_row));
-            let mut writer = self.writer.lock();
-            let revision = self.locations.get_revision();
-            let has_moved_rows = plan.commit(&mut writer);
-            // A commit without moves may still drop or compact its cell.
-            if self.locations.get_revision() != revision {
-                self.publish_changes(writer);
-            }
-            if has_moved_rows {
-                return true;
-            }
-        }
-        false
+        let partition = self.get_partition();
+        partition.run_maintenance(rows, find_row) || partition.copy_loaded_group()
     }
 
-    /// Returns whether a cell needs maintenance, or is getting it.
-    pub fn has_due_task(&self) -> bool {
-        !self.writer.lock().due_tasks.is_empty()
+    /// Starts to encode all rows again in `frame`, and abandons an unfinished replacement. The result
+    /// holds nothing of a row that [`Self::advance_replacement`] finds dead: no code, and no share in a
+    /// centroid or a radius. Searches and captures use the present cells until then.
+    pub fn start_replacement(&self, config: IndexConfig, frame: Frame) {
+        let partition = Partition::new(config, frame);
+        let mut replacement = self.replacement.write();
+        let source = self.capture().directory;
+        let abandoned = replacement.replace(Replacement::new(partition, source).into());
+        drop((replacement, abandoned));
     }
 
-    /// Returns the coordinates in which the rows are encoded.
-    pub fn get_frame(&self) -> &Frame {
-        &self.frame
-    }
-
-    /// Registers the first due task from `start` on that is not running.
-    fn start_task(&self, start: Bound<(Task, usize)>) -> Option<(Task, usize, Arc<Directory>)> {
-        let mut writer = self.writer.lock();
-        let mut tasks = writer.due_tasks.range((start, Bound::Unbounded));
-        let &(task, index) = tasks.find(|(_, index)| !writer.running_tasks.contains_key(index))?;
-        writer.running_tasks.insert(index, HashSet::new());
-        Some((task, index, self.published.load_full()))
-    }
-
-    /// Returns the readable rows of `slots`, or none if they are fewer than `min_count`.
-    fn read_rows(
+    /// Does about a millisecond of a replacement. One thread calls it at a time.
+    ///
+    /// `rows` is any recent state. `find_row` returns `None` only for a row that no search can return any
+    /// more, which is then dropped. The replacement waits for the other rows to be live in `rows`.
+    pub fn advance_replacement(
         &self,
-        slots: Vec<u32>,
-        min_count: usize,
         rows: &impl RowSource,
         find_row: impl Fn(u32) -> Option<u64>,
-    ) -> Vec<FramedRow> {
-        let find_live_row = |slot| Some((find_row(slot).filter(|&row| rows.is_live(row))?, slot));
-        let mut pairs = Vec::from_iter(slots.into_iter().filter_map(find_live_row));
-        let mut framed_rows = Vec::new();
-        if pairs.len() >= min_count {
-            pairs.sort_unstable();
-            let row_numbers = Vec::from_iter(pairs.iter().map(|&(row, _)| row));
-            // The rows that precede an unreadable one are usable, and the others stay in the cell.
-            _ = rows.read_vectors(&row_numbers, &mut |row, vector| {
-                raftvec_priority::yield_if_due();
-                let (_, slot) = pairs[row_numbers.partition_point(|&other| other < row)];
-                framed_rows.extend(self.transform_row(slot, vector));
-            });
+    ) -> ReplacementStep {
+        let Some(replacement) = self.replacement.read().clone() else {
+            return ReplacementStep::Finished;
+        };
+        let max_backlog_count = self.get_statistics().backlog_count;
+        let step = replacement.run_step(rows, find_row, max_backlog_count);
+        if step == ReplacementStep::Finished {
+            let mut current = self.replacement.write();
+            let replaced = self.partition.swap(replacement.partition.clone());
+            *current = None;
+            // The replaced cells are freed after the lock.
+            drop((current, replaced));
         }
-        if framed_rows.len() < min_count {
-            framed_rows.clear();
-        }
-        framed_rows
+        step
     }
 
     /// Captures the current rows for [`CellFiles::save`](super::CellFiles::save), in constant time.
     pub fn capture(&self) -> CellCapture {
-        CellCapture {
-            frame: self.frame.clone(),
-            directory: self.published.load_full(),
-        }
+        self.partition.load().capture()
     }
 
-    /// Returns the counters, in constant time.
+    /// Returns the counters, in constant time. They omit an unfinished replacement.
     pub fn get_statistics(&self) -> CellStatistics {
-        let directory = self.published.load();
-        let group_bytes = (directory.groups.first()).map_or(0, |group| group.get_memory_bytes());
-        CellStatistics {
-            row_count: directory.totals.row_count,
-            cell_count: directory.totals.cell_count,
-            backlog_count: directory.totals.backlog_count,
-            memory_bytes: size_of::<Self>()
-                + self.frame.get_memory_bytes()
-                + self.locations.get_memory_bytes()
-                + directory.groups.len() * group_bytes
-                + directory.totals.memory_bytes,
-        }
+        self.partition.load().get_statistics()
     }
 }

@@ -56,10 +56,24 @@ impl Locations {
         slots[..length].iter().copied().filter_map(decode_location)
     }
 
+    #[inline]
     pub fn set_location(&self, slot: u32, location: Option<Location>) {
         let encode = |at: Location| (at.cell_index * POSITION_COUNT + at.position + 1) as u32;
-        self.entries.reserve(slot + 1);
+        if slot >= self.entries.get_reserved_count() {
+            self.entries.reserve(slot + 1);
+        }
         self.entries.get(slot)[0].store(location.map_or(0, encode), Ordering::Relaxed);
+    }
+
+    /// Returns the number of slots that have a location.
+    pub fn count_slots(&self) -> usize {
+        let chunks = self
+            .entries
+            .iter_chunks(0..self.entries.get_reserved_count());
+        let entries = chunks.flat_map(|(_, entries)| entries);
+        entries
+            .filter(|entry| entry[0].load(Ordering::Relaxed) != 0)
+            .count()
     }
 
     pub fn start_revision(&self) {

@@ -25,7 +25,9 @@ mod kernels;
 mod lanes;
 mod layout;
 mod locations;
+mod partition;
 mod rebuild;
+mod replacement;
 mod search;
 mod strays;
 #[cfg(test)]
@@ -34,5 +36,7 @@ mod writer;
 
 pub use file::{CellFiles, LoadedCells, SavedCells};
 pub use frame::Frame;
-pub use index::{CellCapture, CellIndex, CellStatistics, Placement};
+pub use index::CellIndex;
+pub use partition::{CellCapture, CellStatistics, Placement};
+pub use replacement::ReplacementStep;
 pub use search::{CellQuery, CellResults, SearchCost};

@@ -56,6 +56,21 @@ impl Router<'_> {
     }
 }
 
+/// Returns an empty cell around the mean of `members`, and their codes. `members` is not empty.
+pub(super) fn create_cell(
+    layout: Layout,
+    rows: &[FramedRow],
+    members: &[usize],
+) -> (Cell, Vec<EncodedRow>) {
+    let centroid = Centroid::new(&compute_mean(rows, members));
+    let encode = |&member: &usize| EncodedRow::new(layout, &rows[member], &centroid);
+    let encoded_rows = Vec::from_iter(members.iter().map(encode));
+    let radius_sum: f32 = encoded_rows.iter().map(|row| row.squared_radius).sum();
+    let outlier_limit = OUTLIER_RADIUS_RATIO.powi(2) * radius_sum / members.len() as f32;
+    let header = CellHeader::new(CellKind::Routed, outlier_limit, members.len());
+    (Cell::new(header, centroid), encoded_rows)
+}
+
 /// Where the readable rows of one cell go. The others stay in it.
 pub(super) struct Plan<'a> {
     router: Router<'a>,
@@ -160,12 +175,8 @@ impl<'a> Plan<'a> {
             return;
         }
         raftvec_priority::yield_if_due();
-        let centroid = Centroid::new(&compute_mean(rows, members));
-        let encode =
-            |&member: &usize| EncodedRow::new(self.router.layout, &rows[member], &centroid);
-        let encoded_rows = Vec::from_iter(members.iter().map(encode));
-        let radius_sum: f32 = encoded_rows.iter().map(|row| row.squared_radius).sum();
-        let outlier_limit = OUTLIER_RADIUS_RATIO.powi(2) * radius_sum / members.len() as f32;
+        let (mut cell, encoded_rows) = create_cell(self.router.layout, rows, members);
+        let outlier_limit = cell.header.outlier_limit;
         let mut kept_rows = Vec::with_capacity(members.len());
         for (encoded, &member) in encoded_rows.into_iter().zip(members) {
             if self.task == Task::Rebuild && encoded.squared_radius > outlier_limit {
@@ -174,9 +185,8 @@ impl<'a> Plan<'a> {
                 kept_rows.push(encoded);
             }
         }
-        let header = CellHeader::new(CellKind::Routed, outlier_limit, kept_rows.len());
-        self.new_cells
-            .push((Cell::new(header, centroid), kept_rows));
+        cell.header.built_count = kept_rows.len() as u32;
+        self.new_cells.push((cell, kept_rows));
     }
 
     /// Adds the strays of other cells to the new ones. `read_rows` returns the readable rows of slots.

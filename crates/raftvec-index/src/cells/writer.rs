@@ -60,6 +60,23 @@ impl Writer {
         })
     }
 
+    /// Adds a group whose routing codes and locations are set.
+    pub fn add_group(&mut self, group: Group) {
+        let first_index = self.directory.groups.len() * LANE_COUNT;
+        for (cell, index) in group.cells.iter().zip(first_index..) {
+            let Some(cell) = cell else {
+                self.free_indexes.insert(index);
+                continue;
+            };
+            self.directory.totals.add_cell(cell, 1);
+            (self.due_tasks).extend(cell.find_due_task().map(|task| (task, index)));
+            if cell.header.kind != CellKind::Routed {
+                self.directory.unrouted_indexes.push(index);
+            }
+        }
+        self.directory.groups.push(group.into());
+    }
+
     /// Returns the index of `cell`. The caller sets the locations of any rows in it.
     pub fn add_cell(&mut self, cell: Cell) -> usize {
         let groups = &mut self.directory.groups;

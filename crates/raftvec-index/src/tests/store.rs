@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::chunk_pool::CacheLine;
 use crate::*;
 
 #[derive(Default)]
@@ -20,11 +21,12 @@ pub struct MemoryStore {
     load_token: Arc<()>,
 }
 
-struct LoadedFile(Vec<u8>, #[expect(dead_code)] Arc<()>);
+/// Aligned, like a mapped file.
+struct LoadedFile(Vec<CacheLine>, #[expect(dead_code)] Arc<()>);
 
 impl AsRef<[u8]> for LoadedFile {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        bytemuck::must_cast_slice(&self.0)
     }
 }
 
@@ -60,7 +62,10 @@ impl FileStore for MemoryStore {
         self.files
             .lock()
             .get(&file)
-            .map(|bytes| Bytes::from_owner(LoadedFile(bytes.clone(), self.load_token.clone())))
+            .map(|bytes| {
+                let lines = bytemuck::pod_collect_to_vec(bytes);
+                Bytes::from_owner(LoadedFile(lines, self.load_token.clone())).slice(..bytes.len())
+            })
             .ok_or("the file is missing")
     }
 

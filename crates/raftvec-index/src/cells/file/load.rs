@@ -1,30 +1,35 @@
 //! Reads and validates the files of a save, and reconciles them with the caller's slots.
 
+use std::sync::atomic::Ordering;
+
 use rayon::prelude::*;
 
 use super::{CellFiles, Extent, LoadedCells, Root, SIGNATURE, SavedBlock, SavedCell, SavedTable};
-use crate::cells::blob::Blob;
+use crate::cells::blob::{Blob, prefetch_values};
 use crate::cells::block::{Block, NO_SLOT, count_block_lines};
-use crate::cells::cell::{BLOCK_STARTS, Cell, CellKind, insert_position, iter_positions};
+use crate::cells::cell::{BLOCK_STARTS, Cell, CellKind, insert_position};
+use crate::cells::directory::Group;
 use crate::cells::encoding::Centroid;
 use crate::cells::index::CellIndex;
-use crate::cells::layout::{LINE_BYTES, Layout, MAX_CELL_ROW_COUNT, MAX_TAIL_ROW_COUNT};
+use crate::cells::layout::{LANE_COUNT, LINE_BYTES, MAX_CELL_ROW_COUNT, MAX_TAIL_ROW_COUNT};
 use crate::cells::locations::{Location, MAX_CELL_COUNT};
-use crate::column::MAX_SLOT_COUNT;
+use crate::cells::partition::Partition;
 use crate::config::IndexConfig;
 use crate::file::{FileId, FileStore};
 use crate::parse::{LoadError, LoadResult, check_below, check_equal, take_bytes, take_value};
 
-/// No encoder produces a squared distance or a bias of this magnitude, and estimates from smaller ones
+/// No encoder produces a squared distance of this magnitude, and estimates from smaller ones
 /// are finite.
 const MAX_SQUARED_VALUE: f32 = 1e22;
-/// Likewise for the scale of a row or a centroid.
+/// Likewise for the scale of a centroid.
 const MAX_SCALE: f32 = 1e12;
 
 impl CellFiles {
     /// Loads the indexes of [`SavedCells::root`](super::SavedCells::root), with the files read in parallel.
     ///
-    /// `is_live` gets the index of a capture and any slot. The result has only the slots for which it is true.
+    /// `live_slots` has a bitmap for each capture, lowest slot first. The result has no other slot. With
+    /// `may_keep_files`, the indexes read their blocks from the files until
+    /// [`CellIndex::run_maintenance`] has copied them.
     ///
     /// # Errors
     ///
@@ -33,7 +38,8 @@ impl CellFiles {
         config: IndexConfig,
         mut root: &[u8],
         store: &impl FileStore,
-        is_live: impl Fn(usize, u32) -> bool + Sync,
+        live_slots: &[Vec<u64>],
+        may_keep_files: bool,
     ) -> Result<LoadedCells, LoadError> {
         check_equal(
             "signature",
@@ -42,9 +48,10 @@ impl CellFiles {
         )?;
         let root: Root = take_value(&mut root)?;
         check_equal("config", root.config, config)?;
+        check_equal("table count", root.tables.len(), live_slots.len())?;
         let files = root.files.par_iter();
         let blobs: Vec<Vec<Option<Blob>>> = files
-            .map(|(file, extents)| read_blobs(store, *file, extents))
+            .map(|(file, extents)| read_blobs(store, *file, extents, may_keep_files))
             .collect::<LoadResult<_>>()?;
         let blobs = blobs.concat();
         let extents = (root.files.iter())
@@ -58,11 +65,10 @@ impl CellFiles {
         let indexes = root
             .tables
             .into_par_iter()
-            .enumerate()
-            .map(|(index, table)| load_table(config, table, &blobs, &|slot| is_live(index, slot)));
+            .zip(live_slots)
+            .map(|(table, live_slots)| load_table(config, table, &blobs, live_slots));
         Ok(LoadedCells {
             indexes: indexes.collect::<LoadResult<_>>()?,
-            has_lost_rows: blobs.iter().any(Option::is_none),
             history,
         })
     }
@@ -73,6 +79,7 @@ fn read_blobs(
     store: &impl FileStore,
     file: FileId,
     extents: &[Extent],
+    may_keep_files: bool,
 ) -> LoadResult<Vec<Option<Blob>>> {
     let Ok(bytes) = store.read_file(file) else {
         return Ok(vec![None; extents.len()]);
@@ -83,10 +90,11 @@ fn read_blobs(
         check_below("end of the previous extent", next_line, first_line + 1)?;
         take_bytes(&mut remaining, (first_line - next_line) * LINE_BYTES)?;
         next_line = first_line + line_count;
-        Ok(Some(Blob::from_bytes(take_bytes(
-            &mut remaining,
-            line_count * LINE_BYTES,
-        )?)))
+        let content = take_bytes(&mut remaining, line_count * LINE_BYTES)?;
+        Ok(Some(match may_keep_files {
+            true => Blob::from_file(bytes.slice_ref(content)),
+            false => Blob::from_bytes(content),
+        }))
     };
     extents.iter().map(read_blob).collect()
 }
@@ -95,39 +103,29 @@ fn load_table(
     config: IndexConfig,
     table: SavedTable,
     blobs: &[Option<Blob>],
-    is_live: &(dyn Fn(u32) -> bool + Sync),
+    live_slots: &[u64],
 ) -> LoadResult<CellIndex> {
     table.frame.validate(config.dimension)?;
     check_below("cell count", table.cells.len(), MAX_CELL_COUNT / 2)?;
-    let (layout, index) = (Layout::new(config), CellIndex::new(config, table.frame));
+    let partition = Partition::new(config, table.frame);
     let decoder = CellDecoder {
-        layout,
+        partition: &partition,
         blobs,
-        origin: &index.origin,
-        is_live,
+        live_slots,
     };
-    let cells = table.cells.par_iter().map(|cell| decoder.decode_cell(cell));
-    let cells: Vec<Option<Cell>> = cells.collect::<LoadResult<_>>()?;
-    let mut writer = index.writer.lock();
-    for cell in cells.into_iter().flatten() {
-        let cell_index = writer.add_cell(cell);
-        let cell = writer.directory.get_cell(cell_index);
-        for position in iter_positions(&cell.live) {
-            let slot = *cell.get_slot(layout, position);
-            if index.contains_slot(slot) {
-                return Err(LoadError::Malformed(format!("slot={slot} occurs twice")));
-            }
-            (index.locations).set_location(
-                slot,
-                Some(Location {
-                    cell_index,
-                    position,
-                }),
-            );
-        }
-    }
-    index.publish_changes(writer);
-    Ok(index)
+    let groups = table.cells.par_chunks(LANE_COUNT).enumerate();
+    let groups = groups.map(|(index, cells)| decoder.decode_group(index, cells));
+    let groups: Vec<Group> = groups.collect::<LoadResult<_>>()?;
+    (partition.loaded_group_count).store(groups.len(), Ordering::Relaxed);
+    let mut writer = partition.writer.lock();
+    groups.into_iter().for_each(|group| writer.add_group(group));
+    check_equal(
+        "distinct slot count",
+        partition.locations.count_slots(),
+        writer.directory.totals.row_count,
+    )?;
+    partition.publish_changes(writer);
+    Ok(CellIndex::from_partition(partition))
 }
 
 /// Fails unless `value` is from 0 to `limit`, which excludes NaN.
@@ -141,13 +139,28 @@ fn check_range(field: &str, value: f32, limit: f32) -> LoadResult {
 }
 
 struct CellDecoder<'a> {
-    layout: Layout,
+    partition: &'a Partition,
     blobs: &'a [Option<Blob>],
-    origin: &'a Centroid,
-    is_live: &'a (dyn Fn(u32) -> bool + Sync),
+    live_slots: &'a [u64],
 }
 
 impl CellDecoder<'_> {
+    /// Also sets the locations of the group's rows.
+    fn decode_group(&self, group_index: usize, cells: &[SavedCell]) -> LoadResult<Group> {
+        let layout = self.partition.layout;
+        let mut group = Group::new(layout);
+        for (lane, saved) in cells.iter().enumerate() {
+            if let Some(cell) = self.decode_cell(group_index * LANE_COUNT + lane, saved)? {
+                if cell.header.kind == CellKind::Routed {
+                    group.set_centroid(layout, lane, &cell);
+                }
+                group.cells[lane] = Some(cell.into());
+                group.update_lane(lane);
+            }
+        }
+        Ok(group)
+    }
+
     /// Returns `None` if the blob's file is unreadable.
     fn find_blob(&self, number: u32, line_count: usize) -> LoadResult<Option<Blob>> {
         check_below("blob_number", number as usize, self.blobs.len())?;
@@ -159,7 +172,7 @@ impl CellDecoder<'_> {
     }
 
     /// Returns `None` if no row remains.
-    fn decode_cell(&self, saved: &SavedCell) -> LoadResult<Option<Cell>> {
+    fn decode_cell(&self, cell_index: usize, saved: &SavedCell) -> LoadResult<Option<Cell>> {
         let header = saved.header;
         check_range("squared_radius", header.squared_radius, MAX_SQUARED_VALUE)?;
         check_range("outlier_limit", header.outlier_limit, MAX_SQUARED_VALUE)?;
@@ -168,27 +181,35 @@ impl CellDecoder<'_> {
             saved.centroid.is_some(),
             header.kind == CellKind::Routed,
         )?;
-        let mut centroid = self.origin.clone();
+        let mut centroid = self.partition.origin.clone();
         if let Some((number, scale)) = saved.centroid {
             check_range("centroid scale", scale, MAX_SCALE)?;
-            let Some(components) = self.find_blob(number, self.layout.dimension / LINE_BYTES)?
+            let Some(components) =
+                self.find_blob(number, self.partition.layout.dimension / LINE_BYTES)?
             else {
                 return Ok(None);
             };
+            // Later cells may share it, and would keep its file in memory.
+            let components = components.copy_to_heap();
             centroid = Centroid { components, scale };
         }
         let mut cell = Cell::new(header, centroid);
         for (index, block) in saved.blocks.iter().enumerate() {
             if let Some(block) = block {
-                self.decode_block(block, index, &mut cell)?;
+                self.decode_block(block, (cell_index, index), &mut cell)?;
             }
         }
         check_below("live row count", cell.row_count, MAX_CELL_ROW_COUNT + 1)?;
         Ok((cell.row_count > 0).then_some(cell))
     }
 
-    fn decode_block(&self, saved: &SavedBlock, block_index: usize, cell: &mut Cell) -> LoadResult {
-        let (layout, row_count) = (self.layout, usize::from(saved.row_count));
+    fn decode_block(
+        &self,
+        saved: &SavedBlock,
+        (cell_index, block_index): (usize, usize),
+        cell: &mut Cell,
+    ) -> LoadResult {
+        let (layout, row_count) = (self.partition.layout, usize::from(saved.row_count));
         check_below(
             "row_count",
             row_count,
@@ -199,6 +220,7 @@ impl CellDecoder<'_> {
             return Ok(());
         };
         let block = Block { blob, row_count };
+        prefetch_values(block.get_slots(layout));
         let mut dead_offsets = saved
             .dead_offsets
             .iter()
@@ -211,13 +233,15 @@ impl CellDecoder<'_> {
             if dead_offsets.next_if_eq(&offset).is_some() || slot == NO_SLOT {
                 continue;
             }
-            check_below("slot", slot, MAX_SLOT_COUNT)?;
-            for (scale, bias) in block.get_factors(layout, offset) {
-                check_range("scale", scale, MAX_SCALE)?;
-                check_range("magnitude of bias", bias.abs(), MAX_SQUARED_VALUE)?;
-            }
-            if (self.is_live)(slot) {
-                insert_position(&mut cell.live, BLOCK_STARTS[block_index] + offset);
+            let word = self.live_slots.get((slot / u64::BITS) as usize);
+            if word.is_some_and(|word| word >> (slot % u64::BITS) & 1 == 1) {
+                let position = BLOCK_STARTS[block_index] + offset;
+                let location = Location {
+                    cell_index,
+                    position,
+                };
+                self.partition.locations.set_location(slot, Some(location));
+                insert_position(&mut cell.live, position);
                 cell.row_count += 1;
             } else {
                 cell.record_changes(1);

@@ -45,11 +45,9 @@ pub struct SavedCells {
 
 /// The result of [`CellFiles::load`].
 pub struct LoadedCells {
-    /// In the order of the saved captures.
+    /// In the order of the saved captures. They lack the rows of an unreadable file, so the caller appends the
+    /// live slots for which [`CellIndex::contains_slot`] is false.
     pub indexes: Vec<CellIndex>,
-    /// If set, the indexes lack the rows of an unreadable file. The caller appends the live slots for which
-    /// [`CellIndex::contains_slot`] is false.
-    pub has_lost_rows: bool,
     /// For the next save.
     pub history: CellFiles,
 }

@@ -12,7 +12,8 @@ use crate::tests::data::Generator;
 fn search_takes_no_lock_that_a_write_holds() {
     let mut generator = Generator::new(16, 1);
     let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(2000));
-    let _writer = fixture.index.writer.lock();
+    let partition = fixture.index.get_partition();
+    let _writer = partition.writer.lock();
     for filter in [Filter::None, Filter::Indexed(&|row| row % 20 == 0)] {
         fixture.assert_recall(&generator.sample_clustered(5), &[10], filter);
     }
@@ -23,7 +24,8 @@ fn filtered_search_ignores_locations_that_are_newer_than_its_cells() {
     let mut generator = Generator::new(16, 2);
     let fixture = Fixture::build(Metric::Cosine, generator.sample_clustered(2000));
     // A writer has moved the rows, and has not published that yet.
-    let mut writer = fixture.index.writer.lock();
+    let partition = fixture.index.get_partition();
+    let mut writer = partition.writer.lock();
     for cell_index in Vec::from_iter(writer.directory.iter_cells().map(|(index, _)| index)) {
         let (cell, layout) = (
             writer.directory.get_cell(cell_index),

@@ -35,15 +35,12 @@ fn save(fixture: &Fixture, history: &CellFiles, store: &MemoryStore) -> SavedCel
 }
 
 fn try_load(fixture: &Fixture, root: &[u8], store: &MemoryStore) -> Result<LoadedCells, LoadError> {
-    let is_live = |_, slot: u32| {
-        (fixture.slot_rows.get(slot as usize)).is_some_and(|&row| fixture.rows.is_live(row))
-    };
-    CellFiles::load(fixture.config, root, store, is_live)
+    let live_slots = fixture.select_slots(&|row| fixture.rows.is_live(row));
+    CellFiles::load(fixture.config, root, store, &[live_slots], true)
 }
 
 fn load(fixture: &Fixture, root: &[u8], store: &MemoryStore) -> (Fixture, CellFiles) {
     let (mut loaded, mut copy) = (try_load(fixture, root, store).unwrap(), fixture.clone());
-    assert!(!loaded.has_lost_rows);
     copy.index = loaded.indexes.remove(0).into();
     copy.assert_consistency();
     (copy, loaded.history)
@@ -76,8 +73,10 @@ fn loaded_index_has_the_rows_of_its_capture_and_gives_the_same_results_at_the_sa
         let saved = try_save(&captured, &[capture], &CellFiles::default(), &store).unwrap();
         let (loaded, _) = load(&captured, &saved.root, &store);
         assert_eq!(search_all(&loaded), expected);
+        assert!(store.count_loaded_files() > 0);
         loaded.finish_maintenance();
         assert_eq!(loaded.index.get_statistics().backlog_count, 0);
+        assert_eq!(store.count_loaded_files(), 0);
     }
 }
 
@@ -128,10 +127,10 @@ fn small_tables_share_a_file_and_keep_their_own_rows() {
         })
         .unwrap();
     assert_eq!(saved.files.len(), 1);
-    let loaded = CellFiles::load(config, &saved.root, &store, |table, slot| {
-        (table, slot) != (7, 1)
-    })
-    .unwrap();
+    let mut live_slots = vec![vec![u64::MAX]; fixtures.len()];
+    live_slots[7][0] ^= 1 << 1;
+    let loaded = CellFiles::load(config, &saved.root, &store, &live_slots, false).unwrap();
+    assert_eq!(store.count_loaded_files(), 0);
     (fixtures[5].rows.0[0], fixtures[7].rows.0[1]) = (None, None);
     for (mut fixture, index) in fixtures.into_iter().zip(loaded.indexes) {
         fixture.index = index.into();
@@ -167,7 +166,6 @@ fn load_without_a_file_lacks_only_rows_that_the_caller_can_append() {
     let saved = save(&fixture, &CellFiles::default(), &store);
     store.files.lock().remove(&saved.files[2]);
     let mut loaded = try_load(&fixture, &saved.root, &store).unwrap();
-    assert!(loaded.has_lost_rows);
     fixture.index = loaded.indexes.remove(0).into();
     let rows = fixture
         .rows
@@ -197,7 +195,12 @@ fn new_files_hold_no_code_of_a_removed_or_deleted_row() {
         fixture.index.capture().directory,
     );
     let copy_code = |slot| {
-        let location = fixture.index.locations.find_location(slot).unwrap();
+        let location = fixture
+            .index
+            .get_partition()
+            .locations
+            .find_location(slot)
+            .unwrap();
         let (block, offset) = directory
             .get_cell(location.cell_index)
             .locate_position(location.position);

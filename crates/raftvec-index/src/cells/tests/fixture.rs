@@ -127,13 +127,19 @@ impl Fixture {
         while self.run_maintenance(&self.rows) {}
     }
 
-    fn list_candidate_slots(&self, filter: Filter) -> Option<Vec<u64>> {
-        let add_bit = |word, &row| word << 1 | u64::from(filter.matches_row(row));
+    /// Returns the bitmap of the slots whose rows satisfy `predicate`.
+    pub fn select_slots(&self, predicate: &dyn Fn(u64) -> bool) -> Vec<u64> {
+        let add_bit = |word, &row| word << 1 | u64::from(predicate(row));
         let words = self
             .slot_rows
             .chunks(64)
             .map(|rows| rows.iter().rfold(0, add_bit));
-        matches!(filter, Filter::Indexed(_)).then(|| words.collect())
+        words.collect()
+    }
+
+    fn list_candidate_slots(&self, filter: Filter) -> Option<Vec<u64>> {
+        matches!(filter, Filter::Indexed(_))
+            .then(|| self.select_slots(&|row| filter.matches_row(row)))
     }
 
     pub fn search(&self, query: &[f32], k: usize, filter: Filter) -> CellResults {
@@ -238,7 +244,10 @@ impl Fixture {
                     cell_index,
                     position,
                 };
-                assert_eq!(self.index.locations.find_location(slot), Some(expected));
+                assert_eq!(
+                    self.index.get_partition().locations.find_location(slot),
+                    Some(expected)
+                );
                 slots.push(slot);
             }
             totals.add_cell(cell, 1);
@@ -261,9 +270,10 @@ impl Fixture {
         assert_eq!((used_count, directory.totals), (slots.len(), totals));
         assert_eq!(
             directory.location_revision,
-            self.index.locations.get_revision()
+            self.index.get_partition().locations.get_revision()
         );
-        let writer = self.index.writer.lock();
+        let partition = self.index.get_partition();
+        let writer = partition.writer.lock();
         assert_eq!(writer.due_tasks, due_tasks);
         assert!(writer.running_tasks.is_empty());
     }

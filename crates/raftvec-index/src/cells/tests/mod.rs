@@ -5,4 +5,5 @@ mod file;
 mod fixture;
 mod maintenance;
 mod recall;
+mod replacement;
 mod search;
