@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use imbl::OrdMap;
@@ -13,7 +13,7 @@ use crate::config::{IndexConfig, ResultCount};
 use crate::context::Context;
 use crate::file::{FileStore, IndexCapture, SaveHistory, load_tenants};
 use crate::filter::{RowFilter, SlotBlock};
-use crate::maintenance::{MaintainedTenant, Progress};
+use crate::maintenance::{MaintainedTenant, Progress, Purge};
 use crate::metric::Neighbor;
 use crate::parse::LoadError;
 use crate::row_source::{RowSource, SearchError};
@@ -53,6 +53,9 @@ pub struct GenerationIndex {
     pub(crate) loaded_tenant_ids: Mutex<VecDeque<u32>>,
     /// Locked for the duration of a save.
     save_history: Arc<Mutex<SaveHistory>>,
+    purge: Mutex<Purge>,
+    /// See [`Self::get_purged_index`].
+    purged_index: AtomicU64,
 }
 
 impl GenerationIndex {
@@ -66,6 +69,8 @@ impl GenerationIndex {
             context: Arc::new(context),
             tenants: ArcSwap::default(),
             save_history: Arc::default(),
+            purge: Mutex::default(),
+            purged_index: AtomicU64::new(0),
             maintenance_queue: Mutex::default(),
             loaded_tenant_ids: Mutex::default(),
         }
@@ -145,7 +150,8 @@ impl GenerationIndex {
     /// Gives new tables cells, and makes maintenance add them to the others. Release 0.3.0 cannot read
     /// the files of later saves.
     pub fn enable_cells(&self) {
-        if !self.context.uses_cells.swap(true, Ordering::Relaxed) {
+        let uses_cells = &self.context.uses_cells;
+        if !uses_cells.load(Ordering::Relaxed) && !uses_cells.swap(true, Ordering::Relaxed) {
             (self.tenants.load().values()).for_each(|tenant| self.schedule_tenant(tenant));
         }
     }
@@ -306,6 +312,51 @@ impl GenerationIndex {
             }
         }
         false
+    }
+
+    /// Does about a millisecond of the work that advances [`Self::get_purged_index`] to `log_index`.
+    /// Returns false if there is nothing to do now. It may wait for [`Self::run_maintenance`].
+    ///
+    /// Every row that was dead at `log_index` has been removed, and is not live in `rows`.
+    pub fn run_purge(&self, log_index: u64, rows: &impl RowSource) -> bool {
+        let purge = self.purge.try_lock();
+        let Some(mut purge) = purge.filter(|purge| purge.requested_index <= log_index) else {
+            return false;
+        };
+        if purge.requested_index < log_index && self.context.uses_cells.load(Ordering::Relaxed) {
+            let tenants = self.tenants.load();
+            let changed = tenants
+                .iter()
+                .filter(|(_, tenant)| tenant.take_removal_flag());
+            purge.add_tenants(changed.map(|(&id, _)| id));
+        }
+        purge.requested_index = log_index;
+        let schedule_tenant =
+            |id| (self.get_tenant(id)).inspect(|tenant| self.schedule_tenant(tenant));
+        let progress = purge.run_step(rows, schedule_tenant);
+        if progress == Progress::Finished {
+            self.mark_purged(log_index);
+        }
+        progress >= Progress::Advanced
+    }
+
+    /// Returns a log index such that later captures have no centroid, radius or frame to which a row
+    /// contributed that was dead at it.
+    pub fn get_purged_index(&self) -> u64 {
+        match self.context.uses_cells.load(Ordering::Relaxed) {
+            true => self.purged_index.load(Ordering::Acquire),
+            false => u64::MAX,
+        }
+    }
+
+    /// Returns whether [`Self::run_purge`] has yet to finish for `log_index`.
+    pub fn is_purge_due(&self, log_index: u64) -> bool {
+        self.purged_index.load(Ordering::Relaxed) < log_index
+    }
+
+    /// Advances [`Self::get_purged_index`] without work, as the load of purged files does.
+    pub fn mark_purged(&self, log_index: u64) {
+        self.purged_index.fetch_max(log_index, Ordering::Release);
     }
 
     /// Returns whether [`Self::run_maintenance`] has a tenant to visit.

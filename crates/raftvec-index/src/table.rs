@@ -26,14 +26,15 @@ use crate::unlinked_set::UnlinkedSet;
 use crate::workload::Workload;
 
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
+/// Routing this many rows takes under a millisecond.
+const ROWS_PER_CELL_APPEND: usize = 32;
 /// Adding this many rows to cells costs about as much as linking one.
-const CELL_APPENDS_PER_LINK: u64 = 10;
+pub(crate) const CELL_APPENDS_PER_LINK: u64 = 10;
 
 /// Row numbers with their original vectors.
 pub(crate) type NewRows<'a> = [(u64, &'a [f32])];
 
 pub(crate) struct Original {
-    #[expect(dead_code, reason = "for the conversion and for graph builds")]
     pub slot: u32,
     pub row: u64,
     pub vector: Vec<f32>,
@@ -268,7 +269,7 @@ impl Table {
     pub fn read_originals(
         &self,
         slots: &[u32],
-        rows: &impl RowSource,
+        rows: &(impl RowSource + ?Sized),
         deferred_slots: &mut Vec<u32>,
     ) -> Vec<Original> {
         let state = self.state.lock();
@@ -290,6 +291,34 @@ impl Table {
         });
         deferred_slots.extend(unread.into_values());
         originals
+    }
+
+    /// Appends the rows of `slots` that the table's cells lack. Returns their number, and the slots that
+    /// `read_originals` has deferred.
+    pub fn append_missing_cell_rows(
+        &self,
+        slots: &[u32],
+        rows: &(impl RowSource + ?Sized),
+        placement: Placement,
+    ) -> (usize, Vec<u32>) {
+        let cells = self.cells.get().expect("the table has cells");
+        // A sweep must not remove the slots from the cells before they are there.
+        let (_pin, mut deferred_slots) = (self.state.lock().pin.clone(), Vec::new());
+        let slots = Vec::from_iter(
+            slots
+                .iter()
+                .copied()
+                .filter(|&slot| !cells.contains_slot(slot)),
+        );
+        let mut originals = self.read_originals(&slots, rows, &mut deferred_slots);
+        // The append of a new row may have been running. It ends before the row is live.
+        originals.retain(|original| !cells.contains_slot(original.slot));
+        for originals in originals.chunks(ROWS_PER_CELL_APPEND) {
+            yield_if_due();
+            let new_rows = originals.iter().map(|row| (row.slot, &row.vector[..]));
+            cells.append_rows(&Vec::from_iter(new_rows), placement);
+        }
+        (originals.len(), deferred_slots)
     }
 
     /// Returns a random live slot and its original vector, or `None` if they are too rare.

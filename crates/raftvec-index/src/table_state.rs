@@ -40,6 +40,8 @@ pub(crate) enum RecordCoverage {
 pub(crate) struct TableState {
     /// Whether the table's cells have every searchable row. Otherwise `records` is `All`.
     pub has_complete_cells: bool,
+    /// Whether the quantizer's center may stem from purged rows, so that a migration is due.
+    pub has_outdated_center: bool,
     /// It is `All` if `has_graph` is set.
     pub records: RecordCoverage,
     /// Set from a load until the table holds all its records and edge lists.

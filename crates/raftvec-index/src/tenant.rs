@@ -39,6 +39,8 @@ struct TenantState {
     published_uncalibrated_count: u64,
     /// Whether rows wait for a cell or for linking.
     has_parallel_backlog: bool,
+    /// Whether a row may have been removed since the last request for a purge. A load assumes so.
+    has_removed_rows: bool,
     is_removed: bool,
 }
 
@@ -101,6 +103,7 @@ impl Tenant {
             published_overdue_count: 0,
             published_uncalibrated_count: 0,
             has_parallel_backlog: false,
+            has_removed_rows: row_count > 0,
             is_removed: false,
         };
         state.publish_backlog(&tables);
@@ -148,6 +151,12 @@ impl Tenant {
             table.state.lock().removed_rows.extend(rows);
         }
         state.row_count = state.row_count.saturating_sub(rows.len() as u64);
+        state.has_removed_rows = true;
+    }
+
+    /// Returns whether a row may have been removed since the last call.
+    pub fn take_removal_flag(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_removed_rows)
     }
 
     /// Ends maintenance. Captures and running searches may still use the tables.

@@ -24,6 +24,8 @@ pub enum Mutation {
     WrongIndexPosition,
     /// A generation loads the index file of another generation.
     LoadOtherGenerationIndex,
+    /// An index file gives a table the cells of another table.
+    SaveOtherTableCells,
     /// A rejoining replica needs replies only from a majority of an odd voter set.
     PollMajorityOfOddSet,
     /// A rejoining replica skips a demoted voter without reading the demotion epoch.

@@ -122,6 +122,13 @@ impl View {
             .update_all(|tenant| tenant.coverages.insert(generation_index, coverage));
     }
 
+    /// Gives `index` cells from cluster version 4 on. Until then, a replica of release 0.3.0 may load its files.
+    pub fn select_index_format(&self, index: &raftvec_index::GenerationIndex) {
+        if self.format_version >= raftvec_api::CLUSTER_VERSION_4 {
+            index.enable_cells();
+        }
+    }
+
     pub fn get_next_generation_id(&self) -> u64 {
         (self.generations.len() + self.dropped_generations.len()) as u64
     }

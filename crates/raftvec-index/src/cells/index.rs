@@ -92,6 +92,16 @@ impl CellIndex {
         partition.run_maintenance(rows, find_row) || partition.copy_loaded_group()
     }
 
+    /// Returns whether a cell needs maintenance, or is getting it.
+    pub fn has_due_task(&self) -> bool {
+        self.partition.load().has_due_task()
+    }
+
+    /// Returns the coordinates in which the rows are encoded.
+    pub fn get_frame(&self) -> Arc<Frame> {
+        self.partition.load().frame.clone()
+    }
+
     /// Starts to encode all rows again in `frame`, and abandons an unfinished replacement. The result
     /// holds nothing of a row that [`Self::advance_replacement`] finds dead: no code, and no share in a
     /// centroid or a radius. Searches and captures use the present cells until then.

@@ -54,7 +54,7 @@ pub struct CellCapture {
 /// The cells of a [`CellIndex`](super::CellIndex) in one frame. That type documents the methods.
 pub(super) struct Partition {
     pub layout: Layout,
-    frame: Arc<Frame>,
+    pub frame: Arc<Frame>,
     /// The centroid of the cells that are not routed.
     pub origin: Centroid,
     pub locations: Arc<Locations>,
@@ -198,6 +198,11 @@ impl Partition {
             }
         }
         false
+    }
+
+    pub fn has_due_task(&self) -> bool {
+        self.loaded_group_count.load(Ordering::Relaxed) > 0
+            || !self.writer.lock().due_tasks.is_empty()
     }
 
     /// Copies the blocks of one group from the loaded files. Returns false if none is left.

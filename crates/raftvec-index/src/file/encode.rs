@@ -29,6 +29,7 @@ use crate::parse::append_value;
 use crate::slot_set::SlotSet;
 use crate::slots::SlotState;
 use crate::table::Table;
+use crate::table_state::RecordCoverage;
 
 /// Approximate size of a slot's state and row in a section.
 const BYTES_PER_STATE: usize = 9;
@@ -59,6 +60,7 @@ impl TakenChanges {
 
 pub(super) struct TableEncoder<'a> {
     table: &'a Table,
+    pub has_records: bool,
     has_graph: bool,
     /// The states in the previous save. Empty if that does not have the table.
     saved_states: &'a [SlotState],
@@ -79,7 +81,7 @@ impl<'a> TableEncoder<'a> {
         let mut states = table.slots.copy_states(slot_count);
         // Read after the states, so that they cover every slot that is filled or linked in the copy.
         let mut state = table.state.lock();
-        let has_graph = state.has_graph;
+        let (has_records, has_graph) = (state.records == RecordCoverage::All, state.has_graph);
         let newer_slots = (slot_count..state.slot_count).collect();
         let filled_slots = std::mem::replace(&mut state.filled_slots, newer_slots);
         drop(state);
@@ -91,6 +93,7 @@ impl<'a> TableEncoder<'a> {
         }
         Self {
             table,
+            has_records,
             has_graph,
             saved_states,
             is_deleted_row,
@@ -104,11 +107,15 @@ impl<'a> TableEncoder<'a> {
         }
     }
 
-    pub fn list_blocks(&self) -> impl Iterator<Item = BlockId> + use<> {
+    pub fn list_blocks(&self, content: Content) -> impl Iterator<Item = BlockId> + use<> {
+        let is_saved = content == Content::Graph || self.has_records;
         self.table
             .context
             .file_sizes
-            .list_blocks(self.table.id, self.states.len() as u32)
+            .list_blocks(
+                self.table.id,
+                u32::from(is_saved) * self.states.len() as u32,
+            )
             .inspect(|_| raftvec_priority::yield_if_due())
     }
 
@@ -260,10 +267,11 @@ impl<'a> TableEncoder<'a> {
         tenant: u32,
     ) -> (TableHeader, (Option<TableExtension>, Option<SavedLimits>)) {
         let is_graph_node = |slot: &u32| {
-            matches!(
-                self.states.get(*slot as usize),
-                Some(SlotState::Linked | SlotState::Deleted)
-            )
+            self.has_records
+                && matches!(
+                    self.states.get(*slot as usize),
+                    Some(SlotState::Linked | SlotState::Deleted)
+                )
         };
         let state = self.table.state.lock();
         let header = TableHeader {
@@ -272,7 +280,8 @@ impl<'a> TableEncoder<'a> {
             center: self.table.quantizer.get_center().to_vec(),
             saved_slot_count: self.states.len() as u32,
             slot_count: state.slot_count,
-            has_graph: state.has_graph,
+            // A table may have got both since `new`.
+            has_graph: self.has_records && state.has_graph,
             entry_points: state
                 .entry_points
                 .get_slots()

@@ -8,13 +8,14 @@ use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use super::cells::{CellHeader, TableParts};
 use super::decode::BlockDecoder;
 use super::extension::{SavedLimits, TableExtension, restore_extension, restore_limits};
 use super::layout::Layout;
 use super::read::read_blocks;
 use super::save::{Checkpoint, SaveHistory};
 use super::section::strip_signature;
-use super::{BlockId, Content, FileStore, Root, TableHeader};
+use super::{BlockId, CELL_ROOT_SIGNATURE, Content, FileStore, Root, TableHeader};
 use crate::column::{MAX_SLOT_COUNT, get_chunk_start};
 use crate::context::Context;
 use crate::graph::EntryPoints;
@@ -23,6 +24,7 @@ use crate::parse::{LoadResult, check_below, check_equal, take_value};
 use crate::row_source::RowSource;
 use crate::slots::SlotState;
 use crate::table::Table;
+use crate::table_state::RecordCoverage;
 use crate::tenant::{Tables, Tenant};
 
 const SLOTS_PER_TASK: usize = 1 << 14;
@@ -46,16 +48,35 @@ pub(crate) fn load_tenants(
     store: &impl FileStore,
     rows: SharedRows,
 ) -> LoadResult<(Vec<(u32, Tenant)>, SaveHistory)> {
-    let mut bytes = strip_signature(root)?;
+    let cell_root = root.strip_prefix(CELL_ROOT_SIGNATURE);
+    let mut bytes = cell_root.map_or_else(|| strip_signature(root), Ok)?;
     let root: Root = take_value(&mut bytes)?;
     let extensions = take_extensions::<TableExtension>(&mut bytes, root.tables.len())?;
     let limits = take_extensions::<SavedLimits>(&mut bytes, root.tables.len())?;
+    let cell_header = match cell_root {
+        Some(_) => CellHeader::take(&mut bytes, root.tables.len())?,
+        None => CellHeader::for_tables_without_cells(root.tables.len()),
+    };
     check_equal("config", root.config, context.config)?;
     check_equal("position", root.position, position)?;
-    let tables = LoadedTables::create(context, &root.tables)?;
-    let lost_counts = tables.load_blocks(&root, store, rows)?;
+    let tables = LoadedTables::create(context, &root.tables, &cell_header.tables)?;
+    let files = root.graph.list_files().chain(root.codes.list_files());
+    let lengths = files.map(|file| file.length);
+    let may_keep_files =
+        store.may_keep_files(lengths.fold(cell_header.file_bytes, u64::saturating_add));
+    let lost_counts = tables.load_blocks(&root, store, may_keep_files, rows)?;
     let states = tables.copy_states();
     let mut tenants = tables.create_tenants(&root.tables, rows)?;
+    let ordered_tables =
+        Vec::from_iter((root.tables.iter()).map(|header| &tables.0[&header.table_id].1));
+    let cells = cell_header.load_cells(
+        (root.config, bytes),
+        &ordered_tables,
+        store,
+        may_keep_files,
+        rows,
+    )?;
+    (context.uses_cells).fetch_or(cell_root.is_some(), Ordering::Relaxed);
     for ((header, extension), limits) in root.tables.iter().zip(extensions).zip(limits) {
         if header.has_graph {
             let table = &tables.0[&header.table_id].1;
@@ -70,6 +91,9 @@ pub(crate) fn load_tenants(
                 .is_none_or(|&count| adapt_to_loss(table, count))
         })
     });
+    tenants
+        .iter()
+        .for_each(|(_, tenant)| tenant.publish_backlog());
     let last_table_id = tables.0.keys().copied().max();
     context
         .next_table_id
@@ -80,6 +104,7 @@ pub(crate) fn load_tenants(
         SaveHistory::new(Checkpoint {
             graph,
             codes,
+            cells,
             states,
         }),
     ))
@@ -101,6 +126,9 @@ fn take_extensions<T: serde::de::DeserializeOwned>(
 /// Returns whether a table that has lost `lost_count` slots is still usable.
 fn adapt_to_loss(table: &Table, lost_count: usize) -> bool {
     let mut state = table.state.lock();
+    if state.has_complete_cells && !state.has_graph {
+        return true;
+    }
     let mut entry_slots = state.entry_points.get_slots().to_vec();
     entry_slots.retain(|&slot| table.slots.get_state(slot).is_searchable());
     let is_usable = !entry_slots.is_empty()
@@ -110,61 +138,83 @@ fn adapt_to_loss(table: &Table, lost_count: usize) -> bool {
     is_usable
 }
 
+fn has_records(table: &Table) -> bool {
+    table.state.lock().records == RecordCoverage::All
+}
+
+fn reserve_slots(table: &Table, slot_count: u32) {
+    table.slots.reserve(slot_count);
+    if has_records(table) {
+        table.slots.reserve_records(slot_count);
+    }
+}
+
 /// The tables that are being loaded, by id.
 struct LoadedTables<'a>(BTreeMap<u64, (&'a TableHeader, Arc<Table>)>);
 
 impl<'a> LoadedTables<'a> {
     /// Creates tables whose slots are reserved and free.
-    fn create(context: &Arc<Context>, headers: &'a [TableHeader]) -> LoadResult<Self> {
+    fn create(
+        context: &Arc<Context>,
+        headers: &'a [TableHeader],
+        parts: &[TableParts],
+    ) -> LoadResult<Self> {
         let mut tables = BTreeMap::new();
-        for header in headers {
+        for (header, parts) in headers.iter().zip(parts) {
             header.validate(context.config.dimension)?;
             let table = Table {
                 id: header.table_id,
                 ..Table::new(context.clone(), header.center.clone())
             };
-            table.slots.reserve(get_chunk_start(header.slot_count));
-            table
-                .slots
-                .reserve_records(get_chunk_start(header.slot_count));
+            if !parts.has_records {
+                check_equal("has_graph without records", header.has_graph, false)?;
+                table.state.lock().records = RecordCoverage::None;
+            }
+            reserve_slots(&table, get_chunk_start(header.slot_count));
             table.adjacency.reserve(header.get_list_count());
             tables.insert(table.id, (header, Arc::new(table)));
         }
         check_equal("distinct table count", tables.len(), headers.len())?;
         // The replay appends to each table's last chunk. Adjacent chunks share their page faults.
         for (header, table) in tables.values() {
-            table.slots.reserve(header.slot_count);
-            table.slots.reserve_records(header.slot_count);
+            reserve_slots(table, header.slot_count);
         }
         Ok(Self(tables))
+    }
+
+    /// Lists the tables whose files have `content`, by id.
+    fn iter_tables(
+        &self,
+        content: Content,
+    ) -> impl Iterator<Item = &(&'a TableHeader, Arc<Table>)> {
+        (self.0.values()).filter(move |(_, table)| content == Content::Graph || has_records(table))
     }
 
     fn load_blocks(
         &self,
         root: &Root,
         store: &impl FileStore,
+        may_keep_files: bool,
         rows: SharedRows,
     ) -> LoadResult<LostSlotCounts> {
         let lost_counts = Mutex::new(LostSlotCounts::new());
-        self.validate_layout(&root.graph)?;
-        self.validate_layout(&root.codes)?;
-        let files = root.graph.list_files().chain(root.codes.list_files());
-        let byte_count = files.map(|file| file.length).fold(0, u64::saturating_add);
-        let may_keep_files = store.may_keep_files(byte_count);
+        self.validate_layout(Content::Graph, &root.graph)?;
+        self.validate_layout(Content::Codes, &root.codes)?;
         let mut lists = read_blocks(store, Content::Graph, &root.graph, |block, sections| {
             let decoder = self.create_decoder(block, may_keep_files);
             if sections.base.is_empty() {
                 *lost_counts.lock().entry(block.table_id).or_default() += decoder.slots.len();
             }
             decoder.decode_graph(sections)
-        })?
-        .into_values();
+        })?;
+        lists.retain(|block, _| has_records(&self.0[&block.table_id].1));
+        let mut lists = lists.into_values();
         let mut records = read_blocks(store, Content::Codes, &root.codes, |block, sections| {
             self.create_decoder(block, may_keep_files)
                 .decode_codes(sections, rows)
         })?
         .into_values();
-        for (header, table) in self.0.values() {
+        for (header, table) in self.iter_tables(Content::Codes) {
             let block_count = table
                 .context
                 .file_sizes
@@ -182,9 +232,9 @@ impl<'a> LoadedTables<'a> {
         Ok(lost_counts.into_inner())
     }
 
-    fn validate_layout(&self, layout: &Layout) -> LoadResult {
+    fn validate_layout(&self, content: Content, layout: &Layout) -> LoadResult {
         check_below("sequence", layout.sequence, COUNTER_LIMIT)?;
-        let expected_blocks = self.0.values().flat_map(|(header, table)| {
+        let expected_blocks = self.iter_tables(content).flat_map(|(header, table)| {
             table
                 .context
                 .file_sizes

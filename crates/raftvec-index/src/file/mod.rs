@@ -3,8 +3,10 @@
 //! A table is saved in *blocks* of consecutive slots, each with two kinds of [`Content`]. Per content,
 //! a block is one section of a *base file*, which holds all its slots, followed by any number of
 //! sections of *delta files*, which hold what changed between two saves. The *root* describes the
-//! tables and says which sections are current. Checksums are the [`FileStore`]'s job.
+//! tables and says which sections are current. Cells have files of their own, to which
+//! the end of the root refers. Checksums are the [`FileStore`]'s job.
 
+mod cells;
 mod decode;
 mod encode;
 mod extension;
@@ -26,8 +28,10 @@ use serde::{Deserialize, Serialize};
 use crate::calibration::Calibrations;
 use crate::config::{FileSizes, IndexConfig};
 
-/// The root and every file start with a magic and the format version (little-endian u32).
+/// The root and every base and delta file start with a magic and the format version (little-endian u32).
 const SIGNATURE: &[u8] = b"RVIX\x06\x00\x00\x00";
+/// That of a root in which a table has cells. Release 0.3.0 cannot read it.
+const CELL_ROOT_SIGNATURE: &[u8] = b"RVIX\x07\x00\x00\x00";
 
 const _: () = assert!(
     cfg!(target_endian = "little"),

@@ -7,11 +7,13 @@ use std::sync::atomic::Ordering;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
+use super::cells::{CapturedCells, CellHeader, TableParts, save_cells};
 use super::encode::{TableEncoder, TakenChanges};
 use super::extension::{SavedLimits, TableExtension};
 use super::layout::{Layout, select_small_files};
 use super::section::{Section, SectionWriter, parse_sections};
-use super::{Content, FileId, FileStore, Root, SIGNATURE};
+use super::{CELL_ROOT_SIGNATURE, Content, FileId, FileStore, Root, SIGNATURE};
+use crate::cells::{CellFiles, SavedCells};
 use crate::context::Context;
 use crate::parse::append_value;
 use crate::pin::Pin;
@@ -22,15 +24,19 @@ use crate::tenant::Tables;
 /// The result of [`IndexCapture::save`]. All its files are pinned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedIndex {
-    /// The part of [`Self::encode_root`] that every release reads.
+    /// The part of [`Self::encode_root`] that every release has.
     pub root: Vec<u8>,
     /// The part that release 0.3.0 added.
     pub(crate) root_extension: Vec<u8>,
     limits: Vec<u8>,
+    /// Empty unless a table has cells.
+    cell_root: Vec<u8>,
     /// The files whose content only linking can recompute.
     pub graph_files: Vec<FileId>,
     /// The files whose content a load can recompute from the rows.
     pub code_files: Vec<FileId>,
+    /// The files of cells. A load appends the rows of an unreadable one again.
+    pub cell_files: Vec<FileId>,
 }
 
 /// Each has one element per table.
@@ -40,12 +46,18 @@ impl SavedIndex {
     /// Returns the argument for [`GenerationIndex::load`](crate::GenerationIndex::load), which the
     /// caller stores.
     pub fn encode_root(&self) -> Vec<u8> {
-        [&self.root[..], &self.root_extension, &self.limits].concat()
+        [
+            &self.root[..],
+            &self.root_extension,
+            &self.limits,
+            &self.cell_root,
+        ]
+        .concat()
     }
 
     /// Lists all files that `root` refers to.
     pub fn list_files(&self) -> Vec<FileId> {
-        [&self.graph_files[..], &self.code_files].concat()
+        [&self.graph_files[..], &self.code_files, &self.cell_files].concat()
     }
 }
 
@@ -54,6 +66,7 @@ impl SavedIndex {
 pub(super) struct Checkpoint {
     pub graph: Layout,
     pub codes: Layout,
+    pub cells: CellFiles,
     /// By table id.
     pub states: HashMap<u64, Vec<SlotState>>,
 }
@@ -62,7 +75,10 @@ impl Checkpoint {
     /// Pins the files that exist, and returns the number of the others.
     fn pin_files(&self, store: &impl FileStore) -> usize {
         let files = self.graph.list_files().chain(self.codes.list_files());
-        files.filter(|&file| !store.pin_file(file)).count()
+        files
+            .chain(self.cells.list_files())
+            .filter(|&file| !store.pin_file(file))
+            .count()
     }
 }
 
@@ -111,6 +127,7 @@ pub struct IndexCapture {
 struct CapturedTable {
     tenant: u32,
     table: Arc<Table>,
+    cells: CapturedCells,
     _pin: Pin,
 }
 
@@ -123,10 +140,15 @@ impl IndexCapture {
     ) -> Self {
         let mut tables = Vec::new();
         for (tenant, tenant_tables) in tenants {
-            tables.extend(tenant_tables.iter().map(|table| CapturedTable {
-                tenant,
-                table: table.clone(),
-                _pin: table.state.lock().capture_pin.clone(),
+            tables.extend(tenant_tables.iter().map(|table| {
+                // The pin comes first, so that no slot of the captured cells is reused.
+                let _pin = table.state.lock().capture_pin.clone();
+                CapturedTable {
+                    tenant,
+                    table: table.clone(),
+                    cells: CapturedCells::new(table),
+                    _pin,
+                }
             }));
         }
         Self {
@@ -169,12 +191,18 @@ impl IndexCapture {
                 is_deleted_row,
             )
         }));
-        let result = self.write_files(store, previous, &mut encoders);
+        let result = self.write_files(store, previous, &mut encoders, is_deleted_row);
+        let parts = Vec::from_iter(std::iter::zip(&self.tables, &encoders).map(
+            |(captured, encoder)| TableParts {
+                has_records: encoder.has_records,
+                cells: captured.cells.coverage,
+            },
+        ));
         let (states, changes): (_, Vec<_>) = std::iter::zip(&self.tables, encoders)
             .map(|(captured, encoder)| ((captured.table.id, encoder.states), encoder.changes))
             .unzip();
-        let (root, (extensions, limits)) = match result {
-            Ok(parts) => parts,
+        let (root, (extensions, limits), cells) = match result {
+            Ok(written) => written,
             Err(error) => {
                 changes.into_iter().for_each(TakenChanges::return_to_table);
                 return Err(error);
@@ -184,9 +212,17 @@ impl IndexCapture {
             root: SIGNATURE.to_vec(),
             root_extension: Vec::new(),
             limits: Vec::new(),
+            cell_root: Vec::new(),
+            cell_files: Vec::new(),
             graph_files: root.graph.list_files().collect(),
             code_files: root.codes.list_files().collect(),
         };
+        let cells = cells.map_or_else(CellFiles::default, |cells| {
+            saved.root = CELL_ROOT_SIGNATURE.to_vec();
+            saved.cell_root = CellHeader::encode(parts, &cells);
+            saved.cell_files = cells.files;
+            cells.history
+        });
         append_value(&mut saved.root, &root);
         append_value(&mut saved.root_extension, &extensions);
         append_value(&mut saved.limits, &limits);
@@ -195,6 +231,7 @@ impl IndexCapture {
             Checkpoint {
                 graph,
                 codes,
+                cells,
                 states,
             },
             changes,
@@ -210,7 +247,8 @@ impl IndexCapture {
         store: &S,
         previous: &Checkpoint,
         encoders: &mut [TableEncoder],
-    ) -> Result<(Root, RootExtensions), S::Error> {
+        is_deleted_row: &dyn Fn(u64) -> bool,
+    ) -> Result<(Root, RootExtensions, Option<SavedCells>), S::Error> {
         let mut write_content = |content, layout: &Layout| {
             let writer = ContentWriter {
                 store,
@@ -222,6 +260,14 @@ impl IndexCapture {
         };
         let graph = write_content(Content::Graph, &previous.graph)?;
         let codes = write_content(Content::Codes, &previous.codes)?;
+        let tables = (self.tables.iter()).map(|captured| (&*captured.table, &captured.cells));
+        let cells = save_cells(
+            &previous.cells,
+            self.context.config,
+            tables,
+            store,
+            is_deleted_row,
+        )?;
         let (tables, extensions) = std::iter::zip(&self.tables, encoders)
             .map(|(captured, encoder)| encoder.create_header(captured.tenant))
             .unzip();
@@ -232,7 +278,7 @@ impl IndexCapture {
             graph,
             codes,
         };
-        Ok((root, extensions))
+        Ok((root, extensions, cells))
     }
 }
 
@@ -280,7 +326,7 @@ impl<S: FileStore> ContentWriter<'_, S> {
     fn write_sections(&mut self, encoders: &mut [TableEncoder]) -> Result<(), S::Error> {
         let mut delta_sizes = BTreeMap::new();
         for encoder in &*encoders {
-            delta_sizes.extend(encoder.list_blocks().filter_map(|block| {
+            delta_sizes.extend(encoder.list_blocks(self.content).filter_map(|block| {
                 Some((block, encoder.estimate_delta_bytes(self.content, block)?))
             }));
         }
@@ -290,7 +336,7 @@ impl<S: FileStore> ContentWriter<'_, S> {
         let mut deltas = SectionWriter::new(self.store, self.target_file_bytes);
         let mut payload = Vec::new();
         for encoder in encoders {
-            for block in encoder.list_blocks() {
+            for block in encoder.list_blocks(self.content) {
                 payload.clear();
                 let writer = if !self.layout.blocks.contains_key(&block) {
                     encoder.encode_base(self.content, block, &mut payload);

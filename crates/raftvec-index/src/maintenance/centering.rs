@@ -13,6 +13,8 @@ const MIN_CENTER_GAIN: f64 = 4.0;
 /// The same for the first frame of a table's cells, while they have at most `MAX_FIRST_FRAME_ROW_COUNT` rows.
 const MIN_FIRST_FRAME_GAIN: f64 = 1.3;
 const MAX_FIRST_FRAME_ROW_COUNT: usize = 1 << 16;
+/// Another sample of the same rows gains less than this.
+const MAX_CONFIRMED_CENTER_GAIN: f64 = 1.2;
 /// A frame whose scale is off by this factor is replaced, well before estimates overflow.
 const MAX_SCALE_RATIO: f32 = 1024.0;
 
@@ -50,6 +52,12 @@ impl CenterSample {
         self.compute_spread(old_center) > min_gain * self.compute_spread(self.frame.get_center())
     }
 
+    /// Returns whether the center of the table's records is as good for the sample as its own. It then
+    /// tells no more than the live rows do.
+    pub fn confirms_center(&self, table: &Table) -> bool {
+        !self.has_gain(table.quantizer.get_center(), MAX_CONFIRMED_CENTER_GAIN)
+    }
+
     /// Returns the center for a new table's records.
     pub fn select_center<'a>(&'a self, old_center: &'a [f32]) -> &'a [f32] {
         match self.has_gain(old_center, MIN_CENTER_GAIN) {
@@ -69,6 +77,6 @@ impl CenterSample {
             false => MIN_CENTER_GAIN,
         };
         self.has_gain(frame.get_center(), min_gain)
-            || self.frame.compute_scale_ratio(frame) >= MAX_SCALE_RATIO
+            || self.frame.compute_scale_ratio(&frame) >= MAX_SCALE_RATIO
     }
 }

@@ -50,9 +50,11 @@ impl Migration {
         // The old table's backlog would stay, and block writes, until the end.
         let should_shrink = is_sparse && table.count_backlog(&state) < MAX_INITIAL_BACKLOG_COUNT;
         let keeps_graph = state.has_graph && live_count >= context.min_graph_row_count;
+        let has_outdated_center = state.has_outdated_center;
         drop(state);
 
-        let is_due = should_shrink || (uses_cells && table.cells.get().is_none());
+        let is_due =
+            should_shrink || has_outdated_center || (uses_cells && table.cells.get().is_none());
         let check_interval = MIN_APPENDS_PER_CENTER_CHECK.max(live_count / 8) as u64;
         if !is_due && append_count - self.checked_append_count < check_interval {
             return false;
@@ -65,13 +67,16 @@ impl Migration {
         if !is_due && !(sample.as_ref()).is_some_and(|sample| sample.is_better(table, live_count)) {
             return false;
         }
-        let old_center = table.quantizer.get_center();
+        let old_center = match has_outdated_center {
+            true => &[],
+            false => table.quantizer.get_center(),
+        };
         let center = sample
             .as_ref()
             .map_or(old_center, |sample| sample.select_center(old_center));
         let (center, context) = (center.to_vec(), context.clone());
         tenant.replace_table(if uses_cells {
-            let old_frame = table.cells.get().map(|cells| cells.get_frame().clone());
+            let old_frame = table.cells.get().map(|cells| (*cells.get_frame()).clone());
             let frame = sample.map(|sample| sample.frame).or(old_frame);
             let cells = CellIndex::new(context.config, frame.unwrap_or_default());
             let records = match keeps_graph {

@@ -6,6 +6,7 @@
 
 mod cell_tasks;
 mod centering;
+mod conversion;
 mod copy_filter;
 mod edge_check;
 mod factor_series;
@@ -19,6 +20,7 @@ mod probe;
 mod probe_batch;
 mod probe_kind;
 mod probe_series;
+mod purge;
 mod query_pacer;
 mod reachability;
 mod screening;
@@ -29,6 +31,7 @@ use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cell_tasks::maintain_cells;
+use conversion::Conversion;
 use graph_check::GraphCheck;
 use limit_check::LimitCheck;
 pub(crate) use linking::link_batch;
@@ -37,6 +40,7 @@ use measurement::Measurement;
 use migration::Migration;
 use parking_lot::Mutex;
 use probe_batch::ProbeTask;
+pub(crate) use purge::Purge;
 use reachability::ReachabilityCheck;
 use sweep::Sweep;
 
@@ -216,6 +220,7 @@ impl MaintainedTenant {
 #[derive(Default)]
 struct SerialJobs {
     migration: Migration,
+    conversion: Option<Box<Conversion>>,
     /// Runs after the load of an earlier release's graph.
     limit_check: Option<Box<LimitCheck>>,
     reachability_check: Option<Box<ReachabilityCheck>>,
@@ -240,6 +245,14 @@ impl SerialJobs {
         rows: &impl RowSource,
     ) -> (Progress, Option<ProbeTask>) {
         let (mut progress, mut task) = (self.migration.run_step(tenant, rows), None);
+        // The rows that a migration copies are live before they enter the cells.
+        if tenant.pin_tables().previous.is_none() {
+            progress = progress.max(run_job(
+                &mut self.conversion,
+                || Conversion::start_if_due(table, rows),
+                |job| job.run_step(table, rows),
+            ));
+        }
         let load = LoadStatus::update(table);
         self.measurement
             .take_if(|job| load.defers_measurements || job.is_superseded(load.is_loading));

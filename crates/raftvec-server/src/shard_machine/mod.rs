@@ -176,7 +176,7 @@ impl StateMachine for ShardMachine {
     }
 
     fn get_swept_index(&self) -> u64 {
-        self.shard.get_swept_index()
+        self.shard.get_purgeable_index()
     }
 
     fn read_purged_index(&self, manifest: &Manifest) -> u64 {

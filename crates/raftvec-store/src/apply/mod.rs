@@ -80,6 +80,9 @@ impl State {
         self.prepared_vectors = std::mem::take(&mut entry.vectors);
         self.view.applied_index = entry.log_index;
         self.view.format_version = self.view.format_version.max(entry.format_version);
+        for generation in &self.view.generations {
+            self.view.select_index_format(&generation.index);
+        }
         let command = entry.command.as_ref();
         let result = command.map_or(Ok(Bytes::new()), |command| self.apply_command(command));
         // A client waits for a write. Other entries are how an idle shard finishes compaction.

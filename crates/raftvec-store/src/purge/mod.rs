@@ -62,6 +62,13 @@ impl View {
         target_index.max(may_lack_request.into())
     }
 
+    /// Returns a log index such that neither the segments nor the indexes hold data that was deleted at it.
+    pub fn get_purgeable_index(&self) -> u64 {
+        let indexes =
+            (self.generations.iter()).map(|generation| generation.index.get_purged_index());
+        indexes.fold(self.purge.swept_index, u64::min)
+    }
+
     /// A sweep has the time from before its proposal, so it follows every write acknowledged by then.
     pub fn get_purge_target_time_s(&self, time_s: u64) -> u64 {
         match self.count_deletions() == self.purge.started_deletion_count {

@@ -235,8 +235,9 @@ impl Shard {
         let outcomes = generations
             .iter()
             .map(|generation| generation.index.run_maintenance(generation));
-        let did_vector_work =
-            outcomes.fold(false, |did_any_work, did_work| did_any_work | did_work);
+        let did_vector_work = outcomes.fold(self.purge_indexes(), |did_any_work, did_work| {
+            did_any_work | did_work
+        });
 
         let payload_indexes = self.published_view.load().payload_indexes.clone();
         payload_indexes.refresh_fields(&self.published_view.load());

@@ -56,4 +56,26 @@ impl Shard {
     pub fn get_swept_index(&self) -> u64 {
         self.published_view.load().purge.swept_index
     }
+
+    /// Like [`Self::get_swept_index`], but it also waits for maintenance to purge the indexes. A snapshot
+    /// that is saved from now on can be purged through it.
+    pub fn get_purgeable_index(&self) -> u64 {
+        self.published_view.load().get_purgeable_index()
+    }
+
+    /// Does a step on each index that the last sweep has outdated. Returns whether there was any work.
+    pub(super) fn purge_indexes(&self) -> bool {
+        let view = self.published_view.load();
+        let swept_index = view.purge.swept_index;
+        let generations = view.generations.iter();
+        let outdated = generations.filter(|generation| generation.index.is_purge_due(swept_index));
+        let outdated = Vec::from_iter(outdated.cloned());
+        drop(view);
+        if outdated.is_empty() || self.removal_queue.lock().has_rows_through(swept_index) {
+            return false;
+        }
+        let outcomes =
+            (outdated.iter()).map(|generation| generation.index.run_purge(swept_index, generation));
+        outcomes.fold(false, |did_any_work, did_work| did_any_work | did_work)
+    }
 }

@@ -7,9 +7,11 @@ use std::sync::{Arc, OnceLock};
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use raftvec_index::cells::Placement;
 use raftvec_index::{FileId, FileStore, GenerationIndex, IndexCapture, RowSource};
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_snapshot::{Error, FileHandle, FileRef, Repository, Result};
+use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::kept_files::KeptFiles;
@@ -21,6 +23,8 @@ use crate::view::View;
 
 const MAGIC: [u8; 8] = *b"RVECGIDX";
 const FORMAT_VERSION: u32 = 2;
+/// A rebuild copies this many vectors at a time.
+const ROWS_PER_READ: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -125,11 +129,11 @@ pub(super) fn save_index(
     let header = Header::new(view, generation.metadata.id);
     let root = repository.write_file(&[bytemuck::bytes_of(&header), &saved.encode_root()])?;
     let handles = files.handles.into_inner();
-    let listed = saved.graph_files.iter().chain(&saved.code_files);
-    Ok((root, listed.map(|file| handles[file].clone()).collect()))
+    let listed = saved.list_files().into_iter();
+    Ok((root, listed.map(|file| handles[&file].clone()).collect()))
 }
 
-/// Loads the index of `generation`, or rebuilds it without a graph if its file is unusable.
+/// Loads the index of `generation`, or appends its rows to a new one if its file is unusable.
 /// Also returns whether it was loaded, in which case each row has the slot that it was saved in.
 pub(super) fn restore_index(
     repository: &Repository,
@@ -144,7 +148,7 @@ pub(super) fn restore_index(
             shard_index = view.config.shard_index,
             generation = ?generation.get_name(),
             reason,
-            "the index file is unusable; its rows will be linked again"
+            "the index file is unusable; its rows will be indexed again"
         );
         Ok((rebuild_index(view, generation)?, false))
     })
@@ -178,6 +182,7 @@ fn load_index(
     let files = IndexFiles::new(repository);
     let index = GenerationIndex::load(config, view.applied_index, body, &files, generation)
         .map_err(|error| error.to_string())?;
+    view.select_index_format(&index);
     if files.has_unreadable_file.into_inner() {
         append_missing_rows(view, generation, &index).map_err(|error| error.to_string())?;
     }
@@ -196,6 +201,7 @@ fn load_index(
 
 fn rebuild_index(view: &View, generation: &Generation) -> Result<GenerationIndex> {
     let index = GenerationIndex::new(generation.metadata.get_index_config());
+    view.select_index_format(&index);
     append_missing_rows(view, generation, &index)?;
     Ok(index)
 }
@@ -206,21 +212,32 @@ fn append_missing_rows(
     index: &GenerationIndex,
 ) -> Result<()> {
     let indexed_rows = index.list_rows();
-    for (segment_index, segment) in generation.vectors.segments.iter().enumerate() {
-        let locations = segment.iter_live_offsets().map(|offset| Location {
-            segment_index,
-            offset,
-        });
-        let vectors = Vec::from_iter(locations.filter(|&vector| {
-            indexed_rows
-                .binary_search(&generation.vectors.get_row_number(vector))
-                .is_err()
-        }));
-        generation.read_located_vectors(&vectors, |row_number, values| {
-            if let Some(item) = generation.find_item(&view.items, row_number) {
-                index.append(view.items.get_record(item).tenant_id, row_number, values);
+    let segments = Vec::from_iter(generation.vectors.segments.iter().enumerate());
+    segments
+        .into_par_iter()
+        .try_for_each(|(segment_index, segment)| {
+            let locations = segment.iter_live_offsets().map(|offset| Location {
+                segment_index,
+                offset,
+            });
+            let vectors = Vec::from_iter(locations.filter(|&vector| {
+                indexed_rows
+                    .binary_search(&generation.vectors.get_row_number(vector))
+                    .is_err()
+            }));
+            for vectors in vectors.chunks(ROWS_PER_READ) {
+                let mut rows_by_tenant = BTreeMap::<u32, Vec<_>>::new();
+                generation.read_located_vectors(vectors, |row_number, values| {
+                    if let Some(item) = generation.find_item(&view.items, row_number) {
+                        let rows = rows_by_tenant.entry(view.items.get_record(item).tenant_id);
+                        rows.or_default().push((row_number, values.to_vec()));
+                    }
+                })?;
+                for (tenant_id, rows) in rows_by_tenant {
+                    let rows = Vec::from_iter(rows.iter().map(|(row, values)| (*row, &values[..])));
+                    index.append_rows(tenant_id, &rows, Placement::Deferred);
+                }
             }
-        })?;
-    }
-    Ok(())
+            Ok(())
+        })
 }

@@ -71,6 +71,7 @@ pub(crate) fn restore_state(
             .collect::<Result<Vec<_>>>()
     })?;
     for (generation, (index, is_loaded)) in view.generations.iter_mut().zip(indexes) {
+        index.mark_purged(root.purged_index);
         generation.index = Arc::new(index);
         if !is_loaded {
             payload_indexes.remove_generation(generation.metadata.id);

@@ -42,13 +42,16 @@ struct IndexCaptures {
     vectors: Vec<IndexCapture>,
     payloads: Option<PayloadIndexCapture>,
     sparse: Option<SparseIndexes>,
-    /// Whether `vectors` may have rows that the last sweep removed.
+    /// Whether `vectors` may have rows that the last sweep removed, or their share in a centroid.
     has_swept_rows: bool,
 }
 
 impl CapturedSnapshot {
     pub(crate) fn new(state: &State, removals: &RemovalQueue) -> Self {
         let view = state.view.clone();
+        // Read before the captures, because a purge of the indexes may end meanwhile.
+        let has_swept_rows = view.get_purgeable_index() < view.purge.swept_index
+            || removals.has_rows_through(view.purge.swept_index);
         let generations = view.generations.iter();
         Self {
             index_captures: IndexCaptures {
@@ -57,7 +60,7 @@ impl CapturedSnapshot {
                     .collect(),
                 payloads: Some(PayloadIndexCapture::new(&view.payload_indexes)),
                 sparse: Some(view.sparse_indexes.clone()),
-                has_swept_rows: removals.has_rows_through(view.purge.swept_index),
+                has_swept_rows,
             },
             clients: state.deduplication.get_records().clone(),
             saved_state: state.saved_state.clone(),

@@ -1,6 +1,6 @@
 //! Writes the blobs that the previous files lack, and the root.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::{HashMap, HashSet};
 
@@ -138,6 +138,11 @@ impl CellFiles {
             files: root.files.iter().map(|&(file, _)| file).collect(),
             history,
         })
+    }
+
+    /// Lists the files of the save, in ascending order.
+    pub fn list_files(&self) -> impl Iterator<Item = FileId> {
+        BTreeSet::from_iter(self.extents.values().map(|&(file, _)| file)).into_iter()
     }
 
     /// Pins the files that are worth keeping, and returns the extents of `parts` in them.
