@@ -337,7 +337,7 @@ impl GenerationIndex {
         if progress == Progress::Finished {
             self.mark_purged(log_index);
         }
-        progress >= Progress::Advanced
+        progress == Progress::Advanced
     }
 
     /// Returns a log index such that later captures have no centroid, radius or frame to which a row

@@ -5,6 +5,7 @@
 mod beam;
 mod calibration;
 mod calibration_scheduling;
+mod cell_files;
 mod churn;
 mod concurrency;
 mod coverage;
