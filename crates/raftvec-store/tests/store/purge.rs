@@ -84,6 +84,13 @@ fn sweep_under_writes_and_restores_removes_a_tenant_from_all_files() {
         replica.compute_state_files()
     );
 
+    // Until maintenance has replaced the centroids, a snapshot does not count as purged.
+    let unpurged = replica.try_save(&repository).unwrap();
+    assert!(read_purged_index(unpurged.manifest()) < target_index);
+    while replica.shard.get_purgeable_index() < target_index
+        && replica.shard.run_index_maintenance()
+    {}
+
     // The second save has the rebuilt payload indexes.
     for _ in 0..2 {
         let purged = replica.try_save(&repository).unwrap();
@@ -190,6 +197,38 @@ fn purge_removes_the_index_of_a_tenant_that_was_empty_at_its_deletion() {
         let purged = finish_purge(&mut replica, &repository);
         assert!(!has_bytes(&repository, &purged, &center));
         assert_eq!(replica.query_ids(create_query(create_vector("a", 2))), [2]);
+    }
+}
+
+#[test]
+fn purge_removes_a_frame_that_equals_deleted_items_of_a_remaining_tenant_also_after_a_restart() {
+    for should_restore in [false, true] {
+        let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
+        // The center of the frame becomes the vector that most items have.
+        let center = create_vector("a", 1).values;
+        replica.write(upsert_items((0..600).map(|id| create_item(id, 1, &["a"]))));
+        replica.finish_maintenance();
+        replica.write(upsert_ids(600..2_000, &["a"]));
+        replica.finish_maintenance();
+        replica.write(delete_ids(0..600));
+        (replica.select_tenant("deleted")).write(upsert_ids([2], &["a"]));
+        replica.write(Write::DeleteTenant(DeleteTenant::default()));
+        while apply_step(&mut replica, 0) {}
+        let unpurged = replica.try_save(&repository).unwrap();
+        assert!(has_bytes(&repository, &unpurged, &center));
+        if should_restore {
+            replica = replica
+                .try_restore(&repository, unpurged.manifest())
+                .unwrap();
+        }
+        let purged = finish_purge(&mut replica, &repository);
+        assert!(!has_bytes(&repository, &purged, &center));
+        replica.select_tenant(TENANT).assert_recall("a");
+        let restored = replica.try_restore(&repository, purged.manifest()).unwrap();
+        assert_eq!(
+            restored.shard.get_purgeable_index(),
+            replica.shard.get_swept_index()
+        );
     }
 }
 

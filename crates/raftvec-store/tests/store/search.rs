@@ -1,4 +1,4 @@
-//! Tenants that are large enough for a graph: saved indexes, and recall under churn.
+//! Tenants with many cells, or with a graph before cluster version 4: saved indexes, and recall under churn.
 
 use std::sync::LazyLock;
 
@@ -12,6 +12,15 @@ fn create_replica(generations: &[&str]) -> Replica {
         segment_bytes: 128 << 10,
         ..create_config(generations)
     })
+}
+
+/// Returns a replica of cluster version 3, in which every row is linked.
+fn create_graph_replica() -> Replica {
+    let mut replica = create_replica(&GENERATIONS);
+    replica.format_version = CLUSTER_VERSION_3;
+    replica.write(upsert_ids(0..ITEM_COUNT, &GENERATIONS));
+    replica.finish_maintenance();
+    replica
 }
 
 /// Returns a replica that is restored from a snapshot in which every row is linked.
@@ -53,9 +62,44 @@ fn recall_check_catches_the_index_of_another_generation() {
 
 #[test]
 fn rows_that_were_unlinked_in_the_snapshot_are_found_after_a_restore() {
-    let mut replica = restore_linked_replica();
-    replica.write(upsert_ids(ITEM_COUNT..ITEM_COUNT * 5 / 4, &GENERATIONS));
+    for mut replica in [create_graph_replica(), restore_linked_replica()] {
+        replica.write(upsert_ids(ITEM_COUNT..ITEM_COUNT * 5 / 4, &GENERATIONS));
+        replica.save_and_restore().assert_recall("a");
+    }
+}
+
+#[test]
+fn each_tenant_gets_its_own_cells_from_a_restore() {
+    let mut replica = create_replica(&["a"]);
+    for (tenant, ids) in [("other", 5_000..10_000), (TENANT, 0..5_000)] {
+        replica.select_tenant(tenant).write(upsert_ids(ids, &["a"]));
+    }
+    replica.finish_maintenance();
     replica.save_and_restore().assert_recall("a");
+}
+
+#[test]
+fn recall_check_catches_the_cells_of_another_tenant() {
+    assert_mutation_is_caught(
+        Mutation::SaveOtherTableCells,
+        each_tenant_gets_its_own_cells_from_a_restore,
+    );
+}
+
+#[test]
+fn cluster_version_4_converts_a_graph_to_cells_despite_restarts() {
+    let mut replica = create_graph_replica();
+    let graph_bytes = replica.shard.get_statistics().index_bytes;
+    for step_count in [0, 10, 30] {
+        replica.format_version = CLUSTER_VERSION_4;
+        replica.write(upsert_ids(0..100, &GENERATIONS));
+        (0..step_count).for_each(|_| assert!(replica.shard.run_index_maintenance()));
+        replica = replica.save_and_restore();
+        replica.assert_recall("a");
+    }
+    replica.finish_maintenance();
+    assert!(replica.shard.get_statistics().index_bytes < graph_bytes / 2);
+    replica.save_and_restore().assert_recall("b");
 }
 
 #[test]
@@ -74,25 +118,35 @@ fn unusable_index_file_costs_only_relinking() {
     let older_snapshot = replica.try_save(&repository).unwrap();
     replica.shard.apply(&[(2, None)]).unwrap();
     let snapshot = replica.try_save(&repository).unwrap();
-    let [graph_file, _code_file, root, _, _, other_generation] =
+    let [slot_file, cell_file, root, _, _, other_generation] =
         list_files(&snapshot, true).try_into().unwrap();
-    let check_restore = |manifest: &Manifest| {
+    let check_restore = |manifest: &Manifest, lost_index_count| {
         let restored = replica.try_restore(&repository, manifest).unwrap();
-        assert_eq!(restored.shard.get_unlinked_count(), ITEM_COUNT);
+        // The rows of the last, open cell do not count.
+        assert_eq!(
+            restored.shard.get_unlinked_count(),
+            lost_index_count * (ITEM_COUNT - ITEM_COUNT % 480)
+        );
         restored.assert_recall("a");
         restored
     };
 
     let other_position = list_files(&older_snapshot, true)[2];
     for wrong_file in [other_generation, other_position] {
-        check_restore(&replace_in_manifest(snapshot.manifest(), root, wrong_file));
+        check_restore(
+            &replace_in_manifest(snapshot.manifest(), root, wrong_file),
+            1,
+        );
     }
-    file_system
-        .corrupt_byte(&repository.get_file_path(&graph_file), 100_000)
-        .unwrap();
-    check_restore(snapshot.manifest());
-    assert!(!repository.has_file(&graph_file));
-    let restored = check_restore(snapshot.manifest());
+    // The generations have equal slots, and so share that file.
+    for (file, lost_index_count) in [(cell_file, 1), (slot_file, 2)] {
+        file_system
+            .corrupt_byte(&repository.get_file_path(&file), 100_000)
+            .unwrap();
+        check_restore(snapshot.manifest(), lost_index_count);
+        assert!(!repository.has_file(&file));
+    }
+    let restored = check_restore(snapshot.manifest(), 2);
     restored.finish_maintenance();
     assert_eq!(restored.shard.get_unlinked_count(), 0);
     restored.assert_recall("a");
@@ -161,6 +215,7 @@ fn duplicates_and_outliers_do_not_reduce_recall() {
 #[test]
 fn uncalibrated_graph_counts_for_the_shard_but_not_for_another_tenant() {
     let mut replica = Replica::new(&GENERATIONS);
+    replica.format_version = CLUSTER_VERSION_3;
     replica
         .select_tenant("large")
         .write(upsert_ids(0..ITEM_COUNT, &GENERATIONS));

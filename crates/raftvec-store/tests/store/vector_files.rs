@@ -31,6 +31,8 @@ impl Fixture {
         };
         let items = (0..ITEM_COUNT).map(|id| create_item(create_id(id), id, GENERATIONS));
         expected.write(upsert_items(items));
+        // Otherwise each restored replica would read every vector to divide its cells.
+        expected.finish_maintenance();
         let file_system = SimulatedFileSystem::new(0);
         let snapshot = expected.try_save(&open_repository(&file_system).unwrap());
         Self {

@@ -218,6 +218,8 @@ fn check_query(reader: &Reader, tenant: &ModelTenant, query: Query) {
 }
 
 fn check_description(reader: &Reader, model: &Model, tenants: &[&ModelTenant]) {
+    // The rows of a full cell count as unlinked until maintenance has moved them.
+    while reader.shard.get_unlinked_count() > 0 && reader.shard.run_index_maintenance() {}
     let description = reader.get_description();
     let expected_statuses = model.generations.iter().map(|name| GenerationStatus {
         spec: Some(create_spec(name)),
