@@ -7,20 +7,17 @@ use parking_lot::Mutex;
 
 use crate::calibration::EARLY_START_AGES;
 use crate::config::{FileSizes, IndexConfig};
+use crate::graph_economy::GraphSizes;
 use crate::metric::Metric;
 use crate::planner::CostModel;
 use crate::write_pacer::WritePacer;
-
-/// Up to this size, a search of cells costs at most 1.3 times one of a fresh graph (journal 1401).
-pub(crate) const MIN_GRAPH_ROW_COUNT: usize = 100_000;
 
 pub(crate) struct Context {
     pub config: IndexConfig,
     pub cost_model: CostModel,
     /// Whether new tables get cells. It is never cleared.
     pub uses_cells: AtomicBool,
-    /// A table with cells and fewer rows gets no graph.
-    pub min_graph_row_count: usize,
+    pub graph_sizes: GraphSizes,
     /// Whether searches scan a table whose norms vary.
     pub requires_equal_norms: bool,
     /// The bits of the f32 that multiplies the calibrated margins.
@@ -37,8 +34,10 @@ pub(crate) struct Context {
     pub unlinked_count: AtomicU64,
     /// Sum of the tenants' dead slots beyond those that sweeps leave while they keep up.
     pub overdue_count: AtomicU64,
-    /// The nodes of the graphs whose calibration is overdue.
+    /// The nodes of the graphs without cells whose calibration is overdue.
     pub uncalibrated_count: AtomicU64,
+    /// Sum of the tenants' [graph backlogs](crate::table::Table::count_graph_backlog).
+    pub graph_backlog_count: AtomicU64,
     /// See [`IndexStatistics::scan_count`](crate::IndexStatistics::scan_count).
     pub scan_count: AtomicU64,
     /// See [`IndexStatistics::graph_search_count`](crate::IndexStatistics::graph_search_count).
@@ -55,7 +54,7 @@ impl Context {
             config,
             cost_model: CostModel::new(config.dimension),
             uses_cells: AtomicBool::new(false),
-            min_graph_row_count: MIN_GRAPH_ROW_COUNT,
+            graph_sizes: GraphSizes::default(),
             requires_equal_norms: config.metric == Metric::Dot,
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
@@ -66,6 +65,7 @@ impl Context {
             next_table_id: AtomicU64::new(0),
             unlinked_count: AtomicU64::new(0),
             uncalibrated_count: AtomicU64::new(0),
+            graph_backlog_count: AtomicU64::new(0),
             overdue_count: AtomicU64::new(0),
             scan_count: AtomicU64::new(0),
             graph_search_count: AtomicU64::new(0),

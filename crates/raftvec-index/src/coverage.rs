@@ -24,7 +24,7 @@ const HIGH_NORM_RANK: usize = 256;
 #[derive(Clone, Copy)]
 pub(crate) struct UncoveredRow {
     pub slot: u32,
-    /// The result of `read_norm_key`.
+    /// The result of `Record::compute_norm_key`.
     norm_key: f32,
     /// A measurement covers the row if it starts at this `change_count` of the table or later.
     change_count: u64,
@@ -34,7 +34,7 @@ impl UncoveredRow {
     pub fn new(source: &Slots, slot: u32, change_count: u64) -> Self {
         Self {
             slot,
-            norm_key: read_norm_key(source, slot),
+            norm_key: source.get_record(slot).compute_norm_key(),
             change_count,
         }
     }
@@ -42,12 +42,6 @@ impl UncoveredRow {
     pub fn has_high_norm(self, norm_limit: Option<f32>) -> bool {
         norm_limit.is_some_and(|limit| self.norm_key > limit)
     }
-}
-
-/// Returns the squared norm of a slot's vector, minus that of the table's center.
-pub(crate) fn read_norm_key(source: &Slots, slot: u32) -> f32 {
-    let record = source.get_record(slot);
-    record.get_squared_norm() + 2.0 * record.get_center_product()
 }
 
 /// Returns [`UncoveredRows::norm_limit`] for a calibration of `slots`.
@@ -59,7 +53,7 @@ pub(crate) fn find_norm_limit(
     if metric != Metric::Dot {
         return None;
     }
-    let mut keys = Vec::from_iter(slots.map(|slot| read_norm_key(source, slot)));
+    let mut keys = Vec::from_iter(slots.map(|slot| source.get_record(slot).compute_norm_key()));
     let index = HIGH_NORM_RANK.min(keys.len().checked_sub(1)?);
     Some(*keys.select_nth_unstable_by(index, |a, b| b.total_cmp(a)).1)
 }
@@ -71,11 +65,15 @@ pub(crate) struct UncoveredRows {
     pub unscreened: VecDeque<UncoveredRow>,
     /// The screened rows that wait for a calibration.
     pub deferred: VecDeque<UncoveredRow>,
-    /// The greatest result of `read_norm_key` that the calibration covers. `None` covers any.
+    /// The greatest result of `Record::compute_norm_key` that the calibration covers. `None` covers any.
     pub norm_limit: Option<f32>,
 }
 
 impl UncoveredRows {
+    pub fn count_rows(&self) -> usize {
+        self.unscreened.len() + self.deferred.len()
+    }
+
     pub fn is_screening_due(&self) -> bool {
         self.unscreened.len() >= SCREENING_ROW_COUNT
     }

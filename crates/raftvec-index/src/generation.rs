@@ -27,13 +27,13 @@ use crate::tenant::{Tables, Tenant};
 pub struct IndexStatistics {
     /// Appended minus removed rows.
     pub row_count: u64,
-    /// Rows that wait to be linked. Rows of tenants that are too small for a graph do not count.
+    /// Rows that wait for a move to another cell or, in a table without cells, to be linked.
     pub unlinked_count: u64,
     /// Rows linked since the start of the last completed save.
     pub linked_since_save_count: u64,
     /// The lowest recall that calibration measured among the tenants, if any is calibrated.
     pub measured_recall: Option<f32>,
-    /// Searches of a table that compared the query with every matching row.
+    /// Searches of a table that scanned its cells or its records.
     pub scan_count: u64,
     /// The other searches of a table, which used its graph.
     pub graph_search_count: u64,
@@ -250,20 +250,20 @@ impl GenerationIndex {
         let Some(tenant) = tenants.get(&tenant).filter(|_| k > 0) else {
             return Ok(Vec::new());
         };
+        let effective_k = effective_k.clamp(1, k);
         let request = SearchRequest {
             query,
-            k,
-            effective_k: effective_k.clamp(1, k),
+            count: ResultCount { k, effective_k },
             rows,
             filter,
         };
         let tables = tenant.pin_tables();
         let (mut neighbors, is_migrating) = (Vec::new(), tables.previous.is_some());
         for table in tables.iter() {
-            let (nearest, is_measurement_due) = request.search_table(table, is_migrating)?;
-            neighbors.extend(nearest);
+            let results = request.search_table(table, is_migrating)?;
+            neighbors.extend(results.neighbors);
             // If the queue is locked, a later search schedules the tenant.
-            if is_measurement_due
+            if results.needs_maintenance
                 && !tenant.is_scheduled.load(Ordering::Relaxed)
                 && let Some(mut queue) = self.maintenance_queue.try_lock()
                 && !tenant.is_scheduled.swap(true, Ordering::SeqCst)
@@ -283,6 +283,12 @@ impl GenerationIndex {
     pub fn set_effort_factor(&self, factor: f32) {
         let effort_factor = &self.context.effort_factor;
         effort_factor.store(factor.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Gives exactly the tables with cells that reach `row_count` a graph, whatever their queries are. Only
+    /// tests and measurements call it.
+    pub fn set_graph_threshold(&self, row_count: usize) {
+        (self.context.graph_sizes).set_row_counts(row_count, row_count);
     }
 
     /// Lists the slots of the tenant's rows, for the caller's payload indexes.
@@ -404,6 +410,12 @@ impl GenerationIndex {
     /// may scan them. It takes constant time.
     pub fn get_unindexed_count(&self) -> u64 {
         self.get_unlinked_count() + self.context.uncalibrated_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of rows that cells answer for while they wait for a graph or its calibration.
+    /// Neither writes nor readiness should wait for them. It takes constant time.
+    pub fn get_graph_backlog_count(&self) -> u64 {
+        self.context.graph_backlog_count.load(Ordering::Relaxed)
     }
 
     /// Returns the number of unlinked rows plus the dead slots by which sweeps are behind, as they

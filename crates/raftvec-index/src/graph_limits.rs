@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::coverage::read_norm_key;
+use crate::record::Record;
 use crate::slots::Slots;
 
 /// A row is isolated, however many there are, if the mean squared length of its edges exceeds the median
@@ -148,7 +148,7 @@ impl IsolatedRows {
 /// The extremes among the norms of a set of rows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct NormRange {
-    /// Results of [`read_norm_key`].
+    /// Results of [`Record::compute_norm_key`].
     min_key: f32,
     max_key: f32,
     /// The greatest squared distance from the table's center. An offset that all rows share would
@@ -168,11 +168,15 @@ impl Default for NormRange {
 
 impl NormRange {
     pub fn add_slot(&mut self, source: &Slots, slot: u32) {
-        let key = read_norm_key(source, slot);
+        self.add_record(source.get_record(slot));
+    }
+
+    pub fn add_record(&mut self, record: Record) {
+        let key = record.compute_norm_key();
         self.add_range(Self {
             min_key: key,
             max_key: key,
-            max_squared_residual: source.get_record(slot).get_squared_norm(),
+            max_squared_residual: record.get_squared_norm(),
         });
     }
 

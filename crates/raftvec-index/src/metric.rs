@@ -134,6 +134,11 @@ impl<'a> ExactSearch<'a> {
         }
     }
 
+    /// Iterates over the sort keys of at least the `k` nearest rows so far.
+    pub(crate) fn iter_sort_keys(&self) -> impl Iterator<Item = f64> {
+        self.nearest.iter().map(|&(sort_key, _)| sort_key)
+    }
+
     /// Returns the sort key of the k-th nearest row so far, if there is one. `k` is positive.
     pub(crate) fn find_kth_sort_key(&mut self) -> Option<f64> {
         (self.nearest.len() >= self.k).then(|| {

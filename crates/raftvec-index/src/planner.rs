@@ -1,8 +1,10 @@
-//! The cost model that chooses between a scan and a graph search.
+//! The cost model that chooses between a graph search and a scan of cells or of records.
 //!
 //! The unit of cost is the scan of one record, about 5 ns at 128 dimensions.
 
-/// A table gets a graph once a search with this beam width is cheaper than a scan.
+use crate::cells::SearchCost;
+
+/// A table without cells gets a graph once a search with this beam width is cheaper than a scan.
 const BREAK_EVEN_BEAM_WIDTH: usize = 40;
 /// About 20 distances at random addresses, and the beam's bookkeeping.
 const EXPANSION_COST: usize = 64;
@@ -20,8 +22,23 @@ const SKETCH_COST_RATIO: f64 = 0.35;
 /// A scan of sketches also reads some hundred records, however short it is.
 const SKETCH_SCAN_FIXED_COST: f64 = 4000.0;
 
+/// Linking a row, with its share of the checks and calibrations, costs as much as this many expansions.
+const EXPANSIONS_PER_LINK: usize = 500;
+/// Before a graph is built, its beams are expected to have this width, plus a number per result.
+const TYPICAL_BEAM_WIDTH: usize = 150;
+const TYPICAL_WIDTH_PER_RESULT: usize = 3;
+/// What a search of cells spends on each centroid, scanned cell and code, relative to one sketch.
+const SKETCHES_PER_CENTROID: usize = 3;
+const SKETCHES_PER_CELL: usize = 100;
+const SKETCHES_PER_CODE: usize = 15;
+/// What completing a graph's results costs besides the centroids, in sketches.
+const SUPPLEMENT_SKETCH_COUNT: usize = 5000;
+const ROWS_PER_CENTROID: usize = 256;
+
 #[derive(Clone, Copy)]
 pub(crate) struct CostModel {
+    /// Cost of scanning the sketch of one row of a cell.
+    pub cell_sketch_cost: f64,
     /// Cost of expanding one node.
     pub expansion_cost: usize,
     /// Cost of one call of a filter.
@@ -32,7 +49,10 @@ pub(crate) struct CostModel {
 
 impl CostModel {
     pub fn new(dimension: usize) -> Self {
+        let chunk_count = dimension.div_ceil(128).max(1) as f64;
         Self {
+            // A sketch grows only beyond 768 dimensions, and an expansion from 128 on.
+            cell_sketch_cost: 0.6 * (chunk_count / 6.0).max(1.0) / (0.75 + 0.25 * chunk_count),
             expansion_cost: EXPANSION_COST,
             filter_cost: FILTER_COST_BYTES / dimension.max(128) as f64,
             sketch_cost: SKETCH_COST_RATIO,
@@ -69,7 +89,35 @@ impl CostModel {
         (selection_cost + record_cost.min(sketch_cost)) as usize
     }
 
-    /// Returns the row count at which a table gets a graph.
+    pub fn convert_cell_cost(self, cost: SearchCost) -> usize {
+        let sketch_count = cost.sketch_count
+            + SKETCHES_PER_CENTROID * cost.centroid_count
+            + SKETCHES_PER_CELL * cost.cell_count
+            + SKETCHES_PER_CODE * cost.code_count;
+        (self.cell_sketch_cost * sketch_count as f64) as usize
+    }
+
+    /// Returns the cost of completing a graph's results from the cells of `slot_count` slots.
+    pub fn estimate_supplement_cost(self, slot_count: u32) -> usize {
+        self.convert_cell_cost(SearchCost {
+            centroid_count: slot_count as usize / ROWS_PER_CENTROID,
+            sketch_count: SUPPLEMENT_SKETCH_COUNT,
+            ..SearchCost::default()
+        })
+    }
+
+    /// Returns the cost of a beam for the nearest `rank` nodes of a graph that has yet to be built.
+    pub fn estimate_beam_cost(self, rank: usize) -> usize {
+        let width =
+            (TYPICAL_WIDTH_PER_RESULT.saturating_mul(rank)).saturating_add(TYPICAL_BEAM_WIDTH);
+        self.expansion_cost.saturating_mul(width)
+    }
+
+    pub fn estimate_link_cost(self, row_count: usize) -> i64 {
+        (EXPANSIONS_PER_LINK * self.expansion_cost * row_count) as i64
+    }
+
+    /// Returns the row count at which a table without cells gets a graph.
     pub fn get_graph_threshold(self) -> usize {
         BREAK_EVEN_BEAM_WIDTH * self.expansion_cost
     }

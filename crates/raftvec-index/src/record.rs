@@ -80,6 +80,11 @@ impl<'a> Record<'a> {
         read_center_product(&self.get_planes().1[0])
     }
 
+    /// Returns the squared norm of the vector, minus that of the table's center.
+    pub fn compute_norm_key(self) -> f32 {
+        self.get_squared_norm() + 2.0 * self.get_center_product()
+    }
+
     /// Returns for each group a bit per component, which is set unless the component is negative.
     /// The first `SCALE_BIT_COUNT` bits are approximate.
     pub fn iter_signs(self) -> impl Iterator<Item = [u32; 4]> {

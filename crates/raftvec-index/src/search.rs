@@ -1,385 +1,225 @@
-//! Execution of a query on one table.
+//! Execution of a query on one table, by the cheapest of the paths that the table offers.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::calibration::{Calibrations, QueryFeatures, SearchEffort};
-use crate::cells::CellQuery;
-use crate::collector::{Collector, Scan};
+use crate::cells::{CellIndex, CellQuery, CellResults, GraphResults, UnlinkedRows};
 use crate::config::ResultCount;
 use crate::filter::RowFilter;
-use crate::graph::{BeamSearch, Graph, PossibleMatches};
+use crate::graph_economy::QueryClass;
+use crate::graph_search::RecordSearch;
 use crate::metric::{ExactSearch, Metric, Neighbor};
-use crate::planner::CostModel;
-use crate::query::EncodedQuery;
-use crate::record::Precision;
 use crate::row_source::{RowSource, SearchError};
-use crate::sketch::SketchQuery;
-use crate::sketch_scan::SketchScan;
 use crate::table::Table;
 use crate::table_filter::TableFilter;
-use crate::table_state::Counters;
+use crate::table_state::SearchState;
 
-/// A beam exceeds the expected rank by that rank divided by this, because the actual one may be greater.
-const RANK_TOLERANCE_DIVISOR: usize = 4;
-/// A graph search is abandoned once it costs this many times as much as a scan of the matches.
-const MAX_COST_IN_SCANS: usize = 2;
-/// A query with a greater distance ratio scans. It is outside tight clusters, such as near duplicates,
-/// whose edges lead to few other clusters (journal 205).
-const MAX_DISTANCE_RATIO: f32 = 10.0;
-/// A query is far from its matches unless this many are near.
-const NEAR_MATCH_COUNT: usize = 4;
-/// Limits the effect of a selectivity that was estimated from few matches.
-const MAX_RANK_GROWTH: usize = 4;
-/// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
-/// this many searches for `k` nodes.
-const MIN_SCAN_TO_TRIAL_RATIO: f32 = 12.0;
-/// Sketches repay their cost in a scan of this many slots, plus a number for each result.
-const MIN_SKETCH_SCAN_LENGTH: usize = 512;
-const MIN_SKETCH_SCAN_LENGTH_PER_RESULT: usize = 32;
-/// A scan of records lowers its threshold after this many slots, and then at doubling intervals.
-const FIRST_SCAN_STEP_LENGTH: usize = 128;
+/// Beside a graph search, up to this many unlinked rows are scanned. The cells find those of a larger backlog.
+const MAX_SCANNED_UNLINKED_COUNT: u32 = 2500;
+/// A graph that lacks a greater share of the rows saves too little.
+const MAX_UNLINKED_SHARE: f32 = 0.25;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
-    /// Positive.
-    pub k: usize,
-    /// From 1 to `k`. See [`ResultCount`](crate::ResultCount).
-    pub effective_k: usize,
+    /// `k` is positive, and `effective_k` from 1 to `k`.
+    pub count: ResultCount,
     pub rows: &'a R,
     pub filter: Option<RowFilter<'a>>,
 }
 
-/// One query on one table.
-struct TableSearch<'a, R> {
-    k: usize,
-    effective_k: usize,
-    table: &'a Table,
-    graph: &'a Graph<'a>,
-    query: &'a EncodedQuery,
-    filter: &'a TableFilter<'a, R>,
-    calibrations: &'a Calibrations,
-    counters: Counters,
-    cost_model: CostModel,
-    /// False until a loaded table has computed them, and if the query needs a field that they lack.
-    has_sketches: bool,
-    /// The work done so far, in the planner's unit.
-    cost: usize,
+pub(crate) struct TableResults {
+    pub neighbors: Vec<Neighbor>,
+    /// Whether a measurement or a graph has become due.
+    pub needs_maintenance: bool,
 }
 
 impl<R: RowSource> SearchRequest<'_, R> {
-    /// Returns the table's nearest rows, and whether it needs a measurement.
     pub fn search_table(
         &self,
         table: &Arc<Table>,
         is_migrating: bool,
-    ) -> Result<(Vec<Neighbor>, bool), SearchError> {
-        let filter = TableFilter::new(table, self.rows, self.filter, is_migrating);
-        let state = table.state.pin_search_state();
-        if let Some(cells) = table.cells.get().filter(|_| state.has_complete_cells) {
-            let (k, effective_k) = (self.k, self.effective_k);
-            let candidate_slots = filter.select_candidate_slots();
-            let query = CellQuery {
-                vector: self.query,
-                count: ResultCount { k, effective_k },
-                candidate_slots: candidate_slots.as_deref(),
-                find_row: &|slot| filter.find_row(slot),
-            };
-            table.context.scan_count.fetch_add(1, Ordering::Relaxed);
-            return Ok((cells.search(&query, self.rows)?.neighbors, false));
-        }
-        // The unlinked slots are listed before the entry points and the edges are read, so a row
-        // that is linked in between is found through at least one of them.
-        let unlinked = (state.is_graph_usable && state.calibrations.allows_graph_search())
-            .then(|| table.unlinked.list_slots());
-        // A row becomes isolated before it leaves `unlinked`, so these are read afterwards.
-        let unlinked =
-            unlinked.map(|slots| table.state.pin_search_state().isolated.merge_slots(slots));
-        let query = &table.quantizer.encode_query(self.query);
-        let has_sketches = query.get_min_precision() == Precision::Coarse
-            && state
-                .in_place_view
-                .as_ref()
-                .is_none_or(|view| view.has_sketches());
-        let mut cost_model = table.context.cost_model;
-        if self.filter.is_none() || filter.candidate_scan.is_some() {
-            cost_model = cost_model.without_filter();
-        }
-        if !has_sketches {
-            cost_model = cost_model.without_sketches();
-        }
-        let mut search = TableSearch {
-            k: self.k,
-            effective_k: self.effective_k,
+    ) -> Result<TableResults, SearchError> {
+        let search = TableSearch {
+            request: self,
+            filter: &TableFilter::new(table, self.rows, self.filter, is_migrating),
+            state: &table.state.pin_search_state(),
             table,
-            graph: &table.pin_loaded_graph(state.in_place_view.as_deref()),
-            query,
-            filter: &filter,
-            calibrations: &state.calibrations,
-            counters: table.state.get_counters(),
-            cost_model,
-            has_sketches,
-            cost: 0,
         };
-        let mut candidates = Vec::new();
-        search
-            .collect_rows(unlinked.as_deref())
-            .append_rows(&mut candidates);
-        let is_measurement_due = state.is_graph_usable
-            && !table.context.config.metric.has_constant_score(self.query)
-            && {
-                table.workload.record_query(
-                    self.query,
-                    search.cost,
-                    state.calibrations.get_sample_size(),
-                );
-                let change_count = search.counters.change_count;
-                state
-                    .calibrations
-                    .find_due_source(change_count, &table.workload)
-                    .is_some()
-            };
-        let metric = table.context.config.metric;
-        let neighbors = rerank_rows(metric, self.query, self.k, candidates, self.rows)?;
-        Ok((neighbors, is_measurement_due))
+        match table
+            .cells
+            .get()
+            .filter(|_| search.state.has_complete_cells)
+        {
+            Some(cells) => search.search_with_cells(cells),
+            None => search.search_records(),
+        }
     }
+}
+
+struct TableSearch<'a, R> {
+    request: &'a SearchRequest<'a, R>,
+    table: &'a Table,
+    state: &'a SearchState,
+    filter: &'a TableFilter<'a, R>,
 }
 
 impl<R: RowSource> TableSearch<'_, R> {
-    /// `unlinked` is `None` if the graph must not be used.
-    fn collect_rows(&mut self, unlinked: Option<&[u32]>) -> Collector {
-        let filter = self.filter;
-        let scan = Scan {
-            source: self.graph.slots,
-            query: self.query,
-            accepts: &|slot| filter.accepts_slot(slot),
-        };
-        let context = &self.table.context;
-        if let Some(collector) = unlinked.and_then(|slots| self.collect_from_graph(scan, slots)) {
-            context.graph_search_count.fetch_add(1, Ordering::Relaxed);
-            return collector;
+    fn search_with_cells(&self, cells: &CellIndex) -> Result<TableResults, SearchError> {
+        let (table, counters) = (self.table, self.table.state.get_counters());
+        let (context, economy, slot_count) =
+            (&table.context, &table.graph_economy, counters.slot_count);
+        if !context.graph_sizes.allows_graph(slot_count as usize) {
+            self.count_search(false);
+            return Ok(TableResults {
+                neighbors: self.search_cells(cells, None)?.neighbors,
+                needs_maintenance: false,
+            });
         }
-        self.cost += self.get_scan_cost();
-        context.scan_count.fetch_add(1, Ordering::Relaxed);
-        let slot_count = self.counters.slot_count as usize;
-        let length = filter
-            .candidate_scan
-            .map_or(slot_count, |scan| scan.candidate_count);
-        let mut collector = Collector::new(self.k);
-        self.scan_lists(&mut collector, scan, length, |consume| {
-            filter.visit_candidates(consume)
-        });
-        collector
-    }
-
-    /// Scans the ascending lists that `visit_lists` produces, which have about `length` slots.
-    fn scan_lists(
-        &self,
-        collector: &mut Collector,
-        scan: Scan,
-        length: usize,
-        visit_lists: impl FnOnce(&mut dyn FnMut(&[u32])),
-    ) {
-        let prefetch_tests = &|slots: &[u32]| {
-            self.filter.prefetch_tests(slots.iter().copied());
-            self.filter.prefetch_slots(scan.source, slots);
-        };
-        if length.saturating_sub(MIN_SKETCH_SCAN_LENGTH) / MIN_SKETCH_SCAN_LENGTH_PER_RESULT
-            >= self.k
-            && self.has_sketches
-            && let Some(query) =
-                SketchQuery::new(self.query, self.table.context.config.metric, self.k)
+        let (model, effective_k) = (context.cost_model, self.request.count.effective_k);
+        let rows_per_match = self.filter.estimate_rows_per_match();
+        let class = QueryClass::new(effective_k, rows_per_match);
+        let expected_cost = economy.estimate_cell_cost(class, slot_count);
+        let supplement_cost = model.estimate_supplement_cost(slot_count);
+        let contains_slot = &|slot| table.unlinked.contains(slot);
+        let unlinked =
+            (counters.uncovered_count > MAX_SCANNED_UNLINKED_COUNT).then_some(UnlinkedRows {
+                share: counters.uncovered_count as f32 / slot_count as f32,
+                contains_slot,
+            });
+        let (mut collector, mut beam_cost) = (None, 0);
+        if let Some(expected_cost) = expected_cost
+            && self.may_search_graph()
+            && unlinked.is_none_or(|rows| rows.share <= MAX_UNLINKED_SHARE)
         {
-            let mut sketch_scan = SketchScan::new(scan, &query, collector, prefetch_tests);
-            visit_lists(&mut |slots| sketch_scan.offer_slots(slots));
-            sketch_scan.finish();
-        } else {
-            let mut step_length = FIRST_SCAN_STEP_LENGTH;
-            visit_lists(&mut |mut slots| {
-                while let Some(step @ [_, ..]) = slots.split_off(..step_length.min(slots.len())) {
-                    collector.scan_nearest_first(scan, step, prefetch_tests);
-                    step_length += step.len();
-                }
+            let scanned_slots =
+                unlinked.map_or_else(|| table.unlinked.list_slots(), |_| Vec::new());
+            (collector, beam_cost) = self.run_record_search(|search| {
+                search.cell_cost = Some(expected_cost.saturating_sub(supplement_cost));
+                search.collect_from_graph(&scanned_slots)
             });
         }
-    }
-
-    /// Returns `None` as soon as a scan is estimated to be cheaper.
-    fn collect_from_graph(&mut self, scan: Scan, unlinked: &[u32]) -> Option<Collector> {
-        if unlinked.len() > self.counters.slot_count as usize / 2 {
-            return None;
-        }
-        let PossibleMatches { accepted, untested } = self.search_graph()?;
-        let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
-        collector.scan_list(Scan { accepts, ..scan }, &accepted);
-        collector.scan_list(scan, &untested);
-        // No measurement has covered the order among this many candidates.
-        if collector.exceeds_candidate_limit() {
-            return None;
-        }
-        // A slot that was collected twice would count as two of the nearest `k`.
-        let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
-        let accepts = &|slot| (scan.accepts)(slot) && is_new(slot);
-        if !unlinked.is_empty() {
-            let scan = Scan { accepts, ..scan };
-            self.scan_lists(&mut collector, scan, unlinked.len(), |consume| {
-                consume(unlinked)
-            });
-        }
-        self.cost += self.cost_model.estimate_scan_cost(unlinked.len(), None);
-        Some(collector)
-    }
-
-    /// Returns the cost of the scan that is the alternative to the graph.
-    fn get_scan_cost(&self) -> usize {
-        let (slot_count, candidate_count) = match self.filter.candidate_scan {
-            Some(scan) => (self.counters.slot_count, Some(scan.candidate_count)),
-            None => (self.counters.linked_count, None),
+        self.count_search(collector.is_some());
+        let results = match &collector {
+            Some(collector) => {
+                let (mut slots, mut rows) = (Vec::from_iter(collector.iter_slots()), Vec::new());
+                slots.sort_unstable();
+                collector.append_rows(&mut rows);
+                let (slots, rows) = (&slots[..], &rows[..]);
+                self.search_cells(
+                    cells,
+                    Some(GraphResults {
+                        slots,
+                        rows,
+                        unlinked,
+                    }),
+                )?
+            }
+            None => self.search_cells(cells, None)?,
         };
-        self.cost_model
-            .estimate_scan_cost(slot_count as usize, candidate_count)
-    }
-
-    fn get_calibrated_effort(&self, rank: usize, features: QueryFeatures) -> Option<SearchEffort> {
-        let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
-        let change_count = self.counters.change_count;
-        let get_effort = if self.effective_k < self.k {
-            Calibrations::get_merged_effort
+        let cell_cost = model.convert_cell_cost(results.cost);
+        // The queries for which a beam gave up are no sample of their class.
+        if collector.is_none() && beam_cost == 0 {
+            economy.record_cell_cost(class, slot_count, cell_cost);
+        }
+        let needs_maintenance = if self.state.has_graph {
+            let avoided_cost = expected_cost
+                .filter(|_| collector.is_some())
+                .unwrap_or(cell_cost);
+            economy.add_saving(avoided_cost as i64 - (beam_cost + cell_cost) as i64);
+            self.record_query(beam_cost + cell_cost)
         } else {
-            Calibrations::get_effort
+            let rank = effective_k.saturating_mul(rows_per_match.unwrap_or(1));
+            let graph_cost = model
+                .estimate_beam_cost(rank)
+                .saturating_add(supplement_cost);
+            let balance = economy.add_saving(cell_cost.saturating_sub(graph_cost) as i64);
+            !self.state.has_varied_norms && balance >= model.estimate_link_cost(slot_count as usize)
         };
-        let effective_rank = self.compute_effective_rank(rank);
-        let mut effort = get_effort(self.calibrations, effective_rank, features, change_count)?;
-        effort.mean_width = effort.mean_width.max(rank as f32);
-        Some(effort.scale_margin(factor))
+        Ok(TableResults {
+            neighbors: results.neighbors,
+            needs_maintenance,
+        })
     }
 
-    /// Returns how many of the nearest `rank` nodes hold the matches whose recall matters.
-    fn compute_effective_rank(&self, rank: usize) -> usize {
-        rank.saturating_mul(self.effective_k).div_ceil(self.k)
+    fn search_cells(
+        &self,
+        cells: &CellIndex,
+        graph_results: Option<GraphResults>,
+    ) -> Result<CellResults, SearchError> {
+        // One round has too few rows to repay a bitmap of the whole table.
+        let is_one_round = graph_results.is_some_and(|graph| graph.unlinked.is_none());
+        let candidate_slots = (!is_one_round)
+            .then(|| self.filter.select_candidate_slots())
+            .flatten();
+        let query = CellQuery {
+            vector: self.request.query,
+            count: self.request.count,
+            candidate_slots: candidate_slots.as_deref(),
+            find_row: &|slot| self.filter.find_row(slot),
+            graph_results,
+        };
+        cells.search(&query, self.request.rows)
     }
 
-    /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper
-    /// than what remains of it for a beam that already has `width` nodes.
-    fn find_effort(&self, rank: usize, width: usize) -> Option<SearchEffort> {
-        let effort = self.get_calibrated_effort(rank, QueryFeatures::default())?;
-        self.cost_model
-            .is_graph_cheaper(effort.mean_width - width as f32, self.get_scan_cost(), rank)
-            .then_some(effort)
+    /// Searches a table that has no cells yet.
+    fn search_records(&self) -> Result<TableResults, SearchError> {
+        let (table, request) = (self.table, self.request);
+        let unlinked = self.may_search_graph().then(|| table.unlinked.list_slots());
+        // A row becomes isolated before it leaves `unlinked`, so these are read afterwards.
+        let unlinked =
+            unlinked.map(|slots| table.state.pin_search_state().isolated.merge_slots(slots));
+        let (collector, cost) = self.run_record_search(|search| {
+            let collector = unlinked.and_then(|slots| search.collect_from_graph(&slots));
+            self.count_search(collector.is_some());
+            collector.unwrap_or_else(|| search.scan_records())
+        });
+        let (metric, mut rows) = (table.context.config.metric, Vec::new());
+        collector.append_rows(&mut rows);
+        Ok(TableResults {
+            needs_maintenance: self.record_query(cost),
+            neighbors: rerank_rows(metric, request.query, request.count.k, rows, request.rows)?,
+        })
     }
 
-    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper. Returns the greatest
-    /// effective rank that the search covers.
-    fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<usize> {
-        self.find_effort(rank, search.get_width())?;
-        // A later expansion may have the ratio that stands for a filter's distant matches.
-        let (is_first, features) = (search.get_width() == 0, search.assess_query());
-        if is_first && features.distance_ratio > MAX_DISTANCE_RATIO {
-            return None;
+    fn may_search_graph(&self) -> bool {
+        self.state.is_graph_usable && self.state.calibrations.allows_graph_search()
+    }
+
+    /// Returns the result of `collect` and its cost. The caller lists the unlinked slots first, so a row
+    /// that is linked in between is found through that list or through the entry points and the edges.
+    fn run_record_search<T>(&self, collect: impl FnOnce(&mut RecordSearch<R>) -> T) -> (T, usize) {
+        let (table, state) = (self.table, self.state);
+        let query = &table.quantizer.encode_query(self.request.query);
+        let graph = &table.pin_loaded_graph(state.in_place_view.as_deref());
+        let mut search = RecordSearch::new(
+            (table, state, graph),
+            query,
+            self.request.count,
+            self.filter,
+        );
+        (collect(&mut search), search.cost)
+    }
+
+    fn count_search(&self, used_graph: bool) {
+        let context = &self.table.context;
+        match used_graph {
+            true => &context.graph_search_count,
+            false => &context.scan_count,
         }
-        let effort = self.get_calibrated_effort(rank, features)?;
-        let cost_model = self.cost_model;
-        let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
-        let max_width = max_width.min(effort.max_width);
-        let is_dot = self.table.context.config.metric == Metric::Dot;
-        let mut margin = effort.margin;
-        let mut is_complete = search.expand_margin(effort.rank, margin, max_width);
-        while is_complete {
-            // A wider beam may find a nearer cluster, so each expansion is followed by this check.
-            if search.reassess_tail(effort.rank, effort.tail_limits) {
-                margin = self
-                    .get_calibrated_effort(rank, search.assess_query())?
-                    .margin;
-            } else if !(search.visit_opposite_region()
-                || (is_dot && search.reassess_norms(effort.rank)))
-            {
-                break;
-            }
-            is_complete = search.expand_margin(effort.rank, margin, max_width);
-        }
-        let min_width = rank + rank / RANK_TOLERANCE_DIVISOR;
-        if is_complete && search.get_width() < min_width {
-            search.expand_beam(min_width);
-            is_complete = search.get_width() >= min_width;
-        }
-        self.cost = search.get_width() * cost_model.expansion_cost;
-        is_complete.then_some(effort.rank)
+        .fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
-    /// is estimated to be cheaper.
-    ///
-    /// If the `k` matches are spread over the nearest `rank` nodes, finding them takes the effort
-    /// of a search for `rank` nodes. The rank is measured on the beam, not on a sample of the
-    /// table, because a filter or a deletion may be correlated with the query.
-    fn search_graph(&mut self) -> Option<PossibleMatches> {
-        let rows_per_match = self
-            .filter
-            .candidate_scan
-            .map_or(0, |scan| scan.rows_per_candidate);
-        if rows_per_match > 1 && self.find_effort(self.k * rows_per_match, 0).is_none() {
-            // The matches may be near the query, so a first beam is tried if it costs little.
-            let trial_cost =
-                self.find_effort(self.k, 0)?.mean_width * self.cost_model.expansion_cost as f32;
-            if MIN_SCAN_TO_TRIAL_RATIO * trial_cost > self.get_scan_cost() as f32 {
-                return None;
-            }
+    /// Samples the query for the graph's calibration. Returns whether a measurement is due.
+    fn record_query(&self, cost: usize) -> bool {
+        let (table, calibrations, query) =
+            (self.table, &self.state.calibrations, self.request.query);
+        if !self.state.is_graph_usable || table.context.config.metric.has_constant_score(query) {
+            return false;
         }
-        let mut search = BeamSearch::new(self.graph, self.query, &[]);
-        let mut rank = (self.k as f32 / self.counters.live_share) as usize;
-        loop {
-            let covered_rank = self.expand_search(&mut search, rank)?;
-            if rows_per_match <= 1 {
-                self.filter.prefetch_slots(
-                    self.graph.slots,
-                    &Vec::from_iter(search.iter_slots().take(rank + self.k / 2)),
-                );
-            }
-            self.filter
-                .prefetch_tests(search.iter_slots().take(rank + rank / 2));
-            let width = search.get_width();
-            let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
-            rank = match measure_rank(indexes, self.k) {
-                MatchRank::Measured(actual_rank)
-                    if self.compute_effective_rank(actual_rank) <= covered_rank =>
-                {
-                    let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
-                    let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;
-                    if search.reassess_query(near_index) {
-                        continue;
-                    }
-                    let mut matches = search.list_possible_matches();
-                    self.filter.remove_excluded_slots(&mut matches.untested);
-                    return Some(matches);
-                }
-                MatchRank::Measured(actual_rank) => actual_rank,
-                MatchRank::TooFewMatches { match_count } => {
-                    let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
-                    self.find_effort(expected_rank, width)?;
-                    (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
-                }
-            };
-        }
+        (table.workload).record_query(query, cost, calibrations.get_sample_size());
+        let change_count = table.state.get_counters().change_count;
+        (calibrations.find_due_source(change_count, &table.workload)).is_some()
     }
-}
-
-enum MatchRank {
-    Measured(usize),
-    TooFewMatches { match_count: usize },
-}
-
-/// Returns the number of nearest nodes of which the first `k` of `match_indexes` could be a uniform
-/// sample.
-fn measure_rank(match_indexes: impl Iterator<Item = usize>, k: usize) -> MatchRank {
-    let (mut count, mut index_sum, mut last_index) = (0, 0, 0);
-    for index in match_indexes.take(k) {
-        (count, index_sum, last_index) = (count + 1, index_sum + index, index);
-    }
-    if count < k {
-        return MatchRank::TooFewMatches { match_count: count };
-    }
-    // Recall falls with the index, so matches that are all far need more than `last_index`.
-    MatchRank::Measured(1 + last_index.max(2 * index_sum / k))
 }
 
 /// Returns the `k` nearest distinct `candidates` by their original vectors.

@@ -14,6 +14,7 @@ use crate::bulk::{BulkLinker, LinkedTable};
 use crate::cells::{CellIndex, Placement};
 use crate::context::Context;
 use crate::graph::{Adjacency, Graph};
+use crate::graph_economy::GraphEconomy;
 use crate::in_place::InPlaceView;
 use crate::pin::Pin;
 use crate::quantizer::Quantizer;
@@ -75,6 +76,7 @@ pub(crate) struct Table {
     pub unlinked: UnlinkedSet,
     pub reuse_log: RwLock<ReuseLog>,
     pub workload: Workload,
+    pub graph_economy: GraphEconomy,
 }
 
 impl Table {
@@ -93,6 +95,7 @@ impl Table {
             unlinked: UnlinkedSet::new(),
             reuse_log: RwLock::default(),
             workload: Workload::default(),
+            graph_economy: GraphEconomy::default(),
         }
     }
 
@@ -255,13 +258,29 @@ impl Table {
         }
     }
 
+    /// Returns the rows of a table with cells that wait for its graph, or for that graph's calibration.
+    pub fn count_graph_backlog(&self, state: &TableState) -> usize {
+        let live_count = state.get_live_count();
+        let is_graph_due = state.records == RecordCoverage::Partial
+            || (self.context.graph_sizes.requires_graph(live_count) && !state.has_varied_norms);
+        match state.has_graph {
+            _ if !state.has_complete_cells => 0,
+            true if state.is_calibration_awaited() => live_count,
+            true => state.get_unlinked_count(),
+            false => usize::from(is_graph_due) * live_count,
+        }
+    }
+
     /// Returns whether the table lacks cells, and has a graph that a migration would take long to rebuild.
     pub fn needs_cells_in_place(&self) -> bool {
         let state = self.state.lock();
         self.context.uses_cells.load(Ordering::Relaxed)
             && !state.has_complete_cells
             && (self.cells.get().is_some()
-                || state.get_live_count() >= self.context.min_graph_row_count)
+                || self
+                    .context
+                    .graph_sizes
+                    .allows_graph(state.get_live_count()))
     }
 
     /// Reads the rows of `slots` that are searchable and not removed. Adds those that `rows` lacks, which

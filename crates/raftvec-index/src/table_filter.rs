@@ -63,6 +63,14 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         }
     }
 
+    /// Returns `None` for a filter whose payload indexes reject few rows.
+    pub fn estimate_rows_per_match(&self) -> Option<usize> {
+        match self.filter {
+            Some(_) => self.candidate_scan.map(|scan| scan.rows_per_candidate),
+            None => Some(1),
+        }
+    }
+
     pub fn accepts_slot(&self, slot: u32) -> bool {
         self.find_row(slot).is_some()
     }

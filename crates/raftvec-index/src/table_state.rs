@@ -30,7 +30,6 @@ pub(crate) enum RecordCoverage {
     /// Only the cells have codes.
     None,
     /// New rows get a record, and maintenance encodes the others. Nothing reads them yet.
-    #[expect(dead_code, reason = "for graph builds")]
     Partial,
     #[default]
     All,
@@ -63,6 +62,8 @@ pub(crate) struct TableState {
     /// Consecutive appends during which sweeps were behind. Only such appends enlarge the table
     /// needlessly, so a large deletion by itself does not slow writers.
     pub overdue_append_count: usize,
+    /// Set while the table gets no graph because a sample of its rows had different norms.
+    pub has_varied_norms: bool,
     pub has_graph: bool,
     pub link_queue: VecDeque<u32>,
     /// Taken from `link_queue` by a thread that has not finished linking them.
@@ -113,10 +114,9 @@ impl TableState {
         self.link_queue.len() + self.linking_slots.len()
     }
 
-    /// Returns whether searches may scan every record until a calibration ends.
+    /// Returns whether searches may do without the graph until a calibration ends.
     pub fn is_calibration_awaited(&self) -> bool {
-        !self.has_complete_cells
-            && self.is_graph_usable()
+        self.is_graph_usable()
             && (self.has_uncalibrated_load || self.calibrations.is_overdue(self.change_count))
     }
 
@@ -159,6 +159,8 @@ pub(crate) struct SearchState {
     pub isolated: Arc<IsolatedRows>,
     pub is_graph_usable: bool,
     pub has_complete_cells: bool,
+    pub has_graph: bool,
+    pub has_varied_norms: bool,
 }
 
 impl SearchState {
@@ -170,6 +172,8 @@ impl SearchState {
             isolated: state.isolated.clone(),
             is_graph_usable: state.is_graph_searchable(),
             has_complete_cells: state.has_complete_cells,
+            has_graph: state.has_graph,
+            has_varied_norms: state.has_varied_norms,
         }
     }
 
@@ -181,6 +185,8 @@ impl SearchState {
             && Arc::ptr_eq(&self.isolated, &state.isolated)
             && self.is_graph_usable == state.is_graph_searchable()
             && self.has_complete_cells == state.has_complete_cells
+            && self.has_graph == state.has_graph
+            && self.has_varied_norms == state.has_varied_norms
     }
 }
 
@@ -190,6 +196,8 @@ pub(crate) struct Counters {
     pub slot_count: u32,
     /// The number of slots that do not wait to be linked.
     pub linked_count: u32,
+    /// The size of the table's `unlinked` set.
+    pub uncovered_count: u32,
     /// See [`TableState::get_live_share`].
     pub live_share: f32,
     pub change_count: u64,
@@ -203,6 +211,7 @@ pub(crate) struct SharedState {
     graph_state: ArcSwap<GraphState>,
     slot_count: AtomicU32,
     linked_count: AtomicU32,
+    uncovered_count: AtomicU32,
     live_share_bits: AtomicU32,
     change_count: AtomicU64,
 }
@@ -234,6 +243,7 @@ impl SharedState {
         Counters {
             slot_count: self.slot_count.load(Ordering::Acquire),
             linked_count: self.linked_count.load(Ordering::Relaxed),
+            uncovered_count: self.uncovered_count.load(Ordering::Relaxed),
             live_share: f32::from_bits(self.live_share_bits.load(Ordering::Relaxed)),
             change_count: self.change_count.load(Ordering::Relaxed),
         }
@@ -245,6 +255,8 @@ impl SharedState {
             .saturating_sub(state.get_unlinked_count() as u32);
         self.slot_count.store(state.slot_count, Ordering::Release);
         self.linked_count.store(linked_count, Ordering::Relaxed);
+        let uncovered_count = state.get_unlinked_count() + state.uncovered.count_rows();
+        (self.uncovered_count).store(uncovered_count as u32, Ordering::Relaxed);
         self.live_share_bits
             .store(state.get_live_share().to_bits(), Ordering::Relaxed);
         self.change_count

@@ -37,6 +37,8 @@ struct TenantState {
     published_overdue_count: u64,
     /// This tenant's part of `Context::uncalibrated_count`.
     published_uncalibrated_count: u64,
+    /// This tenant's part of `Context::graph_backlog_count`.
+    published_graph_backlog_count: u64,
     /// Whether rows wait for a cell or for linking.
     has_parallel_backlog: bool,
     /// Whether a row may have been removed since the last request for a purge. A load assumes so.
@@ -54,8 +56,9 @@ impl TenantState {
         let mut overdue_count = current
             .count_overdue_slots()
             .min(current.overdue_append_count) as u64;
-        let mut uncalibrated_count =
-            u64::from(current.is_calibration_awaited()) * current.get_node_count() as u64;
+        let is_uncalibrated = !current.has_complete_cells && current.is_calibration_awaited();
+        let mut uncalibrated_count = u64::from(is_uncalibrated) * current.get_node_count() as u64;
+        let mut graph_backlog_count = tables.current.count_graph_backlog(&current) as u64;
         self.has_parallel_backlog = count > 0 || current.get_unlinked_count() > 0;
         drop(current);
         if let Some(previous) = &tables.previous {
@@ -68,7 +71,12 @@ impl TenantState {
             count += uncopied_count.min(backlog_share);
         }
         if self.is_removed {
-            (count, overdue_count, uncalibrated_count) = (0, 0, 0);
+            (
+                count,
+                overdue_count,
+                uncalibrated_count,
+                graph_backlog_count,
+            ) = (0, 0, 0, 0);
         }
         let context = &tables.current.context;
         update_total(
@@ -86,6 +94,11 @@ impl TenantState {
             &mut self.published_uncalibrated_count,
             uncalibrated_count,
         );
+        update_total(
+            &context.graph_backlog_count,
+            &mut self.published_graph_backlog_count,
+            graph_backlog_count,
+        );
     }
 }
 
@@ -102,6 +115,7 @@ impl Tenant {
             published_unlinked_count: 0,
             published_overdue_count: 0,
             published_uncalibrated_count: 0,
+            published_graph_backlog_count: 0,
             has_parallel_backlog: false,
             has_removed_rows: row_count > 0,
             is_removed: false,

@@ -69,7 +69,7 @@ impl View {
         for (status, generation) in description.generations.iter_mut().zip(&self.generations) {
             // The size of an uncalibrated graph would tell a tenant another's item count.
             status.unlinked_count = if tenant_name.is_empty() {
-                generation.index.get_unindexed_count()
+                generation.index.get_unindexed_count() + generation.index.get_graph_backlog_count()
             } else {
                 generation.index.get_unlinked_count()
             };

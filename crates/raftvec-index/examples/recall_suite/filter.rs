@@ -5,15 +5,13 @@ use std::collections::BTreeMap;
 use raftvec_index::{BlockBitmap, SLOTS_PER_BLOCK, SearchFilter, SlotBlock, SlotFilter};
 
 use crate::queries::Selection;
-use crate::replica::{Replica, TENANT};
+use crate::replica::{IndexKind, Replica, TENANT};
 
 pub struct Filter<'a> {
     selection: Selection,
     replica: &'a Replica,
     /// By table id.
     tables: BTreeMap<u64, Matches>,
-    /// The matching slots of the cells, if the filter has a payload index.
-    pub cell_slots: Option<Vec<u64>>,
 }
 
 #[derive(Default)]
@@ -23,22 +21,16 @@ struct Matches {
 }
 
 impl<'a> Filter<'a> {
-    pub fn new(selection: Selection, replica: &'a Replica) -> Self {
+    pub fn new(selection: Selection, replica: &'a Replica, kind: IndexKind) -> Self {
         let mut filter = Self {
             selection,
             replica,
             tables: BTreeMap::new(),
-            cell_slots: None,
         };
         if matches!(selection, Selection::All | Selection::Unindexed(_)) {
             return filter;
         }
-        filter.cell_slots = replica.cells.as_ref().map(|cells| {
-            let words = cells.slot_rows.chunks(u64::BITS as usize);
-            let add_bit = |word, &row| word << 1 | u64::from(filter.matches_row(row));
-            words.map(|rows| rows.iter().rfold(0, add_bit)).collect()
-        });
-        for block in replica.index.list_slot_blocks(TENANT) {
+        for block in replica.indexes[&kind].list_slot_blocks(TENANT) {
             let is_match = |&offset: &u16| {
                 block
                     .get_row(offset)

@@ -3,7 +3,6 @@
 //! It prints a tab-separated line for each mean, and fails if one is under 0.95. Lines that start with
 //! `#` describe the index. `docs/index.md` has the commands.
 
-mod cell_table;
 mod data;
 mod filter;
 mod measurement;
@@ -49,7 +48,7 @@ struct Arguments {
     #[arg(long, value_delimiter = ',', default_value = SYNTHETIC_NAMES)]
     data: Vec<String>,
     /// The indexes, which get the same writes and run each request in turn.
-    #[arg(long, value_delimiter = ',', default_value = "graph")]
+    #[arg(long, value_delimiter = ',', default_value = "default")]
     indexes: Vec<IndexKind>,
     /// Tune only with seeds under 1,000. The others are reserved for final figures.
     #[arg(long, default_value_t = 1)]
@@ -71,6 +70,9 @@ struct Arguments {
     /// The number of replacements, as a share of the rows.
     #[arg(long, default_value_t = 1.0)]
     churn_share: f64,
+    /// Writes wait while the rows that maintenance has yet to index exceed this share.
+    #[arg(long, default_value_t = 0.0625)]
+    backlog_share: f64,
     /// Sends the requests that the busiest shard of the `scale` scenario gets.
     #[arg(long)]
     deployment_mix: bool,
@@ -125,8 +127,9 @@ impl Run<'_> {
             self.replica.write_vectors(vectors, Some(&mut self.rng));
             self.print_index("churn", write_count);
             self.measure_phase(Phase::Churn)?;
-            self.replica
-                .run_maintenance(|index| index.get_unindexed_count() > 0);
+            self.replica.run_maintenance(|index| {
+                index.get_unindexed_count() + index.get_graph_backlog_count() > 0
+            });
             self.measure_phase(Phase::Settled)?;
         }
         if self.includes_phase(Phase::Recovery) {
@@ -161,15 +164,12 @@ impl Run<'_> {
     fn print_index(&mut self, operation: &str, write_count: usize) {
         for &kind in &self.arguments.indexes {
             let write_time = self.replica.write_times.insert(kind, Default::default());
-            let cells = (self.replica.cells.as_ref()).filter(|_| kind == IndexKind::Cells);
+            let memory_bytes = self.replica.indexes[&kind].get_statistics().memory_bytes;
             println!(
-                "# {} {kind:?} {operation}: cpu_us_per_row={:.1} memory_bytes_per_row={}{}",
+                "# {} {kind:?} {operation}: cpu_us_per_row={:.1} memory_bytes_per_row={}",
                 self.name,
                 write_time.unwrap_or_default().as_secs_f64() * 1e6 / write_count as f64,
-                self.replica.get_memory_bytes(kind) / self.replica.live_rows.len() as u64,
-                cells.map_or(String::new(), |cells| {
-                    format!(" cell_count={}", cells.index.get_statistics().cell_count)
-                })
+                memory_bytes / self.replica.live_rows.len() as u64,
             );
         }
     }
@@ -202,8 +202,8 @@ impl Run<'_> {
         };
         let variants = Vec::from_iter(arguments.indexes.iter().flat_map(|&index_kind| {
             let factors = match index_kind {
-                IndexKind::Graph => &arguments.effort_factors[..],
                 IndexKind::Cells => &[1.0],
+                _ => &arguments.effort_factors[..],
             };
             factors.iter().map(move |&factor| (index_kind, factor))
         }));
@@ -211,16 +211,20 @@ impl Run<'_> {
         let mut mixes = vec![Vec::new(); variants.len()];
         for requests in requests.chunk_by(|(left, _), (right, _)| left.selection == right.selection)
         {
-            let filter = Filter::new(requests[0].0.selection, replica);
-            let expected = find_exact_neighbors(replica, &filter, &queries);
+            let create_filter =
+                |&(kind, _): &_| Filter::new(requests[0].0.selection, replica, kind);
+            let filters = Vec::from_iter(variants.iter().map(create_filter));
+            let expected = find_exact_neighbors(replica, &filters[0], &queries);
             for &(request, share) in requests {
-                for (&(index_kind, effort_factor), mix) in variants.iter().zip(&mut mixes) {
-                    replica.index.set_effort_factor(effort_factor);
+                for ((&(index_kind, effort_factor), filter), mix) in
+                    variants.iter().zip(&filters).zip(&mut mixes)
+                {
+                    replica.indexes[&index_kind].set_effort_factor(effort_factor);
                     let result = Measurement::run_queries(
                         self.query_pool,
                         (replica, index_kind),
                         request,
-                        &filter,
+                        filter,
                         &queries,
                         &expected,
                     )?;
@@ -286,7 +290,7 @@ fn main() -> Result<()> {
             arguments,
             query_pool,
             name,
-            replica: Replica::new(data.config, &arguments.indexes),
+            replica: Replica::new(data.config, &arguments.indexes, arguments.backlog_share),
             data,
             rng: SmallRng::seed_from_u64(arguments.seed.reverse_bits()),
             recalls: Vec::new(),

@@ -1,11 +1,10 @@
 //! Compares searches with brute force.
 
 use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use ndarray::{Array1, Array2, ArrayView1, Axis};
-use raftvec_index::cells::CellQuery;
 use raftvec_index::{
     Metric, Neighbor, ResultCount, RowFilter, RowSource, SearchFilter, search_exact,
 };
@@ -88,7 +87,7 @@ pub struct Measurement {
     standard_error: f64,
     /// The CPU time of each query, in ascending order.
     pub microseconds: Vec<f64>,
-    /// For the graph, the share of the queries that scanned. For cells, the mean share of the rows.
+    /// The share of the queries that did not use a graph.
     scan_share: f64,
     /// The mean number of original vectors that a query read.
     rerank_count: f64,
@@ -113,30 +112,11 @@ impl Measurement {
     ) -> Result<Self> {
         let (k, effective_k) = request.get_shard_counts();
         let (count, weights) = (ResultCount { k, effective_k }, request.list_rank_weights());
-        let sketch_count = AtomicUsize::new(0);
+        let index = &replica.indexes[&index_kind];
         let run_query = |(query, expected): (&Vector, &Vec<Neighbor>)| {
             let row_filter = (request.selection != Selection::All).then_some(filter as RowFilter);
             let start = get_thread_cpu_time();
-            let actual = match (index_kind, &replica.cells) {
-                (IndexKind::Cells, Some(cells)) => {
-                    let candidate_slots = filter.cell_slots.as_deref();
-                    let row_filter = row_filter.filter(|_| candidate_slots.is_none());
-                    let is_accepted = |&row: &u64| {
-                        replica.rows.is_live(row)
-                            && row_filter.is_none_or(|filter| filter.matches_row(row))
-                    };
-                    let query = CellQuery {
-                        vector: query,
-                        count,
-                        candidate_slots,
-                        find_row: &|slot| Some(cells.slot_rows[slot as usize]).filter(is_accepted),
-                    };
-                    let results = cells.index.search(&query, &replica.rows)?;
-                    sketch_count.fetch_add(results.cost.sketch_count, Ordering::Relaxed);
-                    results.neighbors
-                }
-                _ => (replica.index).search(TENANT, query, count, &replica.rows, row_filter)?,
-            };
+            let actual = index.search(TENANT, query, count, &replica.rows, row_filter)?;
             let microseconds = (get_thread_cpu_time() - start).as_secs_f64() * 1e6;
             let is_valid =
                 |hit: &Neighbor| replica.rows.is_live(hit.row) && filter.matches_row(hit.row);
@@ -167,17 +147,15 @@ impl Measurement {
             .zip(expected)
             .skip(queries.len() * 9 / 10);
         pool.install(|| warm_up.map(run_query).collect::<Result<Vec<_>>>())?;
-        let scan_count = replica.index.get_statistics().scan_count;
+        let scan_count = index.get_statistics().scan_count;
         replica.rows.read_count.store(0, Ordering::Relaxed);
-        sketch_count.store(0, Ordering::Relaxed);
         let pairs = queries.par_iter().zip(expected);
         let results: Vec<_> = pool.install(|| pairs.map(run_query).collect::<Result<_>>())?;
         let (recalls, mut microseconds): (Vec<f64>, Vec<f64>) = results.into_iter().unzip();
         microseconds.sort_unstable_by(f64::total_cmp);
         let (recall, query_count) = (compute_mean(recalls.iter().copied()), queries.len() as f64);
         let variance = compute_mean(recalls.iter().map(|value| (value - recall).powi(2)));
-        let scan_count = (replica.index.get_statistics().scan_count - scan_count) as f64
-            + sketch_count.into_inner() as f64 / replica.live_rows.len() as f64;
+        let scan_count = (index.get_statistics().scan_count - scan_count) as f64;
         Ok(Self {
             recall,
             standard_error: (variance / query_count).sqrt(),

@@ -1,4 +1,4 @@
-//! Rows with one or both indexes and their files, all in memory.
+//! Rows with one or more indexes and their files, all in memory.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -8,24 +8,44 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::ValueEnum;
 use parking_lot::Mutex;
+use raftvec_index::cells::Placement;
 use raftvec_index::{FileId, FileStore, GenerationIndex, IndexConfig, Metric, normalize_vector};
 use raftvec_priority::get_thread_cpu_time;
 use rand::prelude::*;
 
-use crate::cell_table::CellTable;
 use crate::data::Vector;
 use crate::rows::{Rows, Write};
 
 pub const TENANT: u32 = 0;
 /// Maintenance gets one step on each thread after this many writes.
 const WRITES_PER_STEP: usize = 512;
+/// The store appends an import in batches of this size.
+const ROWS_PER_APPEND: usize = 64;
+const MIN_FORCED_GRAPH_ROW_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum IndexKind {
-    /// `GenerationIndex`, which the product uses.
-    Graph,
-    /// `CellIndex`.
+    /// Cells, and a graph where the product would build one.
+    Default,
+    /// Cells alone, at any size.
     Cells,
+    /// Cells and a graph, at any size.
+    Both,
+    /// The graph alone, as below cluster version 4.
+    Graph,
+}
+
+impl IndexKind {
+    fn configure_index(self, index: GenerationIndex) -> GenerationIndex {
+        match self {
+            Self::Default => {}
+            Self::Cells => index.set_graph_threshold(usize::MAX),
+            Self::Both => index.set_graph_threshold(MIN_FORCED_GRAPH_ROW_COUNT),
+            Self::Graph => return index,
+        }
+        index.enable_cells();
+        index
+    }
 }
 
 #[derive(Default)]
@@ -54,14 +74,13 @@ impl FileStore for Files {
 
 pub struct Replica {
     pub config: IndexConfig,
-    /// Empty unless `write_times` has its kind.
-    pub index: GenerationIndex,
-    /// Set from the first write on if `write_times` has its kind.
-    pub cells: Option<CellTable>,
+    pub indexes: BTreeMap<IndexKind, GenerationIndex>,
     pub rows: Rows,
     pub live_rows: Vec<u64>,
     /// The CPU time of the appends and the maintenance of each index.
     pub write_times: BTreeMap<IndexKind, Duration>,
+    /// Writes wait while the backlog exceeds this share of the rows.
+    backlog_share: f64,
     files: Files,
 }
 
@@ -83,14 +102,16 @@ fn run_steps(run_step: impl Fn() -> bool + Sync, should_continue: impl Fn() -> b
 }
 
 impl Replica {
-    pub fn new(config: IndexConfig, kinds: &[IndexKind]) -> Self {
+    pub fn new(config: IndexConfig, kinds: &[IndexKind], backlog_share: f64) -> Self {
         Self {
             config,
-            index: GenerationIndex::new(config),
-            cells: None,
+            indexes: (kinds.iter())
+                .map(|&kind| (kind, kind.configure_index(GenerationIndex::new(config))))
+                .collect(),
             rows: Rows::new(config.dimension),
             live_rows: Vec::new(),
             write_times: kinds.iter().map(|&kind| (kind, Duration::ZERO)).collect(),
+            backlog_share,
             files: Files::default(),
         }
     }
@@ -129,64 +150,48 @@ impl Replica {
                 write
             }));
             self.apply_writes(&writes);
-            let max_backlog_count = self.live_rows.len() as u64 / 16;
-            self.run_maintenance(|index| index.get_backlog_count() > max_backlog_count);
+            let max_count = (self.backlog_share * self.live_rows.len() as f64) as u64;
+            // An import does not wait for a graph beside cells. Replacements do, so that the graph ages.
+            let graph_weight = u64::from(replacement_rng.is_some());
+            self.run_maintenance(|index| {
+                index.get_backlog_count() + graph_weight * index.get_graph_backlog_count()
+                    > max_count
+            });
         }
     }
 
+    /// Each replacement is a call of its own.
     fn apply_writes(&mut self, writes: &[Write]) {
-        for (kind, total) in &mut self.write_times {
-            let apply_to_index = || match kind {
-                IndexKind::Graph => {
-                    for &Write { row, replaced_row } in writes {
-                        replaced_row.inspect(|&row| self.index.remove(TENANT, row));
-                        self.index.append(TENANT, row, self.rows.get_vector(row));
-                    }
+        for (index, total) in self.indexes.values().zip(self.write_times.values_mut()) {
+            let apply_to_index = || {
+                let runs = writes.chunk_by(|_, next| next.replaced_row.is_none());
+                for batch in runs.flat_map(|run| run.chunks(ROWS_PER_APPEND)) {
+                    (batch[0].replaced_row).inspect(|&row| index.remove(TENANT, row));
+                    let rows =
+                        (batch.iter()).map(|write| (write.row, self.rows.get_vector(write.row)));
+                    index.append_rows(TENANT, &Vec::from_iter(rows), Placement::Nearest);
                 }
-                IndexKind::Cells => (self.cells)
-                    .get_or_insert_with(|| CellTable::new(self.config, &self.rows, writes))
-                    .apply_writes(&self.rows, writes),
             };
             *total += measure_cpu_time(apply_to_index).1;
         }
     }
 
-    /// Maintains the graph while `should_continue` holds, and finishes the maintenance of the cells.
+    /// Maintains each index while `should_continue` holds.
     pub fn run_maintenance(&mut self, should_continue: impl Fn(&GenerationIndex) -> bool) {
-        let (index, rows) = (&self.index, &self.rows);
-        for (kind, total) in &mut self.write_times {
-            *total += match (kind, &self.cells) {
-                (IndexKind::Cells, Some(cells)) => {
-                    run_steps(|| cells.run_maintenance(rows), || true)
-                }
-                _ => run_steps(|| index.run_maintenance(rows), || should_continue(index)),
-            };
-        }
-    }
-
-    pub fn get_memory_bytes(&self, kind: IndexKind) -> u64 {
-        match (kind, &self.cells) {
-            (IndexKind::Cells, Some(cells)) => {
-                (cells.index.get_statistics().memory_bytes + size_of_val(&cells.slot_rows[..]))
-                    as u64
-            }
-            _ => self.index.get_statistics().memory_bytes,
+        for (index, total) in self.indexes.values().zip(self.write_times.values_mut()) {
+            *total += run_steps(
+                || index.run_maintenance(&self.rows),
+                || should_continue(index),
+            );
         }
     }
 
     /// Saves an index and replaces it with a loaded one. Returns the bytes of its files.
     pub fn restart(&mut self, kind: IndexKind) -> Result<u64> {
-        if let (IndexKind::Cells, Some(cells)) = (kind, &mut self.cells) {
-            return cells.restart(self.config, &self.files);
-        }
-        let saved = self.index.capture(0).save(&self.files)?;
-        self.index = GenerationIndex::load(
-            self.config,
-            0,
-            &saved.encode_root(),
-            &self.files,
-            &self.rows,
-        )?;
+        let saved = self.indexes[&kind].capture(0).save(&self.files)?;
+        let root = saved.encode_root();
+        let index = GenerationIndex::load(self.config, 0, &root, &self.files, &self.rows)?;
+        self.indexes.insert(kind, kind.configure_index(index));
         Ok(saved.list_files().iter().map(|file| file.length).sum())
     }
 }

@@ -39,4 +39,4 @@ pub use frame::Frame;
 pub use index::CellIndex;
 pub use partition::{CellCapture, CellStatistics, Placement};
 pub use replacement::ReplacementStep;
-pub use search::{CellQuery, CellResults, SearchCost};
+pub use search::{CellQuery, CellResults, GraphResults, SearchCost, UnlinkedRows};

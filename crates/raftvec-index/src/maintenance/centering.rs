@@ -3,7 +3,9 @@
 use rand::prelude::*;
 
 use crate::cells::Frame;
+use crate::graph_limits::NormRange;
 use crate::metric::compute_squared_distance;
+use crate::record::Record;
 use crate::row_source::RowSource;
 use crate::table::Table;
 
@@ -56,6 +58,15 @@ impl CenterSample {
     /// tells no more than the live rows do.
     pub fn confirms_center(&self, table: &Table) -> bool {
         !self.has_gain(table.quantizer.get_center(), MAX_CONFIRMED_CENTER_GAIN)
+    }
+
+    /// Returns whether a graph could rank these rows by their dot products.
+    pub fn has_equal_norms(&self, table: &Table) -> bool {
+        let mut norms = NormRange::default();
+        for vector in &self.vectors {
+            norms.add_record(Record(&table.quantizer.encode_row(vector)));
+        }
+        norms.has_equal_norms()
     }
 
     /// Returns the center for a new table's records.

@@ -7,8 +7,8 @@ use crate::table::Table;
 const SLOTS_PER_LOADING_ROW: usize = 16;
 /// The same number if a calibration may have caused the backlog.
 const SLOTS_PER_DELAYED_LOADING_ROW: usize = 4;
-/// A larger table gets provisional calibrations even if it has had no query. Otherwise its first
-/// queries would scan, and overload the cores that the calibration needs.
+/// A larger table without cells gets provisional calibrations even if it has had no query. Otherwise its
+/// first queries would scan, and overload the cores that the calibration needs.
 const MAX_DEFERRED_SLOT_COUNT: usize = 1 << 19;
 
 /// While a table is loaded without queries, most checks would be outdated before their use.
@@ -44,7 +44,7 @@ impl LoadStatus {
         let is_calibration_due = due_source == Some(QuerySource::Probes);
         state.has_uncalibrated_load |= is_calibration_due;
         let is_unqueried = table.workload.get_sampled_count() == 0;
-        let is_small = slot_count <= MAX_DEFERRED_SLOT_COUNT;
+        let is_small = slot_count <= MAX_DEFERRED_SLOT_COUNT || state.has_complete_cells;
         Self {
             is_loading,
             defers_measurements: is_unqueried && (is_small || !is_calibration_due),

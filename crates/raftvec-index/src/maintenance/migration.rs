@@ -1,5 +1,5 @@
-//! Replaces a tenant's table when 40% of its slots are unused, its center is far from its rows, or it
-//! is a small table without cells.
+//! Replaces a tenant's table when 40% of its slots are unused, its center is far from its rows, its graph
+//! does not pay, or it is a small table without cells.
 //!
 //! New rows go to the new table at once, and the old rows are copied as fast as it indexes them. Until
 //! all are copied, the old table stays unchanged and queries search both.
@@ -36,7 +36,12 @@ pub(super) struct Migration {
 
 impl Migration {
     /// Returns whether the tenant's current table was replaced.
-    pub fn start_if_due(&mut self, tenant: &Tenant, rows: &impl RowSource) -> bool {
+    pub fn start_if_due(
+        &mut self,
+        tenant: &Tenant,
+        rows: &impl RowSource,
+        should_drop_graph: bool,
+    ) -> bool {
         let tables = tenant.get_tables();
         let table = &*tables.current;
         if tables.previous.is_some() || table.needs_cells_in_place() {
@@ -49,12 +54,14 @@ impl Migration {
         let is_sparse = state.slot_count as usize >= live_count * 5 / 3 + MIN_UNUSED_SLOT_COUNT;
         // The old table's backlog would stay, and block writes, until the end.
         let should_shrink = is_sparse && table.count_backlog(&state) < MAX_INITIAL_BACKLOG_COUNT;
-        let keeps_graph = state.has_graph && live_count >= context.min_graph_row_count;
+        let keeps_graph = state.has_graph && context.graph_sizes.requires_graph(live_count);
         let has_outdated_center = state.has_outdated_center;
         drop(state);
 
-        let is_due =
-            should_shrink || has_outdated_center || (uses_cells && table.cells.get().is_none());
+        let is_due = should_shrink
+            || should_drop_graph
+            || has_outdated_center
+            || (uses_cells && table.cells.get().is_none());
         let check_interval = MIN_APPENDS_PER_CENTER_CHECK.max(live_count / 8) as u64;
         if !is_due && append_count - self.checked_append_count < check_interval {
             return false;

@@ -11,6 +11,7 @@ mod copy_filter;
 mod edge_check;
 mod factor_series;
 mod graph_check;
+mod graph_policy;
 mod limit_check;
 mod linking;
 mod load_status;
@@ -33,6 +34,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use cell_tasks::maintain_cells;
 use conversion::Conversion;
 use graph_check::GraphCheck;
+use graph_policy::GraphPolicy;
 use limit_check::LimitCheck;
 pub(crate) use linking::link_batch;
 use load_status::LoadStatus;
@@ -177,10 +179,11 @@ impl MaintainedTenant {
         let Some(mut jobs) = self.jobs.try_lock() else {
             return Progress::Blocked;
         };
+        let should_drop_graph = jobs.graph_policy.should_drop_graph;
         // A sweep holds removed rows that a migration would otherwise wait for indefinitely.
         if let Some(sweep) = self.sweep.try_lock()
             && sweep.is_none()
-            && jobs.migration.start_if_due(tenant, rows)
+            && jobs.migration.start_if_due(tenant, rows, should_drop_graph)
         {
             *jobs = SerialJobs::default();
         }
@@ -221,6 +224,7 @@ impl MaintainedTenant {
 struct SerialJobs {
     migration: Migration,
     conversion: Option<Box<Conversion>>,
+    graph_policy: GraphPolicy,
     /// Runs after the load of an earlier release's graph.
     limit_check: Option<Box<LimitCheck>>,
     reachability_check: Option<Box<ReachabilityCheck>>,
@@ -252,6 +256,9 @@ impl SerialJobs {
                 || Conversion::start_if_due(table, rows),
                 |job| job.run_step(table, rows),
             ));
+        }
+        if progress == Progress::Idle {
+            progress = self.graph_policy.run_step(table, rows);
         }
         let load = LoadStatus::update(table);
         self.measurement

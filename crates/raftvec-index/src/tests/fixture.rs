@@ -95,6 +95,7 @@ pub fn create_context(config: IndexConfig) -> Context {
         filter_cost: default.filter_cost / 32.0,
         // A lower cost would make the tests of graphs scan.
         sketch_cost: 1.0,
+        ..default
     };
     let file_sizes = FileSizes {
         block_slot_count: 64,

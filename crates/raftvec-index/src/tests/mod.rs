@@ -13,6 +13,7 @@ pub(crate) mod data;
 mod dot_norms;
 mod file;
 pub(crate) mod fixture;
+mod graph_beside_cells;
 mod graph_limits;
 mod incremental;
 mod indexed_filters;

@@ -24,7 +24,7 @@ pub struct ShardStatistics {
     pub item_count: u64,
     /// Tenant records.
     pub tenant_count: u64,
-    /// Vectors that wait to be linked into a graph, or for its calibration.
+    /// Vectors that wait for a move to another cell, for a graph or for its calibration.
     pub unlinked_count: u64,
     /// The lowest recall that calibration measured, if any index is calibrated.
     pub measured_recall: Option<f32>,
@@ -59,7 +59,8 @@ impl Shard {
             statistics.evictable_bytes += generation.vectors.get_evictable_bytes() as u64;
             statistics.uncached_bytes += generation.vectors.get_uncached_bytes() as u64;
             let index = generation.index.get_statistics();
-            statistics.unlinked_count += generation.index.get_unindexed_count();
+            statistics.unlinked_count +=
+                generation.index.get_unindexed_count() + generation.index.get_graph_backlog_count();
             let recalls = [statistics.measured_recall, index.measured_recall];
             statistics.measured_recall = recalls.into_iter().flatten().reduce(f32::min);
             statistics.graph_search_count += index.graph_search_count;

@@ -7,6 +7,7 @@ mod routing;
 mod scan;
 mod selection;
 mod stopping;
+mod supplement;
 mod visit;
 
 use query::EncodedQuery;
@@ -15,11 +16,13 @@ use routing::CellEstimates;
 use scan::Scan;
 use selection::Selection;
 use stopping::StoppingRule;
+use supplement::{FIRST_ROUND_ROW_COUNT, MIN_UNLINKED_SHARE};
+pub use supplement::{GraphResults, UnlinkedRows};
 
 use super::cell::{Cell, CellKind, iter_positions};
 use super::directory::Directory;
 use super::frame::Frame;
-use super::layout::Layout;
+use super::layout::{LANE_COUNT, Layout};
 use super::locations::Locations;
 use crate::config::ResultCount;
 use crate::metric::{ExactSearch, Neighbor};
@@ -40,11 +43,15 @@ pub struct CellQuery<'a> {
     /// Returns the row of a slot if that is live and matches the whole filter. It is called only for rows
     /// that could be results.
     pub find_row: &'a dyn Fn(u32) -> Option<u64>,
+    /// If set, the search only completes these, and scans far fewer cells.
+    pub graph_results: Option<GraphResults<'a>>,
 }
 
 /// What a search has read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SearchCost {
+    /// Routing codes, including those of unused cells.
+    pub centroid_count: usize,
     /// Scanned cells.
     pub cell_count: usize,
     /// Sketches, including the unused lanes of their batches.
@@ -117,10 +124,15 @@ impl SearchedTable<'_> {
             rows,
             read_count: 0,
         };
+        let known_slots = request.graph_results.map_or(&[][..], |graph| graph.slots);
+        if let Some(graph) = request.graph_results {
+            reranker.read_rows(graph.rows.to_vec())?;
+        }
         let list_rows = |(index, cell): (usize, &Cell)| {
             let positions = selection.select_positions(self.layout, index, cell);
             let slots = iter_positions(&positions).map(|at| *cell.get_slot(self.layout, at));
-            Vec::from_iter(slots.filter_map(request.find_row))
+            let new_slots = slots.filter(|slot| known_slots.binary_search(slot).is_err());
+            Vec::from_iter(new_slots.filter_map(request.find_row))
         };
         let mut cost = SearchCost::default();
         if metric.has_constant_score(request.vector) {
@@ -128,12 +140,14 @@ impl SearchedTable<'_> {
             let cells = cells.take_while(|_| !rows.is_cancelled());
             reranker.read_rows(cells.flat_map(list_rows).take(k).collect())?;
         } else if let Some(query) = EncodedQuery::new(self.layout, self.frame, request.vector, k) {
+            let mut ranking = Ranking::new(&query, k, request.find_row, known_slots);
+            for key in reranker.search.iter_sort_keys() {
+                ranking.add_known_score(query.conversion.convert_sort_key(key));
+            }
             for cell in self.iter_unrouted_cells(CellKind::Exact) {
                 reranker.read_rows(list_rows(cell))?;
             }
-            let mut ranking = Ranking::new(&query, k, request.find_row);
-            let effective_k = request.count.effective_k.clamp(1, k);
-            cost = self.scan_cells(&query, &selection, effective_k, &mut ranking, rows)?;
+            cost = self.scan_cells(&query, &selection, request, &mut ranking, rows)?;
             // The exact scores of the best rows exclude more of the others than their estimates.
             let (best_rows, median_estimate) = ranking.take_best_rows();
             reranker.read_rows(best_rows)?;
@@ -163,12 +177,18 @@ impl SearchedTable<'_> {
         self,
         query: &EncodedQuery,
         selection: &Selection,
-        effective_k: usize,
+        request: &CellQuery,
         ranking: &mut Ranking,
         rows: &impl RowSource,
     ) -> Result<SearchCost, SearchError> {
         let mut estimates = CellEstimates::new(self.directory, query, selection);
+        let effective_k = request.count.effective_k.clamp(1, ranking.get_k());
         let mut rule = StoppingRule::new(effective_k, selection.get_selectivity());
+        let mut graph_results = request.graph_results;
+        if graph_results.is_some() {
+            rule.first_round_size =
+                Some(FIRST_ROUND_ROW_COUNT as f32 * selection.get_selectivity());
+        }
         let mut scan = Scan::new(
             self.directory,
             query,
@@ -189,9 +209,22 @@ impl SearchedTable<'_> {
                 scan.visit_cells(cells, ranking);
             }
             ranking.refine_promising_rows(&scan.visits);
+            if let Some(graph) = graph_results.take() {
+                rule.unlinked_share = graph.unlinked.map_or(0.0, |unlinked| {
+                    unlinked.estimate_local_share(
+                        self.layout,
+                        &scan.visits,
+                        ranking.iter_best_slots(),
+                    )
+                });
+                if rule.unlinked_share < MIN_UNLINKED_SHARE {
+                    break;
+                }
+            }
         }
         ranking.refine_deferred_rows(&scan.visits);
         Ok(SearchCost {
+            centroid_count: LANE_COUNT * self.directory.groups.len(),
             cell_count: scan.visits.len(),
             sketch_count: scan.sketch_count,
             code_count: ranking.code_count,

@@ -67,6 +67,8 @@ impl TopScores {
 pub(super) struct Ranking<'a> {
     query: &'a EncodedQuery,
     find_row: &'a dyn Fn(u32) -> Option<u64>,
+    /// Ascending. The caller has compared their originals.
+    known_slots: &'a [u32],
     /// The `k` greatest scores of accepted refined rows.
     best_scores: TopScores,
     /// Likewise for the estimates from their sketches.
@@ -90,10 +92,12 @@ impl<'a> Ranking<'a> {
         query: &'a EncodedQuery,
         k: usize,
         find_row: &'a dyn Fn(u32) -> Option<u64>,
+        known_slots: &'a [u32],
     ) -> Self {
         Self {
             query,
             find_row,
+            known_slots,
             best_scores: TopScores::new(k),
             best_estimates: TopScores::new(k),
             kth_score: f32::MIN,
@@ -104,6 +108,23 @@ impl<'a> Ranking<'a> {
             accepted_count: 0,
             code_count: 0,
         }
+    }
+
+    /// Counts the exact score of one of the known slots.
+    pub fn add_known_score(&mut self, score: f32) {
+        self.best_scores.insert_score(score);
+        self.best_estimates.insert_score(score);
+        self.kth_score = self.best_scores.get_lowest();
+    }
+
+    /// Iterates over the known slots, and the others that are among the best `k` so far.
+    pub fn iter_best_slots(&self) -> impl Iterator<Item = u32> {
+        let best = self.refined.iter().filter(|row| self.is_best(row));
+        (best.map(|row| row.slot)).chain(self.known_slots.iter().copied())
+    }
+
+    fn is_best(&self, row: &RefinedRow) -> bool {
+        row.row.is_some() && row.score >= self.kth_score
     }
 
     pub fn get_k(&self) -> usize {
@@ -125,7 +146,10 @@ impl<'a> Ranking<'a> {
 
     /// Returns the share of the best rows that `find_row` has accepted.
     pub fn get_accepted_share(&self) -> f32 {
-        self.accepted_count as f32 / self.tested_count.max(1) as f32
+        match self.tested_count {
+            0 => 1.0,
+            count => self.accepted_count as f32 / count as f32,
+        }
     }
 
     #[inline(always)]
@@ -221,6 +245,9 @@ impl<'a> Ranking<'a> {
     }
 
     fn add_refined_row(&mut self, mut refined: RefinedRow, sketch_estimate: f32) {
+        if self.known_slots.binary_search(&refined.slot).is_ok() {
+            return;
+        }
         if refined.score > self.kth_score || sketch_estimate > self.best_estimates.get_lowest() {
             self.tested_count += 1;
             refined.row = (self.find_row)(refined.slot);
@@ -236,14 +263,15 @@ impl<'a> Ranking<'a> {
     }
 
     /// Removes and returns the accepted rows with the best `k` scores, and any that tie with them. Also
-    /// returns their median estimate.
+    /// returns their median estimate, or the maximum if there are none.
     pub fn take_best_rows(&mut self) -> (Vec<u64>, f32) {
-        let is_best = |row: &mut RefinedRow| row.row.is_some() && row.score >= self.kth_score;
-        let mut best = Vec::from_iter(self.refined.extract_if(.., is_best));
+        let mut refined = std::mem::take(&mut self.refined);
+        let mut best = Vec::from_iter(refined.extract_if(.., |row| self.is_best(row)));
+        self.refined = refined;
         best.sort_unstable_by(|a, b| a.estimate.total_cmp(&b.estimate));
         let median = best
             .get(best.len() / 2)
-            .map_or(f32::MIN, |row| row.estimate);
+            .map_or(f32::MAX, |row| row.estimate);
         (
             best.iter().filter_map(|refined| refined.row).collect(),
             median,

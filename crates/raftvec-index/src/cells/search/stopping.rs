@@ -106,6 +106,10 @@ struct GroupForecast {
 pub(super) struct StoppingRule {
     effective_k: usize,
     selectivity: f32,
+    /// Replaces the number of selected rows at which the first round ends.
+    pub first_round_size: Option<f32>,
+    /// The share of the results that only this search can find. The others may all be missed.
+    pub unlinked_share: f32,
     forecasts: Vec<GroupForecast>,
 }
 
@@ -115,6 +119,8 @@ impl StoppingRule {
         Self {
             effective_k,
             selectivity,
+            first_round_size: None,
+            unlinked_share: 1.0,
             forecasts: Vec::new(),
         }
     }
@@ -137,7 +143,8 @@ impl StoppingRule {
             // The rows that `find_row` rejects may all be in the scanned cells.
             let hit_count =
                 visits.iter().filter(is_hit).count() as f32 * ranking.get_accepted_share();
-            MAX_MISS_SHARE * hit_count.max(1.0)
+            // The graph's own misses take the other half.
+            MAX_MISS_SHARE * (0.5 / self.unlinked_share).max(1.0) * hit_count.max(1.0)
         });
         let max_row_count = self.find_round_size(visits, ranking.get_k());
         run_kernel!(Kernel::get_fastest(), |simd| {
@@ -184,7 +191,7 @@ impl StoppingRule {
         let scanned_count: f32 = visits.iter().map(|visit| visit.expected_count).sum();
         if scanned_count == 0.0 {
             // A short first round gives the second one a real target.
-            return min_count / 4.0;
+            return self.first_round_size.unwrap_or(min_count / 4.0);
         }
         let growth = if visits.len() > 2 * MIN_CELL_COUNT {
             0.7

@@ -151,6 +151,7 @@ impl Fixture {
         let query = CellQuery {
             vector: &vector,
             count: k.into(),
+            graph_results: None,
             candidate_slots: candidate_slots.as_deref(),
             find_row: &|slot| {
                 self.slot_rows

@@ -157,6 +157,7 @@ fn unreadable_vectors_and_a_cancellation_fail_a_search_and_leave_maintenance_idl
         vector: &generator.sample_clustered(1)[0],
         count: 10.into(),
         candidate_slots: None,
+        graph_results: None,
         find_row: &|slot| Some(slot.into()),
     };
     for (is_readable, check_count, expected) in [

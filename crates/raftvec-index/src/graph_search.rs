@@ -1,0 +1,328 @@
+//! Collects a query's candidates from a table's records: through its graph, or by a scan.
+
+use std::sync::atomic::Ordering;
+
+use crate::calibration::{Calibrations, QueryFeatures, SearchEffort};
+use crate::collector::{Collector, Scan};
+use crate::config::ResultCount;
+use crate::graph::{BeamSearch, Graph, PossibleMatches};
+use crate::metric::Metric;
+use crate::planner::CostModel;
+use crate::query::EncodedQuery;
+use crate::record::Precision;
+use crate::row_source::RowSource;
+use crate::sketch::SketchQuery;
+use crate::sketch_scan::SketchScan;
+use crate::table::Table;
+use crate::table_filter::TableFilter;
+use crate::table_state::{Counters, SearchState};
+
+/// A beam exceeds the expected rank by that rank divided by this, because the actual one may be greater.
+const RANK_TOLERANCE_DIVISOR: usize = 4;
+/// A graph search is abandoned once it costs this many times as much as a scan of the matches.
+const MAX_COST_IN_SCANS: usize = 2;
+/// A query with a greater distance ratio scans. It is outside tight clusters, such as near duplicates,
+/// whose edges lead to few other clusters (journal 205).
+const MAX_DISTANCE_RATIO: f32 = 10.0;
+/// A query is far from its matches unless this many are near.
+const NEAR_MATCH_COUNT: usize = 4;
+/// Limits the effect of a selectivity that was estimated from few matches.
+const MAX_RANK_GROWTH: usize = 4;
+/// Where a scan is expected to be cheaper, a graph search starts only if the scan costs as much as
+/// this many searches for `k` nodes.
+const MIN_SCAN_TO_TRIAL_RATIO: f32 = 12.0;
+/// Sketches repay their cost in a scan of this many slots, plus a number for each result.
+const MIN_SKETCH_SCAN_LENGTH: usize = 512;
+const MIN_SKETCH_SCAN_LENGTH_PER_RESULT: usize = 32;
+/// A scan of records lowers its threshold after this many slots, and then at doubling intervals.
+const FIRST_SCAN_STEP_LENGTH: usize = 128;
+
+/// One query on the records of one table. A *scan* is the alternative to the graph: one of the cells, if
+/// `cell_cost` is set, and otherwise one of the records.
+pub(crate) struct RecordSearch<'a, R> {
+    k: usize,
+    effective_k: usize,
+    table: &'a Table,
+    graph: &'a Graph<'a>,
+    query: &'a EncodedQuery,
+    filter: &'a TableFilter<'a, R>,
+    calibrations: &'a Calibrations,
+    counters: Counters,
+    cost_model: CostModel,
+    /// False until a loaded table has computed them, and if the query needs a field that they lack.
+    has_sketches: bool,
+    /// What a scan of the cells costs more than the completion of the graph's results.
+    pub cell_cost: Option<usize>,
+    /// The work done so far, in the planner's unit.
+    pub cost: usize,
+}
+
+impl<'a, R: RowSource> RecordSearch<'a, R> {
+    pub fn new(
+        (table, state, graph): (&'a Table, &'a SearchState, &'a Graph<'a>),
+        query: &'a EncodedQuery,
+        ResultCount { k, effective_k }: ResultCount,
+        filter: &'a TableFilter<'a, R>,
+    ) -> Self {
+        let has_sketches = query.get_min_precision() == Precision::Coarse
+            && (state.in_place_view.as_ref()).is_none_or(|view| view.has_sketches());
+        let mut cost_model = table.context.cost_model;
+        if filter.estimate_rows_per_match().is_some() {
+            cost_model = cost_model.without_filter();
+        }
+        if !has_sketches {
+            cost_model = cost_model.without_sketches();
+        }
+        Self {
+            k,
+            effective_k,
+            table,
+            graph,
+            query,
+            filter,
+            calibrations: &state.calibrations,
+            counters: table.state.get_counters(),
+            cost_model,
+            has_sketches,
+            cell_cost: None,
+            cost: 0,
+        }
+    }
+
+    /// Compares the record of every row that may match.
+    pub fn scan_records(&mut self) -> Collector {
+        let filter = self.filter;
+        let scan = Scan {
+            source: self.graph.slots,
+            query: self.query,
+            accepts: &|slot| filter.accepts_slot(slot),
+        };
+        self.cost += self.get_scan_cost();
+        let slot_count = self.counters.slot_count as usize;
+        let length = filter
+            .candidate_scan
+            .map_or(slot_count, |scan| scan.candidate_count);
+        let mut collector = Collector::new(self.k);
+        self.scan_lists(&mut collector, scan, length, |consume| {
+            filter.visit_candidates(consume)
+        });
+        collector
+    }
+
+    /// Scans the ascending lists that `visit_lists` produces, which have about `length` slots.
+    fn scan_lists(
+        &self,
+        collector: &mut Collector,
+        scan: Scan,
+        length: usize,
+        visit_lists: impl FnOnce(&mut dyn FnMut(&[u32])),
+    ) {
+        let prefetch_tests = &|slots: &[u32]| {
+            self.filter.prefetch_tests(slots.iter().copied());
+            self.filter.prefetch_slots(scan.source, slots);
+        };
+        if length.saturating_sub(MIN_SKETCH_SCAN_LENGTH) / MIN_SKETCH_SCAN_LENGTH_PER_RESULT
+            >= self.k
+            && self.has_sketches
+            && let Some(query) =
+                SketchQuery::new(self.query, self.table.context.config.metric, self.k)
+        {
+            let mut sketch_scan = SketchScan::new(scan, &query, collector, prefetch_tests);
+            visit_lists(&mut |slots| sketch_scan.offer_slots(slots));
+            sketch_scan.finish();
+        } else {
+            let mut step_length = FIRST_SCAN_STEP_LENGTH;
+            visit_lists(&mut |mut slots| {
+                while let Some(step @ [_, ..]) = slots.split_off(..step_length.min(slots.len())) {
+                    collector.scan_nearest_first(scan, step, prefetch_tests);
+                    step_length += step.len();
+                }
+            });
+        }
+    }
+
+    /// Searches the graph and scans `unlinked`. Returns `None` as soon as a scan is estimated to be cheaper.
+    pub fn collect_from_graph(&mut self, unlinked: &[u32]) -> Option<Collector> {
+        let filter = self.filter;
+        let scan = Scan {
+            source: self.graph.slots,
+            query: self.query,
+            accepts: &|slot| filter.accepts_slot(slot),
+        };
+        if unlinked.len() > self.counters.slot_count as usize / 2 {
+            return None;
+        }
+        let PossibleMatches { accepted, untested } = self.search_graph()?;
+        let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
+        collector.scan_list(Scan { accepts, ..scan }, &accepted);
+        collector.scan_list(scan, &untested);
+        // No measurement has covered the order among this many candidates.
+        if collector.exceeds_candidate_limit() {
+            return None;
+        }
+        // A slot that was collected twice would count as two of the nearest `k`.
+        let is_new = |slot| !accepted.contains(&slot) && !untested.contains(&slot);
+        let accepts = &|slot| (scan.accepts)(slot) && is_new(slot);
+        if !unlinked.is_empty() {
+            let scan = Scan { accepts, ..scan };
+            self.scan_lists(&mut collector, scan, unlinked.len(), |consume| {
+                consume(unlinked)
+            });
+        }
+        self.cost += self.cost_model.estimate_scan_cost(unlinked.len(), None);
+        Some(collector)
+    }
+
+    /// Returns the cost of the scan that is the alternative to the graph.
+    fn get_scan_cost(&self) -> usize {
+        let (slot_count, candidate_count) = match self.filter.candidate_scan {
+            Some(scan) => (self.counters.slot_count, Some(scan.candidate_count)),
+            None => (self.counters.linked_count, None),
+        };
+        (self.cell_cost).unwrap_or_else(|| {
+            self.cost_model
+                .estimate_scan_cost(slot_count as usize, candidate_count)
+        })
+    }
+
+    fn get_calibrated_effort(&self, rank: usize, features: QueryFeatures) -> Option<SearchEffort> {
+        let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
+        let change_count = self.counters.change_count;
+        let get_effort = if self.effective_k < self.k {
+            Calibrations::get_merged_effort
+        } else {
+            Calibrations::get_effort
+        };
+        let effective_rank = self.compute_effective_rank(rank);
+        let mut effort = get_effort(self.calibrations, effective_rank, features, change_count)?;
+        effort.mean_width = effort.mean_width.max(rank as f32);
+        Some(effort.scale_margin(factor))
+    }
+
+    /// Returns how many of the nearest `rank` nodes hold the matches whose recall matters.
+    fn compute_effective_rank(&self, rank: usize) -> usize {
+        rank.saturating_mul(self.effective_k).div_ceil(self.k)
+    }
+
+    /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper
+    /// than what remains of it for a beam that already has `width` nodes.
+    fn find_effort(&self, rank: usize, width: usize) -> Option<SearchEffort> {
+        let effort = self.get_calibrated_effort(rank, QueryFeatures::default())?;
+        self.cost_model
+            .is_graph_cheaper(effort.mean_width - width as f32, self.get_scan_cost(), rank)
+            .then_some(effort)
+    }
+
+    /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper. Returns the greatest
+    /// effective rank that the search covers.
+    fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<usize> {
+        self.find_effort(rank, search.get_width())?;
+        // A later expansion may have the ratio that stands for a filter's distant matches.
+        let (is_first, features) = (search.get_width() == 0, search.assess_query());
+        if is_first && features.distance_ratio > MAX_DISTANCE_RATIO {
+            return None;
+        }
+        let effort = self.get_calibrated_effort(rank, features)?;
+        let cost_model = self.cost_model;
+        let max_width = cost_model.get_break_even_width(MAX_COST_IN_SCANS * self.get_scan_cost());
+        let max_width = max_width.min(effort.max_width);
+        let is_dot = self.table.context.config.metric == Metric::Dot;
+        let mut margin = effort.margin;
+        let mut is_complete = search.expand_margin(effort.rank, margin, max_width);
+        while is_complete {
+            // A wider beam may find a nearer cluster, so each expansion is followed by this check.
+            if search.reassess_tail(effort.rank, effort.tail_limits) {
+                margin = self
+                    .get_calibrated_effort(rank, search.assess_query())?
+                    .margin;
+            } else if !(search.visit_opposite_region()
+                || (is_dot && search.reassess_norms(effort.rank)))
+            {
+                break;
+            }
+            is_complete = search.expand_margin(effort.rank, margin, max_width);
+        }
+        let min_width = rank + rank / RANK_TOLERANCE_DIVISOR;
+        if is_complete && search.get_width() < min_width {
+            search.expand_beam(min_width);
+            is_complete = search.get_width() >= min_width;
+        }
+        self.cost = search.get_width() * cost_model.expansion_cost;
+        is_complete.then_some(effort.rank)
+    }
+
+    /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
+    /// is estimated to be cheaper.
+    ///
+    /// If the `k` matches are spread over the nearest `rank` nodes, finding them takes the effort
+    /// of a search for `rank` nodes. The rank is measured on the beam, not on a sample of the
+    /// table, because a filter or a deletion may be correlated with the query.
+    fn search_graph(&mut self) -> Option<PossibleMatches> {
+        let rows_per_match = self
+            .filter
+            .candidate_scan
+            .map_or(0, |scan| scan.rows_per_candidate);
+        if rows_per_match > 1 && self.find_effort(self.k * rows_per_match, 0).is_none() {
+            // The matches may be near the query, so a first beam is tried if it costs little.
+            let trial_cost =
+                self.find_effort(self.k, 0)?.mean_width * self.cost_model.expansion_cost as f32;
+            if MIN_SCAN_TO_TRIAL_RATIO * trial_cost > self.get_scan_cost() as f32 {
+                return None;
+            }
+        }
+        let mut search = BeamSearch::new(self.graph, self.query, &[]);
+        let mut rank = (self.k as f32 / self.counters.live_share) as usize;
+        loop {
+            let covered_rank = self.expand_search(&mut search, rank)?;
+            if rows_per_match <= 1 {
+                self.filter.prefetch_slots(
+                    self.graph.slots,
+                    &Vec::from_iter(search.iter_slots().take(rank + self.k / 2)),
+                );
+            }
+            self.filter
+                .prefetch_tests(search.iter_slots().take(rank + rank / 2));
+            let width = search.get_width();
+            let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
+            rank = match measure_rank(indexes, self.k) {
+                MatchRank::Measured(actual_rank)
+                    if self.compute_effective_rank(actual_rank) <= covered_rank =>
+                {
+                    let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
+                    let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;
+                    if search.reassess_query(near_index) {
+                        continue;
+                    }
+                    let mut matches = search.list_possible_matches();
+                    self.filter.remove_excluded_slots(&mut matches.untested);
+                    return Some(matches);
+                }
+                MatchRank::Measured(actual_rank) => actual_rank,
+                MatchRank::TooFewMatches { match_count } => {
+                    let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
+                    self.find_effort(expected_rank, width)?;
+                    (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
+                }
+            };
+        }
+    }
+}
+
+enum MatchRank {
+    Measured(usize),
+    TooFewMatches { match_count: usize },
+}
+
+/// Returns the number of nearest nodes of which the first `k` of `match_indexes` could be a uniform
+/// sample.
+fn measure_rank(match_indexes: impl Iterator<Item = usize>, k: usize) -> MatchRank {
+    let (mut count, mut index_sum, mut last_index) = (0, 0, 0);
+    for index in match_indexes.take(k) {
+        (count, index_sum, last_index) = (count + 1, index_sum + index, index);
+    }
+    if count < k {
+        return MatchRank::TooFewMatches { match_count: count };
+    }
+    // Recall falls with the index, so matches that are all far need more than `last_index`.
+    MatchRank::Measured(1 + last_index.max(2 * index_sum / k))
+}
