@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use crate::calibration::EARLY_START_AGES;
 use crate::config::{FileSizes, IndexConfig};
 use crate::graph_economy::GraphSizes;
-use crate::metric::Metric;
 use crate::planner::CostModel;
 use crate::write_pacer::WritePacer;
 
@@ -18,8 +17,6 @@ pub(crate) struct Context {
     /// Whether new tables get cells. It is never cleared.
     pub uses_cells: AtomicBool,
     pub graph_sizes: GraphSizes,
-    /// Whether searches scan a table whose norms vary.
-    pub requires_equal_norms: bool,
     /// The bits of the f32 that multiplies the calibrated margins.
     pub effort_factor: AtomicU32,
     pub file_sizes: FileSizes,
@@ -55,7 +52,6 @@ impl Context {
             cost_model: CostModel::new(config.dimension),
             uses_cells: AtomicBool::new(false),
             graph_sizes: GraphSizes::default(),
-            requires_equal_norms: config.metric == Metric::Dot,
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),

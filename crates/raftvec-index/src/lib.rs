@@ -1,9 +1,8 @@
 //! The similarity index that a replica derives from its rows.
 //!
-//! A [`GenerationIndex`] holds int8 codes of every tenant's vectors. It scans small tenants, links
-//! large ones into a proximity graph in the background, and reranks candidates on the original
-//! vectors. The caller's [`RowSource`] alone decides which rows are visible. `docs/index.md`
-//! describes the algorithms.
+//! A [`GenerationIndex`] keeps short codes of every tenant's vectors in [`cells`], adds a proximity
+//! graph to large tenants in the background, and reranks candidates on the original vectors. The
+//! caller's [`RowSource`] alone decides which rows are visible. `docs/index.md` describes the algorithms.
 
 mod block_bitmap;
 mod bulk;
@@ -21,13 +20,13 @@ mod filter;
 mod generation;
 mod graph;
 mod graph_economy;
-mod graph_limits;
 mod graph_search;
 mod in_place;
 mod kernels;
 mod maintenance;
 mod memory_estimate;
 mod metric;
+mod norm_range;
 mod parse;
 mod pin;
 mod planner;

@@ -165,9 +165,6 @@ impl<R: RowSource> TableSearch<'_, R> {
     fn search_records(&self) -> Result<TableResults, SearchError> {
         let (table, request) = (self.table, self.request);
         let unlinked = self.may_search_graph().then(|| table.unlinked.list_slots());
-        // A row becomes isolated before it leaves `unlinked`, so these are read afterwards.
-        let unlinked =
-            unlinked.map(|slots| table.state.pin_search_state().isolated.merge_slots(slots));
         let (collector, cost) = self.run_record_search(|search| {
             let collector = unlinked.and_then(|slots| search.collect_from_graph(&slots));
             self.count_search(collector.is_some());

@@ -364,7 +364,6 @@ impl Table {
             + (state.free_slots.capacity() + state.link_queue.capacity()) * size_of::<u32>()
             + state.removed_rows.allocation_size()
             + state.uncovered.get_memory_bytes()
-            + state.isolated.get_memory_bytes()
             + self.workload.get_memory_bytes()
     }
 }

@@ -14,8 +14,8 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::calibration::Calibrations;
 use crate::coverage::{UncheckedRows, UncoveredRows};
 use crate::graph::{EntryPoints, GraphState};
-use crate::graph_limits::{IsolatedRows, NormRange};
 use crate::in_place::InPlaceView;
+use crate::norm_range::NormRange;
 use crate::pin::Pin;
 use crate::slot_set::SlotSet;
 
@@ -70,13 +70,10 @@ pub(crate) struct TableState {
     pub linking_slots: Vec<u32>,
     pub uncovered: UncoveredRows,
     pub unchecked: UncheckedRows,
-    pub isolated: Arc<IsolatedRows>,
-    /// The norms of the linked rows. Empty unless the context has `requires_equal_norms`.
+    /// The norms of the linked rows. Empty unless the metric is `Dot`.
     pub norms: NormRange,
-    /// Likewise for the rows that were linked since the last check of all rows started.
+    /// Likewise for the rows that were linked since the last calibration started.
     pub recent_norms: NormRange,
-    /// Set from the load of an earlier release's graph until `isolated` and `norms` are computed.
-    pub lacks_limits: bool,
     pub entry_points: Arc<EntryPoints>,
     /// Nodes added to or deleted from the graph so far. It measures the age of a calibration.
     pub change_count: u64,
@@ -142,11 +139,14 @@ impl TableState {
 
     /// Returns whether the graph was loaded from an earlier release, and awaits a check.
     pub fn is_graph_unchecked(&self) -> bool {
-        !self.unchecked.is_empty() || self.lacks_limits
+        !self.unchecked.is_empty()
     }
 
+    /// Without cells, a scan for each query of a table with varied norms would break the latency limit.
     fn is_graph_searchable(&self) -> bool {
-        self.is_graph_usable() && !self.is_graph_unchecked() && self.norms.has_equal_norms()
+        self.is_graph_usable()
+            && !self.is_graph_unchecked()
+            && (self.norms.has_equal_norms() || !self.has_complete_cells)
     }
 }
 
@@ -156,7 +156,6 @@ pub(crate) struct SearchState {
     pin: Pin,
     pub in_place_view: Option<Arc<InPlaceView>>,
     pub calibrations: Arc<Calibrations>,
-    pub isolated: Arc<IsolatedRows>,
     pub is_graph_usable: bool,
     pub has_complete_cells: bool,
     pub has_graph: bool,
@@ -169,7 +168,6 @@ impl SearchState {
             pin: state.pin.clone(),
             in_place_view: state.in_place_view.clone(),
             calibrations: state.calibrations.clone(),
-            isolated: state.isolated.clone(),
             is_graph_usable: state.is_graph_searchable(),
             has_complete_cells: state.has_complete_cells,
             has_graph: state.has_graph,
@@ -182,7 +180,6 @@ impl SearchState {
         self.pin.is_same(&state.pin)
             && get_address(&self.in_place_view) == get_address(&state.in_place_view)
             && Arc::ptr_eq(&self.calibrations, &state.calibrations)
-            && Arc::ptr_eq(&self.isolated, &state.isolated)
             && self.is_graph_usable == state.is_graph_searchable()
             && self.has_complete_cells == state.has_complete_cells
             && self.has_graph == state.has_graph

@@ -21,7 +21,7 @@ use std::sync::{Arc, Weak};
 use bytemuck::cast_slice;
 use raftvec_mutation::Mutation;
 
-use super::extension::{SavedLimits, TableExtension};
+use super::extension::TableExtension;
 use super::{BlockId, Content, TableHeader};
 use crate::graph::{BYTES_PER_WORD, EdgeDelta, MAX_DEGREE};
 use crate::kernels::iter_set_bits;
@@ -262,10 +262,7 @@ impl<'a> TableEncoder<'a> {
     }
 
     /// Must follow the encoding of the sections, so that `slot_count` covers every edge in them.
-    pub fn create_header(
-        &self,
-        tenant: u32,
-    ) -> (TableHeader, (Option<TableExtension>, Option<SavedLimits>)) {
+    pub fn create_header(&self, tenant: u32) -> (TableHeader, Option<TableExtension>) {
         let is_graph_node = |slot: &u32| {
             self.has_records
                 && matches!(
@@ -293,9 +290,6 @@ impl<'a> TableEncoder<'a> {
             checked_change_count: state.checked_change_count,
             calibrations: (*state.calibrations).clone(),
         };
-        (
-            header,
-            (TableExtension::new(&state), SavedLimits::new(&state)),
-        )
+        (header, TableExtension::new(&state))
     }
 }

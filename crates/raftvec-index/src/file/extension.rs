@@ -1,5 +1,5 @@
-//! The parts of a table's header that earlier releases lack. They follow the root, where those
-//! releases ignore them: first the [`TableExtension`] of 0.3.0, then the [`SavedLimits`] of 0.4.0.
+//! The part of a table's header that release 0.3.0 added. It follows the root, where earlier releases
+//! ignore it.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use crate::calibration::{GraphVersion, Profiles};
 use crate::coverage::{
     MAX_CHECKED_ROW_COUNT, UncheckedRows, UncoveredRow, UncoveredRows, find_norm_limit,
 };
-use crate::graph_limits::{IsolatedRows, NormRange};
 use crate::metric::Metric;
+use crate::norm_range::NormRange;
 use crate::slots::Slots;
 use crate::table::Table;
 use crate::table_state::TableState;
@@ -45,49 +45,15 @@ impl TableExtension {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct SavedLimits {
-    isolated: IsolatedRows,
-    norms: NormRange,
-}
-
-impl SavedLimits {
-    pub fn new(state: &TableState) -> Option<Self> {
-        (state.has_graph && !state.lacks_limits).then(|| Self {
-            isolated: (*state.isolated).clone(),
-            norms: state.norms,
-        })
-    }
-}
-
-/// Must follow [`restore_extension`].
-pub(super) fn restore_limits(table: &Table, limits: Option<SavedLimits>) {
-    let state = &mut *table.state.lock();
-    let Some(SavedLimits {
-        mut isolated,
-        mut norms,
-    }) = limits
-    else {
-        state.lacks_limits = true;
-        return;
-    };
-    let view = state.in_place_view.clone();
-    let source = table.pin_loaded_graph(view.as_deref()).slots;
-    isolated.retain_slots(|slot| slot < state.slot_count && source.is_linked(slot));
-    if table.context.requires_equal_norms {
-        // The slots of a running batch may have been saved as linked.
-        for row in &state.uncovered.unscreened {
-            norms.add_slot(source, row.slot);
-        }
-    }
-    (state.isolated, state.norms) = (isolated.into(), norms);
-}
-
-/// Restores the profiles and the uncovered rows of an otherwise loaded `table`.
+/// Restores the profiles, the norms and the uncovered rows of an otherwise loaded `table`.
 pub(super) fn restore_extension(table: &Table, extension: Option<TableExtension>) {
     let state = &mut *table.state.lock();
     let view = state.in_place_view.clone();
     let source = table.pin_loaded_graph(view.as_deref()).slots;
+    if table.context.config.metric == Metric::Dot {
+        let slots = (0..state.slot_count).filter(|&slot| source.is_linked(slot));
+        state.norms = NormRange::from_slots(source, slots);
+    }
     let list_rows = |slots: &[u32]| {
         let linked = slots
             .iter()

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::cells::{CellHeader, TableParts};
 use super::decode::BlockDecoder;
-use super::extension::{SavedLimits, TableExtension, restore_extension, restore_limits};
+use super::extension::{TableExtension, restore_extension};
 use super::layout::Layout;
 use super::read::read_blocks;
 use super::save::{Checkpoint, SaveHistory};
@@ -51,8 +51,7 @@ pub(crate) fn load_tenants(
     let cell_root = root.strip_prefix(CELL_ROOT_SIGNATURE);
     let mut bytes = cell_root.map_or_else(|| strip_signature(root), Ok)?;
     let root: Root = take_value(&mut bytes)?;
-    let extensions = take_extensions::<TableExtension>(&mut bytes, root.tables.len())?;
-    let limits = take_extensions::<SavedLimits>(&mut bytes, root.tables.len())?;
+    let extensions = take_extensions(&mut bytes, root.tables.len())?;
     let cell_header = match cell_root {
         Some(_) => CellHeader::take(&mut bytes, root.tables.len())?,
         None => CellHeader::for_tables_without_cells(root.tables.len()),
@@ -77,11 +76,10 @@ pub(crate) fn load_tenants(
         rows,
     )?;
     (context.uses_cells).fetch_or(cell_root.is_some(), Ordering::Relaxed);
-    for ((header, extension), limits) in root.tables.iter().zip(extensions).zip(limits) {
+    for (header, extension) in root.tables.iter().zip(extensions) {
         if header.has_graph {
             let table = &tables.0[&header.table_id].1;
             restore_extension(table, extension);
-            restore_limits(table, limits);
         }
     }
     tenants.retain(|(_, tenant)| {
@@ -111,11 +109,11 @@ pub(crate) fn load_tenants(
 }
 
 /// Removes one value per table from `bytes`, which are empty if an earlier release saved the root.
-fn take_extensions<T: serde::de::DeserializeOwned>(
+fn take_extensions(
     bytes: &mut &[u8],
     table_count: usize,
-) -> LoadResult<Vec<Option<T>>> {
-    let extensions: Vec<Option<T>> = match bytes {
+) -> LoadResult<Vec<Option<TableExtension>>> {
+    let extensions: Vec<_> = match bytes {
         [] => (0..table_count).map(|_| None).collect(),
         _ => take_value(bytes)?,
     };

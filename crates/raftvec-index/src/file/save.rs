@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::cells::{CapturedCells, CellHeader, TableParts, save_cells};
 use super::encode::{TableEncoder, TakenChanges};
-use super::extension::{SavedLimits, TableExtension};
+use super::extension::TableExtension;
 use super::layout::{Layout, select_small_files};
 use super::section::{Section, SectionWriter, parse_sections};
 use super::{CELL_ROOT_SIGNATURE, Content, FileId, FileStore, Root, SIGNATURE};
@@ -28,7 +28,6 @@ pub struct SavedIndex {
     pub root: Vec<u8>,
     /// The part that release 0.3.0 added.
     pub(crate) root_extension: Vec<u8>,
-    limits: Vec<u8>,
     /// Empty unless a table has cells.
     cell_root: Vec<u8>,
     /// The files whose content only linking can recompute.
@@ -39,20 +38,14 @@ pub struct SavedIndex {
     pub cell_files: Vec<FileId>,
 }
 
-/// Each has one element per table.
-type RootExtensions = (Vec<Option<TableExtension>>, Vec<Option<SavedLimits>>);
+/// One element per table.
+type RootExtensions = Vec<Option<TableExtension>>;
 
 impl SavedIndex {
     /// Returns the argument for [`GenerationIndex::load`](crate::GenerationIndex::load), which the
     /// caller stores.
     pub fn encode_root(&self) -> Vec<u8> {
-        [
-            &self.root[..],
-            &self.root_extension,
-            &self.limits,
-            &self.cell_root,
-        ]
-        .concat()
+        [&self.root[..], &self.root_extension, &self.cell_root].concat()
     }
 
     /// Lists all files that `root` refers to.
@@ -201,7 +194,7 @@ impl IndexCapture {
         let (states, changes): (_, Vec<_>) = std::iter::zip(&self.tables, encoders)
             .map(|(captured, encoder)| ((captured.table.id, encoder.states), encoder.changes))
             .unzip();
-        let (root, (extensions, limits), cells) = match result {
+        let (root, extensions, cells) = match result {
             Ok(written) => written,
             Err(error) => {
                 changes.into_iter().for_each(TakenChanges::return_to_table);
@@ -211,7 +204,6 @@ impl IndexCapture {
         let mut saved = SavedIndex {
             root: SIGNATURE.to_vec(),
             root_extension: Vec::new(),
-            limits: Vec::new(),
             cell_root: Vec::new(),
             cell_files: Vec::new(),
             graph_files: root.graph.list_files().collect(),
@@ -225,7 +217,6 @@ impl IndexCapture {
         });
         append_value(&mut saved.root, &root);
         append_value(&mut saved.root_extension, &extensions);
-        append_value(&mut saved.limits, &limits);
         let Root { graph, codes, .. } = root;
         history.unconfirmed = Some((
             Checkpoint {

@@ -3,8 +3,8 @@
 use rand::prelude::*;
 
 use crate::cells::Frame;
-use crate::graph_limits::NormRange;
 use crate::metric::compute_squared_distance;
+use crate::norm_range::NormRange;
 use crate::record::Record;
 use crate::row_source::RowSource;
 use crate::table::Table;

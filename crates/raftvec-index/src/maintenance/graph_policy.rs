@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::centering::CenterSample;
 use super::{Progress, split_prefix};
+use crate::metric::Metric;
 use crate::record::Record;
 use crate::row_source::RowSource;
 use crate::table::{Original, Table};
@@ -69,7 +70,8 @@ impl GraphPolicy {
         let Some(sample) = CenterSample::new(table, rows, append_count) else {
             return Progress::Blocked;
         };
-        let has_varied_norms = table.context.requires_equal_norms && !sample.has_equal_norms(table);
+        let has_varied_norms =
+            table.context.config.metric == Metric::Dot && !sample.has_equal_norms(table);
         let mut state = table.state.lock();
         state.has_varied_norms = has_varied_norms;
         if has_varied_norms {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use super::Progress;
 use crate::coverage::UncoveredRow;
 use crate::graph::EntryPoints;
+use crate::metric::Metric;
 use crate::slots::SlotState;
 use crate::table::Table;
 use crate::table_state::TableState;
@@ -61,9 +62,9 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
         if table.slots.is_linked(slot) {
             let row = UncoveredRow::new(&table.slots, slot, state.change_count);
             state.uncovered.unscreened.push_back(row);
-            if table.context.requires_equal_norms {
-                state.norms.add_slot(&table.slots, slot);
-                state.recent_norms.add_slot(&table.slots, slot);
+            if table.context.config.metric == Metric::Dot {
+                state.norms.add_record(table.slots.get_record(slot));
+                state.recent_norms.add_record(table.slots.get_record(slot));
             }
         } else {
             table.unlinked.remove(slot);

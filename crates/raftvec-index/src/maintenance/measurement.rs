@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use super::edge_check::EdgeCheck;
 use super::factor_series::FactorSeries;
-use super::limit_check::LimitCheck;
 use super::probe::{Probe, ProbeQuery, ProbeResult};
 use super::probe_batch::{ProbeBatch, ProbeTask};
 use super::probe_series::ProbeSeries;
@@ -16,6 +15,8 @@ use crate::calibration::{
     CALIBRATED_KS, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
 };
 use crate::coverage::find_norm_limit;
+use crate::metric::Metric;
+use crate::norm_range::NormRange;
 use crate::row_source::RowSource;
 use crate::table::Table;
 use crate::table_state::TableState;
@@ -65,8 +66,6 @@ enum Series {
 
 pub(super) struct Measurement {
     series: Series,
-    /// Precedes the series of a calibration or a screening.
-    limit_check: Option<LimitCheck>,
     version: GraphVersion,
     /// Whether the table was being bulk loaded at the start.
     is_loading: bool,
@@ -103,19 +102,24 @@ impl Measurement {
             return None;
         }
         let mut job = Self::new(table, &state, source, is_loading)?;
-        if job.is_calibration() {
-            job.limit_check = Some(LimitCheck::from_all_rows(&mut state));
-        }
-        let (slots, _pin) = (0..state.slot_count, state.pin.clone());
-        drop(state);
-        if job.is_calibration() {
+        let metric = table.context.config.metric;
+        if job.is_calibration() && metric == Metric::Dot {
+            let (slots, _pin) = (0..state.slot_count, state.pin.clone());
+            state.recent_norms = NormRange::default();
+            drop(state);
             let slots = slots.filter(|&slot| {
                 if slot.is_multiple_of(SLOTS_PER_YIELD) {
                     raftvec_priority::yield_if_due();
                 }
                 table.slots.is_linked(slot)
             });
-            job.norm_limit = find_norm_limit(table.context.config.metric, &table.slots, slots);
+            job.norm_limit = find_norm_limit(metric, &table.slots, slots.clone());
+            let (mut norms, mut state) = (
+                NormRange::from_slots(&table.slots, slots),
+                table.state.lock(),
+            );
+            norms.add_range(state.recent_norms);
+            state.norms = norms;
         }
         Some(job)
     }
@@ -139,7 +143,6 @@ impl Measurement {
             return None;
         }
         let mut job = Self::new(table, &state, QuerySource::UnusualRows, false)?;
-        job.limit_check = Some(LimitCheck::from_unscreened_rows(&state));
         if let Series::Factor(series) = &mut job.series {
             series.edge_check = Some(EdgeCheck::from_unscreened_rows(&state));
         }
@@ -173,7 +176,6 @@ impl Measurement {
         };
         Some(Self {
             series,
-            limit_check: None,
             version,
             is_loading,
             norm_limit: None,
@@ -182,11 +184,6 @@ impl Measurement {
             pacer: QueryPacer::default(),
             unpaced_append_count: state.append_count + version.node_count / NODES_PER_PACED_APPEND,
         })
-    }
-
-    /// Returns whether its result will replace the table's isolated rows.
-    pub fn is_checking_all_rows(&self) -> bool {
-        (self.limit_check.as_ref()).is_some_and(LimitCheck::covers_all_rows)
     }
 
     /// Returns whether it is a calibration during which a bulk load has started.
@@ -199,8 +196,7 @@ impl Measurement {
     /// A calibration that can wait also yields to linking, and stays paced while queries are late.
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
         let mut state = table.state.lock();
-        // Screenings wait for a check of all rows, so it has no pauses.
-        let is_urgent = state.is_calibration_urgent() || self.is_checking_all_rows();
+        let is_urgent = state.is_calibration_urgent();
         let has_excess_deferred_rows = state
             .uncovered
             .is_calibration_overdue(state.get_node_count());
@@ -278,12 +274,6 @@ impl Measurement {
     }
 
     fn take_next_step(&mut self, table: &Table, rows: &impl RowSource) -> Step<ProbeTask> {
-        if let Some(check) = &mut self.limit_check {
-            if check.run_step(table) == Progress::Finished {
-                self.limit_check = None;
-            }
-            return Step::Done(Progress::Advanced);
-        }
         if let Some(task) = self.batch.take_task() {
             return Step::Task(task);
         }

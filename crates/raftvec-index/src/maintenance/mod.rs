@@ -12,7 +12,6 @@ mod edge_check;
 mod factor_series;
 mod graph_check;
 mod graph_policy;
-mod limit_check;
 mod linking;
 mod load_status;
 mod measurement;
@@ -35,7 +34,6 @@ use cell_tasks::maintain_cells;
 use conversion::Conversion;
 use graph_check::GraphCheck;
 use graph_policy::GraphPolicy;
-use limit_check::LimitCheck;
 pub(crate) use linking::link_batch;
 use load_status::LoadStatus;
 use measurement::Measurement;
@@ -225,8 +223,6 @@ struct SerialJobs {
     migration: Migration,
     conversion: Option<Box<Conversion>>,
     graph_policy: GraphPolicy,
-    /// Runs after the load of an earlier release's graph.
-    limit_check: Option<Box<LimitCheck>>,
     reachability_check: Option<Box<ReachabilityCheck>>,
     measurement: Option<Box<Measurement>>,
     /// Separate from `measurement`, because searches would scan all rows that are linked during a
@@ -237,11 +233,6 @@ struct SerialJobs {
 }
 
 impl SerialJobs {
-    fn is_checking_all_rows(&self) -> bool {
-        self.limit_check.is_some()
-            || (self.measurement.as_ref()).is_some_and(|job| job.is_checking_all_rows())
-    }
-
     fn run_steps(
         &mut self,
         tenant: &Tenant,
@@ -263,20 +254,12 @@ impl SerialJobs {
         let load = LoadStatus::update(table);
         self.measurement
             .take_if(|job| load.defers_measurements || job.is_superseded(load.is_loading));
-        progress = progress.max(run_job(
-            &mut self.limit_check,
-            || LimitCheck::start_if_due(table),
-            |job| job.run_step(table),
-        ));
-        // A check of all rows would drop the isolated rows that a screening finds meanwhile.
-        if !load.defers_measurements && !self.is_checking_all_rows() {
+        if !load.defers_measurements {
             progress = progress.max(run_job(
                 &mut self.screening,
                 || Measurement::start_screening_if_due(table),
                 |job| job.measure_next_part(table, rows),
             ));
-        }
-        if !load.defers_measurements {
             progress = progress.max(run_job(
                 &mut self.measurement,
                 || Measurement::start_if_due(table, load.is_loading),
@@ -293,8 +276,8 @@ impl SerialJobs {
                 |job| job.run_step(table, rows).extract_task(&mut task),
             ));
         }
-        // While it runs, no other thread can take a task. Screenings wait for a check of all rows.
-        if !load.defers_reachability_check && task.is_none() && !self.is_checking_all_rows() {
+        // While it runs, no other thread can take a task.
+        if !load.defers_reachability_check && task.is_none() {
             progress = progress.max(run_job(
                 &mut self.reachability_check,
                 || ReachabilityCheck::start_if_due(table),

@@ -151,7 +151,6 @@ impl Sweep {
                     .link_queue
                     .retain(|&slot| !table.unlinked.remove_if_deleted(slot, &deleted.set));
                 state.uncovered.remove_slots(&deleted.set, &table.unlinked);
-                Arc::make_mut(&mut state.isolated).retain_slots(|slot| !deleted.set.contains(slot));
                 state.change_count += deleted.slots.len() as u64;
                 self.grace_periods = vec![state.pin.start_grace_period()];
                 (Phase::Drain, 0..0)

@@ -103,8 +103,6 @@ pub fn create_context(config: IndexConfig) -> Context {
     };
     Context {
         cost_model,
-        // Otherwise the tests of graphs with the dot metric would scan.
-        requires_equal_norms: false,
         file_sizes,
         bulk_idle_timeout: std::time::Duration::MAX,
         calibration_start_age: CALIBRATION_START_AGE.get(),
@@ -179,8 +177,7 @@ impl Fixture {
     pub fn reload_without_graph_check(&self) -> Self {
         let loaded = self.reload_without_extension();
         let table = loaded.get_current_table();
-        let mut state = table.state.lock();
-        (state.unchecked, state.lacks_limits) = (Default::default(), false);
+        table.state.lock().unchecked = Default::default();
         loaded
     }
 

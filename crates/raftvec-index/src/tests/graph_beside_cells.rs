@@ -63,7 +63,9 @@ fn large_table_builds_a_graph_during_writes_that_only_its_own_counter_waits_for(
         }
     }
     let queries = generator.sample_clustered(100);
-    [1, 10, 100].map(|k| assert_graph_recall(&fixture, &queries, k));
+    for k in [1, 10, 100] {
+        assert_graph_recall(&fixture, &queries, k);
+    }
     check_selectivities(&fixture, &queries);
 }
 
@@ -86,7 +88,9 @@ fn graph_search_finds_unlinked_rows_of_old_and_new_topics_through_the_cells() {
     let old_queries = generator.sample_clustered(200);
     let new_queries = generator.sample_around(&center, 200, 0.2);
     for queries in [old_queries, new_queries] {
-        [1, 10, 100].map(|k| assert_graph_recall(&fixture, &queries, k));
+        for k in [1, 10, 100] {
+            assert_graph_recall(&fixture, &queries, k);
+        }
         check_selectivities(&fixture, &queries[..50]);
     }
     let new_rows = ROW_COUNT as u64..ROW_COUNT as u64 + 1200;

@@ -3,6 +3,7 @@
 //! They are inside the crate because most use a cost model under which small tables get a graph.
 
 mod beam;
+mod blind_spots;
 mod calibration;
 mod calibration_scheduling;
 mod cell_files;
@@ -14,7 +15,6 @@ mod dot_norms;
 mod file;
 pub(crate) mod fixture;
 mod graph_beside_cells;
-mod graph_limits;
 mod incremental;
 mod indexed_filters;
 mod linking;

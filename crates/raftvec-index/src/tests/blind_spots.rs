@@ -5,37 +5,26 @@ use std::sync::atomic::Ordering;
 use rand::prelude::*;
 
 use super::data::{DistantTopics, Generator, list_seeds, map_components};
-use super::fixture::{Fixture, MIN_RECALL, POSITION, create_context};
-use crate::context::Context;
-use crate::{GenerationIndex, IndexConfig, Metric, Neighbor, normalize_vector};
+use super::fixture::{Fixture, MIN_RECALL};
+use crate::{Metric, Neighbor, normalize_vector};
 
-/// Returns an index with the tests' cost model, which prefers the graph, and the product's other settings.
-fn create_index(config: IndexConfig) -> GenerationIndex {
-    let requires_equal_norms = Context::new(config).requires_equal_norms;
-    GenerationIndex::with_context(Context {
-        requires_equal_norms,
-        ..create_context(config)
-    })
-}
+const GRAPH_THRESHOLD: usize = 1000;
 
-fn create_fixture(dimension: usize, metric: Metric) -> Fixture {
-    let mut fixture = Fixture::new(dimension, metric);
-    fixture.index = create_index(fixture.config).into();
+/// Returns a fixture that gets a graph, and cells unless it `is_upgraded` later.
+fn create_fixture(dimension: usize, metric: Metric, is_upgraded: bool) -> Fixture {
+    let fixture = Fixture::new(dimension, metric);
+    fixture.index.set_graph_threshold(GRAPH_THRESHOLD);
+    if !is_upgraded {
+        fixture.index.enable_cells();
+    }
     fixture
 }
 
-fn load_root(fixture: &Fixture, root: &[u8]) -> Fixture {
-    let (store, rows) = (&*fixture.store, &fixture.rows);
-    let index = create_index(fixture.config).load_files(POSITION, root, store, rows);
-    Fixture {
-        index: index.unwrap().into(),
-        ..fixture.clone()
-    }
-}
-
-/// Asserts the recall of each of `query_sets` at k = 1 and 10: now, after a restart, and before and
-/// after the check of a root of release 0.3.0.
+/// Converts an index that has no cells. Then asserts the recall of each of `query_sets` at k = 1 and 10,
+/// also after a restart.
 fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]) {
+    fixture.index.enable_cells();
+    fixture.finish_maintenance();
     let search_set = |set: &Vec<Vec<f32>>| {
         Vec::from_iter(
             set.iter()
@@ -66,23 +55,16 @@ fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]
         }
     };
     assert_recall(fixture, "built");
-    let saved = fixture.save();
-    let restarted = load_root(fixture, &saved.encode_root());
+    let restarted = fixture.reload();
+    restarted.index.set_graph_threshold(GRAPH_THRESHOLD);
     assert!(!restarted.index.has_unchecked_graph());
     assert_recall(&restarted, "restarted");
-    let upgraded = load_root(fixture, &[&saved.root[..], &saved.root_extension].concat());
-    assert!(upgraded.index.has_unchecked_graph());
-    assert_recall(&upgraded, "unchecked");
-    assert_eq!(upgraded.index.get_statistics().graph_search_count, 0);
-    upgraded.finish_maintenance();
-    assert!(!upgraded.index.has_unchecked_graph());
-    assert_recall(&upgraded, "upgraded");
 }
 
-fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize) {
+fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize, is_upgraded: bool) {
     let (mut topics, mut fixture) = (
         DistantTopics::new(seed),
-        create_fixture(128, Metric::Cosine),
+        create_fixture(128, Metric::Cosine, is_upgraded),
     );
     fixture.append_vectors(topics.sample_topic(0, first_count));
     fixture.finish_maintenance();
@@ -96,14 +78,14 @@ fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize) {
 #[test]
 fn small_distant_topics_of_a_shuffled_import_are_found_also_after_a_restart_and_an_upgrade() {
     for seed in list_seeds(11) {
-        check_distant_topics(seed, 0, 50_000);
+        check_distant_topics(seed, 0, 50_000, true);
     }
 }
 
 #[test]
 fn small_distant_topics_of_an_import_between_two_calibrations_are_found() {
     for seed in list_seeds(12) {
-        check_distant_topics(seed, 50_000, 15_000);
+        check_distant_topics(seed, 50_000, 15_000, false);
     }
 }
 
@@ -111,8 +93,10 @@ fn small_distant_topics_of_an_import_between_two_calibrations_are_found() {
 fn dot_queries_of_a_dense_subtopic_find_older_rows_also_after_a_restart_and_an_upgrade() {
     const SUBTOPIC_SIZE: usize = 1100;
     for seed in list_seeds(13) {
-        let (mut generator, mut fixture) =
-            (Generator::new(64, seed), create_fixture(64, Metric::Dot));
+        let (mut generator, mut fixture) = (
+            Generator::new(64, seed),
+            create_fixture(64, Metric::Dot, true),
+        );
         let topics = generator.sample_gaussian(40);
         fixture.append_vectors(generator.sample_around(&topics, 50_000, 0.7));
         fixture.finish_maintenance();
@@ -150,11 +134,14 @@ fn dot_table_uses_its_graph_only_while_its_norms_are_equal() {
         fixture.assert_recall(&queries, 10, None);
         counter.load(Ordering::Relaxed) > 0
     };
-    let mut fixture = create_fixture(16, Metric::Dot);
+    let mut fixture = create_fixture(16, Metric::Dot, false);
     fixture.append_vectors(sample_rows(ROW_COUNT, 3.0));
     assert!(uses_graph(&fixture));
     fixture.append_vectors(sample_rows(1, 3.2));
     assert!(!uses_graph(&fixture));
+    let restarted = fixture.reload();
+    restarted.index.set_graph_threshold(GRAPH_THRESHOLD);
+    assert!(!uses_graph(&restarted));
     // The next calibration notices the removal.
     fixture.remove_rows(ROW_COUNT as u64 - 500..=ROW_COUNT as u64);
     fixture.finish_maintenance();
@@ -166,7 +153,7 @@ fn dot_table_uses_its_graph_only_while_its_norms_are_equal() {
 fn check_distant_topics_beside_a_wide_topic(seed: u64, common_count: usize, wide_count: usize) {
     let (mut topics, mut fixture) = (
         DistantTopics::new(seed),
-        create_fixture(128, Metric::Euclidean),
+        create_fixture(128, Metric::Euclidean, false),
     );
     let mut vectors = topics.sample_shuffled_import(common_count);
     let common_mean = topics.offsets[0].clone();
