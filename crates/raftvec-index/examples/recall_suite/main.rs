@@ -70,7 +70,7 @@ struct Arguments {
     /// The number of replacements, as a share of the rows.
     #[arg(long, default_value_t = 1.0)]
     churn_share: f64,
-    /// Writes wait while the rows that maintenance has yet to index exceed this share.
+    /// Replacements wait while the rows that maintenance has yet to index exceed this share.
     #[arg(long, default_value_t = 0.0625)]
     backlog_share: f64,
     /// Sends the requests that the busiest shard of the `scale` scenario gets.

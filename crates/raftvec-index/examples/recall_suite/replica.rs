@@ -21,6 +21,7 @@ pub const TENANT: u32 = 0;
 const WRITES_PER_STEP: usize = 512;
 /// The store appends an import in batches of this size.
 const ROWS_PER_APPEND: usize = 64;
+const IMPORT_BACKLOG_SHARE: f64 = 1.0 / 16.0;
 const MIN_FORCED_GRAPH_ROW_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -79,7 +80,7 @@ pub struct Replica {
     pub live_rows: Vec<u64>,
     /// The CPU time of the appends and the maintenance of each index.
     pub write_times: BTreeMap<IndexKind, Duration>,
-    /// Writes wait while the backlog exceeds this share of the rows.
+    /// Replacements wait while the backlog exceeds this share of the rows.
     backlog_share: f64,
     files: Files,
 }
@@ -150,9 +151,12 @@ impl Replica {
                 write
             }));
             self.apply_writes(&writes);
-            let max_count = (self.backlog_share * self.live_rows.len() as f64) as u64;
             // An import does not wait for a graph beside cells. Replacements do, so that the graph ages.
-            let graph_weight = u64::from(replacement_rng.is_some());
+            let (share, graph_weight) = match replacement_rng {
+                Some(_) => (self.backlog_share, 1),
+                None => (IMPORT_BACKLOG_SHARE, 0),
+            };
+            let max_count = (share * self.live_rows.len() as f64) as u64;
             self.run_maintenance(|index| {
                 index.get_backlog_count() + graph_weight * index.get_graph_backlog_count()
                     > max_count

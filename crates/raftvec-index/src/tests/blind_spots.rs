@@ -21,7 +21,7 @@ fn create_fixture(dimension: usize, metric: Metric, is_upgraded: bool) -> Fixtur
 }
 
 /// Converts an index that has no cells. Then asserts the recall of each of `query_sets` at k = 1 and 10,
-/// also after a restart.
+/// also after a restart, and without the graph.
 fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]) {
     fixture.index.enable_cells();
     fixture.finish_maintenance();
@@ -59,6 +59,8 @@ fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]
     restarted.index.set_graph_threshold(GRAPH_THRESHOLD);
     assert!(!restarted.index.has_unchecked_graph());
     assert_recall(&restarted, "restarted");
+    restarted.index.set_graph_threshold(usize::MAX);
+    assert_recall(&restarted, "cells");
 }
 
 fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize, is_upgraded: bool) {

@@ -199,6 +199,9 @@ impl SearchedTable<'_> {
         let mut overflow_indexes = Vec::from_iter(overflow_cells.map(|(index, _)| index));
         loop {
             let mut round = rule.plan_round(&mut estimates, &scan.visits, ranking);
+            if scan.visits.is_empty() {
+                round.extend(estimates.take_wide_cells(self.directory));
+            }
             // After the nearest cells, whose rows exclude most of these.
             round.extend(overflow_indexes.drain(..).map(|index| (index, 0.0)));
             if round.is_empty() {
