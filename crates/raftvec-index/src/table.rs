@@ -27,6 +27,8 @@ use crate::unlinked_set::UnlinkedSet;
 use crate::workload::Workload;
 
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 64;
+/// Every search scans the deferred rows, so with this backlog appends route their rows in any case.
+const MAX_DEFERRED_ROW_COUNT: usize = 16_384;
 /// Routing this many rows takes under a millisecond.
 const ROWS_PER_CELL_APPEND: usize = 32;
 /// Adding this many rows to cells costs about as much as linking one.
@@ -54,6 +56,10 @@ impl PendingCellRows<'_> {
     /// It computes distances, so the caller holds no lock.
     pub fn append_to_cells(self, placement: Placement) {
         if let Some(cells) = self.cells {
+            let placement = match cells.get_statistics().backlog_count {
+                ..MAX_DEFERRED_ROW_COUNT => placement,
+                _ => Placement::Nearest,
+            };
             cells.append_rows(&self.rows, placement);
         }
     }

@@ -55,6 +55,11 @@ pub(crate) fn decode_vector(vector: &Vector, metric: Metric) -> Vec<f32> {
     values
 }
 
+/// Returns whether indexes get cells. Before that, a replica of release 0.3.0 may load their files.
+pub(crate) fn has_cells(format_version: u32) -> bool {
+    format_version >= raftvec_api::CLUSTER_VERSION_4
+}
+
 /// What the life cycle commands record about a generation.
 #[derive(Clone)]
 pub(crate) struct GenerationMetadata {

@@ -1,11 +1,11 @@
-//! Collects new vectors, so that another thread can quantize them while later entries apply.
+//! Collects new vectors, so that another thread can encode them while later entries apply.
 
 use std::sync::Arc;
 
 use raftvec_index::GenerationIndex;
 use raftvec_index::cells::Placement;
 
-/// One call holds the lock that the tenant's searches take.
+/// One call holds the lock that the tenant's other writes and its maintenance take.
 pub(crate) const MAX_ROWS_PER_INDEX_CALL: usize = 64;
 
 /// Rows that must reach their indexes before a view in which they are live is published.
@@ -37,14 +37,14 @@ impl IndexAppends {
         }
     }
 
-    pub fn apply_to_indexes(self) {
+    pub fn apply_to_indexes(self, placement: Placement) {
         for GenerationAppends { index, rows } in self.0 {
             let runs = rows.chunk_by(|left, right| left.0 == right.0);
             for batch in runs.flat_map(|run| run.chunks(MAX_ROWS_PER_INDEX_CALL)) {
                 let vectors = batch
                     .iter()
                     .map(|(_, row_number, values)| (*row_number, &values[..]));
-                index.append_rows(batch[0].0, &Vec::from_iter(vectors), Placement::Nearest);
+                index.append_rows(batch[0].0, &Vec::from_iter(vectors), placement);
             }
         }
     }

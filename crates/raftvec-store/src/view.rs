@@ -15,6 +15,7 @@ use raftvec_resources::Deadline;
 use crate::ShardConfig;
 use crate::apply::{AbsenceMarkers, EarlierViews};
 use crate::filter::{ItemFilter, PayloadIndexes};
+use crate::generation::has_cells;
 use crate::generation::{Generation, GenerationMetadata};
 use crate::item::ItemTable;
 use crate::overrides::OverrideRecord;
@@ -122,9 +123,8 @@ impl View {
             .update_all(|tenant| tenant.coverages.insert(generation_index, coverage));
     }
 
-    /// Gives `index` cells from cluster version 4 on. Until then, a replica of release 0.3.0 may load its files.
     pub fn select_index_format(&self, index: &raftvec_index::GenerationIndex) {
-        if self.format_version >= raftvec_api::CLUSTER_VERSION_4 {
+        if has_cells(self.format_version) {
             index.enable_cells();
         }
     }

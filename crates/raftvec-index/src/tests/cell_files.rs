@@ -3,7 +3,6 @@
 use super::data::{Generator, map_components};
 use super::fixture::*;
 use super::store::get_total_bytes;
-use crate::context::Context;
 use crate::*;
 
 const DIMENSION: usize = 48;
@@ -35,10 +34,8 @@ fn assert_all_rows_are_found(fixture: &Fixture) {
 
 /// Loads `root` into an index in which the tenant is large enough to keep its graph.
 fn load_as_large_tenant(fixture: &Fixture, root: &[u8]) -> Fixture {
-    let index = GenerationIndex::with_context(Context {
-        min_graph_row_count: 1000,
-        ..create_context(fixture.config)
-    });
+    let index = create_index(fixture.config);
+    index.set_graph_threshold(1000);
     let index = index.load_files(POSITION, root, &*fixture.store, &fixture.rows);
     Fixture {
         index: index.unwrap().into(),

@@ -69,6 +69,21 @@ fn backlog_ends_although_too_few_rows_are_removed_for_a_sweep() {
 }
 
 #[test]
+fn memory_estimate_covers_a_table_of_any_size_and_exceeds_a_large_one_by_under_a_third() {
+    for (dimension, row_count) in [(8, 1), (768, 1), (768, 300), (128, 20_000), (768, 5000)] {
+        let mut fixture = Fixture::with_cells(dimension, Metric::Cosine);
+        fixture.append_vectors(Generator::new(dimension, 5).sample_clustered(row_count));
+        fixture.finish_maintenance();
+        let estimate = estimate_table_bytes(dimension, row_count as u64, true);
+        let ratio = estimate as f64 / fixture.get_memory_bytes() as f64;
+        assert!(
+            ratio >= 1.0 && (ratio < 1.33 || row_count < 1000),
+            "dimension={dimension}, row_count={row_count}, ratio={ratio}"
+        );
+    }
+}
+
+#[test]
 fn frame_follows_an_offset_and_a_scale() {
     for (offset, scale) in [(300.0, 1.0), (0.0, 1e9), (0.0, 1e-12)] {
         let mut generator = Generator::new(DIMENSION, 3);

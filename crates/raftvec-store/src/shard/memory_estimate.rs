@@ -3,7 +3,7 @@
 use raftvec_index::estimate_table_bytes;
 use raftvec_snapshot::Manifest;
 
-use crate::generation::GenerationMetadata;
+use crate::generation::{GenerationMetadata, has_cells};
 use crate::snapshot::{estimate_loaded_file_bytes, read_sparse_index_bytes};
 use crate::tenant::TenantTable;
 use crate::{Shard, ShardMetadata};
@@ -14,6 +14,7 @@ const TENANT_RECORD_BYTES: u64 = 512;
 const ITEM_LOOKUP_BYTES: u64 = 32;
 
 fn estimate_index_bytes<'a>(
+    format_version: u32,
     tenants: &TenantTable,
     generations: impl Iterator<Item = &'a GenerationMetadata> + Clone,
 ) -> u64 {
@@ -21,7 +22,11 @@ fn estimate_index_bytes<'a>(
         (tenants.values()).flat_map(|tenant| tenant.coverages.iter().zip(generations.clone()));
     coverages
         .map(|(coverage, generation)| {
-            estimate_table_bytes(generation.spec.dimension as usize, coverage.vector_count)
+            estimate_table_bytes(
+                generation.spec.dimension as usize,
+                coverage.vector_count,
+                has_cells(format_version),
+            )
         })
         .sum()
 }
@@ -34,8 +39,9 @@ impl ShardMetadata {
             .filter(|entry| entry.is_derived)
             .map(|entry| entry.file.length)
             .sum();
-        let index_bytes = estimate_index_bytes(&self.tenants, self.generations.iter())
-            + read_sparse_index_bytes(manifest);
+        let index_bytes =
+            estimate_index_bytes(self.format_version, &self.tenants, self.generations.iter())
+                + read_sparse_index_bytes(manifest);
         let lookup_bytes = (self.tenants.values())
             .map(|tenant| TENANT_RECORD_BYTES + tenant.item_count * ITEM_LOOKUP_BYTES);
         // The indexes replace their files in memory.
@@ -51,6 +57,7 @@ impl Shard {
         let view = self.published_view.load();
         let generations = view.generations.iter();
         estimate_index_bytes(
+            view.format_version,
             &view.tenants,
             generations.map(|generation| &generation.metadata),
         ) + view.sparse_indexes.get_memory_bytes()
@@ -66,7 +73,11 @@ impl Shard {
                 tenant.is_none_or(|tenant| tenant.coverages[index].vector_count == 0)
             })
             .map(|(_, generation)| {
-                estimate_table_bytes(generation.metadata.spec.dimension as usize, 1)
+                estimate_table_bytes(
+                    generation.metadata.spec.dimension as usize,
+                    1,
+                    has_cells(view.format_version),
+                )
             })
             .sum()
     }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use parking_lot::RwLockWriteGuard;
 use raftvec_api::{ApplyError, ApplyErrorKind, GenerationSpec};
+use raftvec_index::cells::Placement;
 
 use super::Shard;
 use crate::apply::{DecodedEntry, State, decode_entries};
@@ -34,6 +35,11 @@ impl Shard {
         } else {
             Vec::new()
         };
+        // A replay ends sooner if the index threads route its rows afterwards.
+        let placement = match is_pipelined {
+            true => Placement::Deferred,
+            false => Placement::Nearest,
+        };
         let results = std::thread::scope(|scope| {
             let decoder = Worker::new(scope, "apply-decoder", is_pipelined);
             let indexers =
@@ -46,7 +52,7 @@ impl Shard {
                 let view_groups = groups
                     .by_ref()
                     .take(MAX_ENTRIES_PER_VIEW / ENTRIES_PER_GROUP);
-                self.apply_groups(view_groups, &indexers, &mut results)?;
+                self.apply_groups(view_groups, &indexers, placement, &mut results)?;
             }
             Ok(results)
         });
@@ -72,6 +78,7 @@ impl Shard {
         &'scope self,
         groups: impl Iterator<Item = Vec<Result<DecodedEntry, ApplyError>>>,
         indexers: &[Worker<'scope>; INDEXER_COUNT],
+        placement: Placement,
         results: &mut Vec<Bytes>,
     ) -> Result<(), ApplyError> {
         indexers[INDEXER_COUNT - 1].submit_task(|| self.remove_unreachable_rows());
@@ -92,8 +99,8 @@ impl Shard {
                 Ok(())
             });
             let appends = std::mem::take(&mut state.index_appends);
-            indexer.submit_task(|| {
-                appends.apply_to_indexes();
+            indexer.submit_task(move || {
+                appends.apply_to_indexes(placement);
                 drop(group);
             });
             if outcome.is_err() {
