@@ -37,8 +37,7 @@ const MIN_SKETCH_SCAN_LENGTH_PER_RESULT: usize = 32;
 /// A scan of records lowers its threshold after this many slots, and then at doubling intervals.
 const FIRST_SCAN_STEP_LENGTH: usize = 128;
 
-/// One query on the records of one table. A *scan* is the alternative to the graph: one of the cells, if
-/// `cell_cost` is set, and otherwise one of the records.
+/// One query on the records of one table.
 pub(crate) struct RecordSearch<'a, R> {
     k: usize,
     effective_k: usize,
@@ -51,8 +50,8 @@ pub(crate) struct RecordSearch<'a, R> {
     cost_model: CostModel,
     /// False until a loaded table has computed them, and if the query needs a field that they lack.
     has_sketches: bool,
-    /// What a scan of the cells costs more than the completion of the graph's results.
-    pub cell_cost: Option<usize>,
+    /// Replaces the cost of a scan of the records as that of the alternative to the graph.
+    pub scan_cost: Option<usize>,
     /// The work done so far, in the planner's unit.
     pub cost: usize,
 }
@@ -84,7 +83,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             counters: table.state.get_counters(),
             cost_model,
             has_sketches,
-            cell_cost: None,
+            scan_cost: None,
             cost: 0,
         }
     }
@@ -174,12 +173,12 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
     }
 
     /// Returns the cost of the scan that is the alternative to the graph.
-    fn get_scan_cost(&self) -> usize {
+    pub fn get_scan_cost(&self) -> usize {
         let (slot_count, candidate_count) = match self.filter.candidate_scan {
             Some(scan) => (self.counters.slot_count, Some(scan.candidate_count)),
             None => (self.counters.linked_count, None),
         };
-        (self.cell_cost).unwrap_or_else(|| {
+        (self.scan_cost).unwrap_or_else(|| {
             self.cost_model
                 .estimate_scan_cost(slot_count as usize, candidate_count)
         })

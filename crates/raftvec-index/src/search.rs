@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use crate::cells::{CellIndex, CellQuery, CellResults, GraphResults, UnlinkedRows};
+use crate::collector::Collector;
 use crate::config::ResultCount;
 use crate::filter::RowFilter;
 use crate::graph_economy::QueryClass;
@@ -15,7 +16,7 @@ use crate::table_filter::TableFilter;
 use crate::table_state::SearchState;
 
 /// Beside a graph search, up to this many unlinked rows are scanned. The cells find those of a larger backlog.
-const MAX_SCANNED_UNLINKED_COUNT: u32 = 2500;
+const MAX_SCANNED_UNLINKED_COUNT: u32 = 4096;
 /// A graph that lacks a greater share of the rows saves too little.
 const MAX_UNLINKED_SHARE: f32 = 0.25;
 
@@ -65,9 +66,8 @@ struct TableSearch<'a, R> {
 
 impl<R: RowSource> TableSearch<'_, R> {
     fn search_with_cells(&self, cells: &CellIndex) -> Result<TableResults, SearchError> {
-        let (table, counters) = (self.table, self.table.state.get_counters());
-        let (context, economy, slot_count) =
-            (&table.context, &table.graph_economy, counters.slot_count);
+        let (table, slot_count) = (self.table, self.table.state.get_counters().slot_count);
+        let (context, economy) = (&table.context, &table.graph_economy);
         if !context.graph_sizes.allows_graph(slot_count as usize) {
             self.count_search(false);
             return Ok(TableResults {
@@ -79,56 +79,30 @@ impl<R: RowSource> TableSearch<'_, R> {
         let rows_per_match = self.filter.estimate_rows_per_match();
         let class = QueryClass::new(effective_k, rows_per_match);
         let expected_cost = economy.estimate_cell_cost(class, slot_count);
-        let supplement_cost = model.estimate_supplement_cost(slot_count);
-        let contains_slot = &|slot| table.unlinked.contains(slot);
-        let unlinked =
-            (counters.uncovered_count > MAX_SCANNED_UNLINKED_COUNT).then_some(UnlinkedRows {
-                share: counters.uncovered_count as f32 / slot_count as f32,
-                contains_slot,
-            });
-        let (mut collector, mut beam_cost) = (None, 0);
-        if let Some(expected_cost) = expected_cost
-            && self.may_search_graph()
-            && unlinked.is_none_or(|rows| rows.share <= MAX_UNLINKED_SHARE)
-        {
-            let scanned_slots =
-                unlinked.map_or_else(|| table.unlinked.list_slots(), |_| Vec::new());
-            (collector, beam_cost) = self.run_record_search(|search| {
-                search.cell_cost = Some(expected_cost.saturating_sub(supplement_cost));
-                search.collect_from_graph(&scanned_slots)
-            });
-        }
-        self.count_search(collector.is_some());
-        let results = match &collector {
-            Some(collector) => {
-                let (mut slots, mut rows) = (Vec::from_iter(collector.iter_slots()), Vec::new());
-                slots.sort_unstable();
-                collector.append_rows(&mut rows);
-                let (slots, rows) = (&slots[..], &rows[..]);
-                self.search_cells(
-                    cells,
-                    Some(GraphResults {
-                        slots,
-                        rows,
-                        unlinked,
-                    }),
-                )?
-            }
-            None => self.search_cells(cells, None)?,
+        let (neighbors, mut cost) = match expected_cost.filter(|_| self.state.has_graph) {
+            Some(cell_cost) => self.try_without_cell_scan(cells, cell_cost)?,
+            None => (None, 0),
         };
-        let cell_cost = model.convert_cell_cost(results.cost);
-        // The queries for which a beam gave up are no sample of their class.
-        if collector.is_none() && beam_cost == 0 {
-            economy.record_cell_cost(class, slot_count, cell_cost);
-        }
+        let (neighbors, cell_cost) = match neighbors.zip(expected_cost) {
+            Some(pair) => pair,
+            None => {
+                self.count_search(false);
+                let results = self.search_cells(cells, None)?;
+                let cell_cost = model.convert_cell_cost(results.cost);
+                // The queries for which a beam gave up are no sample of their class.
+                if cost == 0 {
+                    economy.record_cell_cost(class, slot_count, cell_cost);
+                }
+                cost += cell_cost;
+                (results.neighbors, cell_cost)
+            }
+        };
         let needs_maintenance = if self.state.has_graph {
-            let avoided_cost = expected_cost
-                .filter(|_| collector.is_some())
-                .unwrap_or(cell_cost);
-            economy.add_saving(avoided_cost as i64 - (beam_cost + cell_cost) as i64);
-            self.record_query(beam_cost + cell_cost)
+            economy.add_saving(cell_cost as i64 - cost as i64);
+            self.record_query(cost)
         } else {
             let rank = effective_k.saturating_mul(rows_per_match.unwrap_or(1));
+            let supplement_cost = model.estimate_supplement_cost(slot_count);
             let graph_cost = model
                 .estimate_beam_cost(rank)
                 .saturating_add(supplement_cost);
@@ -136,9 +110,71 @@ impl<R: RowSource> TableSearch<'_, R> {
             !self.state.has_varied_norms && balance >= model.estimate_link_cost(slot_count as usize)
         };
         Ok(TableResults {
-            neighbors: results.neighbors,
+            neighbors,
             needs_maintenance,
         })
+    }
+
+    /// Searches the graph, or scans the records that a filter selects, while that is expected to cost less
+    /// than `cell_cost`. Returns any results, and the work done.
+    fn try_without_cell_scan(
+        &self,
+        cells: &CellIndex,
+        cell_cost: usize,
+    ) -> Result<(Option<Vec<Neighbor>>, usize), SearchError> {
+        let (table, counters) = (self.table, self.table.state.get_counters());
+        let (model, contains_slot) = (table.context.cost_model, &|slot| {
+            table.unlinked.contains(slot)
+        });
+        let unlinked =
+            (counters.uncovered_count > MAX_SCANNED_UNLINKED_COUNT).then_some(UnlinkedRows {
+                share: counters.uncovered_count as f32 / counters.slot_count as f32,
+                contains_slot,
+            });
+        let uses_graph =
+            self.may_search_graph() && unlinked.is_none_or(|rows| rows.share <= MAX_UNLINKED_SHARE);
+        let scanned_slots = match uses_graph && unlinked.is_none() {
+            true => table.unlinked.list_slots(),
+            false => Vec::new(),
+        };
+        let ((from_graph, from_scan), cost) = self.run_record_search(|search| {
+            let scan_cost = self
+                .filter
+                .candidate_scan
+                .map_or(usize::MAX, |_| search.get_scan_cost());
+            let supplement_cost = model.estimate_supplement_cost(counters.slot_count);
+            search.scan_cost = Some(scan_cost.min(cell_cost).saturating_sub(supplement_cost));
+            let from_graph = uses_graph
+                .then(|| search.collect_from_graph(&scanned_slots))
+                .flatten();
+            search.scan_cost = None;
+            let scans_records = from_graph.is_none() && scan_cost < cell_cost;
+            (from_graph, scans_records.then(|| search.scan_records()))
+        });
+        if let Some(collector) = from_scan {
+            self.count_search(false);
+            return Ok((Some(self.rerank_candidates(&collector)?), cost));
+        }
+        let Some(collector) = from_graph else {
+            return Ok((None, cost));
+        };
+        self.count_search(true);
+        let (mut slots, mut rows) = (Vec::from_iter(collector.iter_slots()), Vec::new());
+        slots.sort_unstable();
+        collector.append_rows(&mut rows);
+        let (slots, rows) = (&slots[..], &rows[..]);
+        let results = self.search_cells(
+            cells,
+            Some(GraphResults {
+                slots,
+                rows,
+                unlinked,
+            }),
+        )?;
+        Ok((
+            Some(results.neighbors),
+            cost + model.convert_cell_cost(results.cost),
+        ))
     }
 
     fn search_cells(
@@ -163,19 +199,24 @@ impl<R: RowSource> TableSearch<'_, R> {
 
     /// Searches a table that has no cells yet.
     fn search_records(&self) -> Result<TableResults, SearchError> {
-        let (table, request) = (self.table, self.request);
+        let table = self.table;
         let unlinked = self.may_search_graph().then(|| table.unlinked.list_slots());
         let (collector, cost) = self.run_record_search(|search| {
             let collector = unlinked.and_then(|slots| search.collect_from_graph(&slots));
             self.count_search(collector.is_some());
             collector.unwrap_or_else(|| search.scan_records())
         });
-        let (metric, mut rows) = (table.context.config.metric, Vec::new());
-        collector.append_rows(&mut rows);
         Ok(TableResults {
             needs_maintenance: self.record_query(cost),
-            neighbors: rerank_rows(metric, request.query, request.count.k, rows, request.rows)?,
+            neighbors: self.rerank_candidates(&collector)?,
         })
+    }
+
+    fn rerank_candidates(&self, collector: &Collector) -> Result<Vec<Neighbor>, SearchError> {
+        let (metric, request, mut rows) =
+            (self.table.context.config.metric, self.request, Vec::new());
+        collector.append_rows(&mut rows);
+        rerank_rows(metric, request.query, request.count.k, rows, request.rows)
     }
 
     fn may_search_graph(&self) -> bool {

@@ -217,6 +217,7 @@ impl SearchedTable<'_> {
                     unlinked.estimate_local_share(
                         self.layout,
                         &scan.visits,
+                        ranking.get_k(),
                         ranking.iter_best_slots(),
                     )
                 });

@@ -4,7 +4,7 @@
 //! does not enter. It goes on only as far as the rows that the graph lacks could hold results.
 
 use super::visit::Visit;
-use crate::cells::cell::iter_positions;
+use crate::cells::cell::{CellKind, iter_positions};
 use crate::cells::layout::Layout;
 
 /// The first round has about this many rows.
@@ -34,33 +34,31 @@ pub struct UnlinkedRows<'a> {
 }
 
 impl UnlinkedRows<'_> {
-    fn measure_share(self, slots: impl Iterator<Item = u32>) -> f32 {
-        let (count, unlinked_count) = slots.fold((0, 0), |(count, unlinked_count), slot| {
-            (
-                count + 1,
-                unlinked_count + u32::from((self.contains_slot)(slot)),
-            )
-        });
-        unlinked_count as f32 / count.max(1) as f32
-    }
-
-    /// Estimates their share of a query's results. A new topic shows in the cells of the first round, and
-    /// a few new rows among old ones in the slots of the best rows.
+    /// Estimates their share of a query's `k` results. A new topic shows in the cells of the first round,
+    /// or in `best_slots`. What chance could explain is discounted, because an overestimate is expensive.
     pub(super) fn estimate_local_share(
         self,
         layout: Layout,
         visits: &[Visit],
+        k: usize,
         best_slots: impl Iterator<Item = u32>,
     ) -> f32 {
-        let sampled_slots = visits.iter().flat_map(|&Visit { cell, .. }| {
+        let (mut sampled_count, mut unlinked_count) = (0.0f32, 0.0f32);
+        for &Visit { cell, .. } in visits
+            .iter()
+            .filter(|visit| visit.cell.header.kind == CellKind::Routed)
+        {
             let step = cell.row_count.div_ceil(SAMPLED_ROWS_PER_CELL).max(1);
-            let positions = iter_positions(&cell.live).skip(step / 2).step_by(step);
-            positions.map(move |position| *cell.get_slot(layout, position))
-        });
-        let shares = [
-            self.measure_share(sampled_slots),
-            self.measure_share(best_slots),
-        ];
-        shares.into_iter().fold(self.share, f32::max)
+            for position in iter_positions(&cell.live).skip(step / 2).step_by(step) {
+                sampled_count += 1.0;
+                unlinked_count += f32::from((self.contains_slot)(*cell.get_slot(layout, position)));
+            }
+        }
+        let cell_share = (unlinked_count - 2.0 * unlinked_count.sqrt()) / sampled_count.max(1.0);
+        let best_count = best_slots
+            .filter(|&slot| (self.contains_slot)(slot))
+            .count();
+        let best_share = f32::from(best_count >= k.min(2)) * best_count as f32 / k as f32;
+        self.share.max(cell_share).max(best_share).min(1.0)
     }
 }
