@@ -40,8 +40,9 @@ def package_directory(binary, pytestconfig, tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def cluster(binary, tmp_path_factory):
-    """Three nodes that all tests share."""
-    with run_cluster(binary, tmp_path_factory.mktemp("cluster")) as cluster:
+    """Three nodes that all tests share. A tenant of 30,000 vectors gets a graph."""
+    directory = tmp_path_factory.mktemp("cluster")
+    with run_cluster(binary, directory, arguments=["--graph-threshold=30000"]) as cluster:
         yield cluster
 
 

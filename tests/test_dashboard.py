@@ -25,6 +25,7 @@ def nodes(binary, tmp_path_factory):
     )
     # The limit makes a transfer last for several refreshes of the page.
     arguments = [f"--api-key-file={key_path}", "--max-transfer-mbit-s=8", "--recovery-budget-ms=1"]
+    arguments.append("--graph-threshold=2560")
     with run_cluster(
         binary, directory, racks=["r1", "r2", MARKUP], arguments=arguments, admin_key="admin"
     ) as cluster:

@@ -285,7 +285,7 @@ impl GenerationIndex {
         effort_factor.store(factor.to_bits(), Ordering::Relaxed);
     }
 
-    /// Gives exactly the tables with cells that reach `row_count` a graph, whatever their queries are. Only
+    /// Like [`set_default_graph_threshold`](crate::set_default_graph_threshold), for this index. Only
     /// tests and measurements call it.
     pub fn set_graph_threshold(&self, row_count: usize) {
         (self.context.graph_sizes).set_row_counts(row_count, row_count);

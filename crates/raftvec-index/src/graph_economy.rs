@@ -13,6 +13,14 @@ const MAX_SAMPLE_COUNT: u32 = 32;
 const FILTER_CLASS_COUNT: usize = 10;
 const K_CLASS_COUNT: usize = 5;
 
+static GRAPH_THRESHOLD: OnceLock<usize> = OnceLock::new();
+
+/// Gives exactly the tables with cells that reach `row_count` a graph, whatever their queries are, in the
+/// indexes that the process creates or loads from now on. Only the first call has an effect.
+pub fn set_default_graph_threshold(row_count: usize) {
+    GRAPH_THRESHOLD.get_or_init(|| row_count);
+}
+
 /// The sizes that decide whether a table with cells gets a graph.
 pub(crate) struct GraphSizes {
     min_row_count: AtomicUsize,
@@ -22,9 +30,10 @@ pub(crate) struct GraphSizes {
 impl Default for GraphSizes {
     /// Journal 1600 has the measurements.
     fn default() -> Self {
+        let threshold = GRAPH_THRESHOLD.get().copied();
         Self {
-            min_row_count: 100_000.into(),
-            eager_row_count: 500_000.into(),
+            min_row_count: threshold.unwrap_or(100_000).into(),
+            eager_row_count: threshold.unwrap_or(500_000).into(),
         }
     }
 }

@@ -62,6 +62,7 @@ pub use config::{IndexConfig, ResultCount};
 pub use file::{FileId, FileStore, IndexCapture, SavedIndex};
 pub use filter::{RowFilter, SearchFilter, SlotBlock, SlotFilter};
 pub use generation::{GenerationIndex, IndexStatistics};
+pub use graph_economy::set_default_graph_threshold;
 pub use memory_estimate::estimate_table_bytes;
 pub use metric::{ExactSearch, Metric, Neighbor, normalize_vector, search_exact};
 pub use parse::LoadError;

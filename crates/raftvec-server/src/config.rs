@@ -70,6 +70,12 @@ pub struct NodeConfig {
     // then reads the disk for each item; use it if the payloads would not fit (journal 198).
     #[arg(long)]
     pub payloads_on_disk: bool,
+    /// Give a tenant a graph in exactly those shards where it has this many vectors [default: from
+    /// 500000, and from 100000 if its queries repay the graph]
+    // A graph takes 2 to 4 times the memory of cells, and 10 times the CPU per write. Raise it for large
+    // tenants with few queries (journal 1600).
+    #[arg(long, value_name = "VECTORS", value_parser = clap::value_parser!(u32).range(1000..))]
+    pub graph_threshold: Option<u32>,
     /// Purge deleted and overwritten items from the disks after this long; a deleted tenant is
     /// purged at once
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400,

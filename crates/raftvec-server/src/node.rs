@@ -60,6 +60,9 @@ pub async fn run_node(
 ) -> anyhow::Result<()> {
     LazyLock::force(&PROCESS_START_TIME);
     enable_memory_budget(config.memory_limit_mib.map(|mib| u64::from(mib) << 20));
+    if let Some(count) = config.graph_threshold {
+        raftvec_store::set_default_graph_threshold(count as usize);
+    }
     let credentials = Credentials::load(&config)?;
     let listeners = Listeners::bind(&config, &credentials)?;
     let cluster_config = config.build_cluster_config()?;

@@ -39,6 +39,7 @@ mod write_plan;
 
 pub use backup_restore::{Adoption, ShardMetadata, adopt_snapshot, plan_repairs};
 pub use config::ShardConfig;
+pub use raftvec_index::set_default_graph_threshold;
 pub use shard::{RecordedWrites, Shard, ShardStatistics};
 pub use snapshot::{CapturedSnapshot, estimate_loaded_file_bytes, read_purged_index};
 pub use write_plan::PreparedWrite;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use raftvec_api::*;
 use raftvec_client::Session;
-use raftvec_harness::wait_until;
+use raftvec_harness::{ClusterOptions, wait_until};
 use raftvec_synthetic::{Corpus, Model, Passage, find_neighbors};
 
 use crate::fixture::*;
@@ -30,10 +30,17 @@ impl Dataset {
             metric: Metric::Cosine.into(),
             ..Default::default()
         });
-        let fixture = Fixture::start(CollectionSpec {
-            generations: generations.into(),
-            ..build_spec(1)
-        })
+        let options = ClusterOptions {
+            arguments: vec!["--graph-threshold=20000".into()],
+            ..ClusterOptions::new(env!("CARGO_BIN_EXE_raftvec"), 3)
+        };
+        let fixture = Fixture::start_with(
+            options,
+            CollectionSpec {
+                generations: generations.into(),
+                ..build_spec(1)
+            },
+        )
         .await;
         let mut dataset = Self {
             corpus: Corpus::new(1, item_count, 1),
@@ -127,7 +134,7 @@ impl Dataset {
     }
 }
 
-/// At this size, scans may answer every query. The next test repeats the checks on calibrated graphs.
+/// At this size, cells answer every query. The next test repeats the checks on calibrated graphs.
 #[tokio::test]
 async fn wrong_model_gives_near_zero_recall_and_each_generation_is_unaffected_by_the_other() {
     let (fixture, dataset) = Dataset::load_into_new_cluster(5_000).await;

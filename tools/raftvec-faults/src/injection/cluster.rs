@@ -21,8 +21,13 @@ use crate::recorder::Recorder;
 use crate::workload::Endpoints;
 use crate::{Activity, Fault, FaultKind, LIVENESS_TIMEOUT, choose_element};
 
-/// These make snapshots and replacements of dead nodes happen within seconds.
-const SERVE_ARGUMENTS: [&str; 2] = ["--recovery-budget-ms=50", "--replace-delay-s=4"];
+/// These make snapshots and replacements of dead nodes happen within seconds, and give the largest
+/// tenants graphs.
+const SERVE_ARGUMENTS: [&str; 3] = [
+    "--recovery-budget-ms=50",
+    "--replace-delay-s=4",
+    "--graph-threshold=2560",
+];
 /// An activity may never start, for example on a node that holds no replica at the time.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(8);
 const SECONDS_PER_YEAR: i32 = 365 * 24 * 3_600;
