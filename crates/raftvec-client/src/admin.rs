@@ -18,7 +18,7 @@ use tonic::{Request, Response, Status};
 use crate::routing::topology::{build_seed, call_with_timeout};
 use crate::transport::connector::convert_to_refusal;
 use crate::transport::grpc::convert_response;
-use crate::{Client, GrpcChannel};
+use crate::{Client, GrpcChannel, RequestOptions};
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -152,6 +152,9 @@ impl Client {
     /// with the same `spec`.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
         spec.validate()?;
+        let check = |version| spec.check_cluster_version(version);
+        self.check_version(check, RequestOptions::default().timeout)
+            .await?;
         self.change_cluster(spec, |mut admin, request| async move {
             admin.create_collection(request).await
         })

@@ -241,7 +241,7 @@ impl Client {
     }
 
     /// Calls `check` with the cluster version, because an older node ignores unknown fields.
-    async fn check_version(
+    pub(crate) async fn check_version(
         &self,
         check: impl Fn(u32) -> Result<()>,
         timeout: Duration,

@@ -58,6 +58,12 @@ pub enum Mutation {
     SkipPreviousLayout,
     /// Replacing one vector of an item keeps its version and its vectors of other generations.
     KeepStaleVectors,
+    /// A payload edit loses the sparse vectors of its items.
+    LoseSparseVectorsInEdit,
+    /// The sparse indexes keep the rows that have been deleted or replaced.
+    KeepDeadSparseRows,
+    /// A shard with an odd index reports statistics without its items.
+    OmitShardStatistics,
     /// The responses for a moved tenant omit the positions of its earlier shards.
     OmitMoveDependencies,
     /// The reads of an HTTP request without a token send the tokens of its earlier responses.

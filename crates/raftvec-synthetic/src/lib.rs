@@ -8,6 +8,7 @@
 mod corpus;
 mod model;
 mod neighbors;
+mod sparse;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -15,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 pub use corpus::{Corpus, Passage};
 pub use model::{Model, normalize_vector};
 pub use neighbors::{Candidates, Neighbor, compute_score, find_neighbors, find_neighbors_in_batch};
+pub use sparse::{SparseTerms, rank_sparse_vectors};
 
 const LATENT_DIMENSION: usize = 128;
 

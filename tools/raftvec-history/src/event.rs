@@ -66,6 +66,8 @@ pub enum Event {
         /// The route, or the form of its request.
         route: String,
     },
+    /// A correct answer to a sparse query of the second collection.
+    SparseQuery,
     /// A violation that requests do not show, such as the exit of a process.
     Failure(Violation),
     /// Context for a person who reads the history. The checker ignores it.

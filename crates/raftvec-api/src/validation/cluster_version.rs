@@ -55,6 +55,13 @@ impl write_request::Operation {
 }
 
 impl CollectionSpec {
+    /// Refuses the spec if a node of `cluster_version` would ignore a part of it.
+    pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
+        self.find_version_4_feature().map_or(Ok(()), |feature| {
+            check_cluster_version(feature, CLUSTER_VERSION_4, cluster_version)
+        })
+    }
+
     /// Returns a part of the spec that needs cluster version 4, if it has one.
     pub fn find_version_4_feature(&self) -> Option<&'static str> {
         let has_model = self.generations.iter().any(|spec| !spec.model.is_empty());

@@ -99,15 +99,8 @@ impl<S: ShardMachine> ClusterNode<S> {
     /// request created the collection, and returns an empty message if it has been deleted since.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Collection> {
         spec.validate()?;
-        if let Some(field) = spec.sparse_fields.first() {
-            return Err(Error::invalid_argument(format!(
-                "sparse field {:?} is refused: this release does not store sparse vectors",
-                field.name
-            )));
-        }
-        if let Some(feature) = spec.find_version_4_feature() {
-            let version = self.fetch_state().await?.extension.cluster_version;
-            raftvec_api::check_cluster_version(feature, raftvec_api::CLUSTER_VERSION_4, version)?;
+        if spec.find_version_4_feature().is_some() {
+            spec.check_cluster_version(self.fetch_state().await?.extension.cluster_version)?;
         }
         if self.request_id.is_some()
             && let Some(request_id) = self.get_request_id(&*self.fetch_state().await?)

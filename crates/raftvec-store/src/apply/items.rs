@@ -1,6 +1,7 @@
 //! Upserts and deletes.
 
 use raftvec_api::{CLUSTER_VERSION_3, Error, Filter, Item, ItemId, Result, Vector, WritePlan};
+use raftvec_mutation::{Mutation, is_enabled};
 
 use super::{AbsenceMarker, PreparedVectors, State};
 use crate::id_map::IdMap;
@@ -238,7 +239,10 @@ impl ItemWriter<'_> {
         payload: &[u8],
         is_kept: impl Fn(usize) -> bool,
     ) -> Location {
-        let section = self.view.items.get_section(item).into_owned();
+        let mut section = self.view.items.get_section(item).into_owned();
+        if is_enabled(Mutation::LoseSparseVectorsInEdit) {
+            section.clear();
+        }
         self.copy_item_with_section(item, version, payload, &section, is_kept)
     }
 
@@ -285,7 +289,7 @@ impl ItemWriter<'_> {
 
     /// Must precede the deletion of the item rows at `locations`, unless the whole tenant is deleted.
     pub fn record_dead_sparse_rows(&mut self, locations: &[Location]) {
-        if !self.view.sparse_indexes.is_empty() {
+        if !self.view.sparse_indexes.is_empty() && !is_enabled(Mutation::KeepDeadSparseRows) {
             let row_numbers = locations
                 .iter()
                 .map(|&item| self.view.items.get_row_number(item));

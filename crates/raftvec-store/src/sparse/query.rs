@@ -7,6 +7,7 @@ use raftvec_api::{
     TermStatistics,
 };
 use raftvec_index::Neighbor;
+use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_resources::Deadline;
 use raftvec_sparse::{InputError, RowSelector, SparseIndex};
 
@@ -91,10 +92,13 @@ impl View {
             raftvec_sparse::SparseVector::new(vector.indices.clone(), vector.values.clone())
                 .map_err(convert_input_error)?;
         if self.config.spec.sparse_fields[field_index].modifier() == SparseModifier::Idf {
-            let statistics = index.count_terms(tenant.id, &vector);
+            let mut statistics = index.count_terms(tenant.id, &vector);
             if !query.has_idf_weights && !query.only_statistics {
                 vector = (statistics.apply_idf(&vector))
                     .map_err(|error| convert_input_error(error).add_context("with the IDF"))?;
+            }
+            if is_enabled(Mutation::OmitShardStatistics) && self.config.shard_index % 2 == 1 {
+                statistics = SparseIndex::default().count_terms(tenant.id, &vector);
             }
             result.statistics = Some(Box::new(TermStatistics {
                 item_count: statistics.row_count,

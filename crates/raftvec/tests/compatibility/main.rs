@@ -15,6 +15,7 @@ mod releases;
 mod replay;
 mod request_meanings;
 mod snapshots;
+mod sparse_fields;
 mod stopped_node_during_upgrade;
 mod upgrade;
 mod version_2;

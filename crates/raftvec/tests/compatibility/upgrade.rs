@@ -155,7 +155,7 @@ impl Upgrade {
 }
 
 /// Returns the process and its URL. It uses a port of the first node's IP address.
-async fn start_proxy(binary: &Path, cluster: &LocalCluster) -> Result<(Child, String)> {
+pub async fn start_proxy(binary: &Path, cluster: &LocalCluster) -> Result<(Child, String)> {
     let mut address = cluster.nodes[0].http_address;
     address.set_port(address.port() + PROXY_PORT_OFFSET);
     let seeds = cluster.list_grpc_addresses().join(",");

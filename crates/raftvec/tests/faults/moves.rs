@@ -15,11 +15,12 @@ use crate::fixture::Fixture;
 const WAIT: Step = Wait(Duration::from_secs(2));
 
 /// The fixture keeps the history if a later assertion fails.
-async fn run_moves(mutation: &str, plan: &[Step]) -> (Fixture, Report) {
+async fn run_moves(mutation: &str, has_sparse_vectors: bool, plan: &[Step]) -> (Fixture, Report) {
     let mut fixture = Fixture::create(4).await;
     fixture.config.environment = vec![("RAFTVEC_MUTATION".to_owned(), mutation.to_owned())];
     let options = WorkloadOptions {
         has_moves: true,
+        has_sparse_vectors,
         ..1.into()
     };
     let report = run_plan(&fixture.config, options, plan).await.unwrap();
@@ -27,8 +28,7 @@ async fn run_moves(mutation: &str, plan: &[Step]) -> (Fixture, Report) {
     (fixture, report)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn moves_break_no_promise_under_faults() {
+async fn check_moves_under_faults(has_sparse_vectors: bool) {
     let [kill, isolation, restart] = [
         (FaultKind::Kill, 0),
         (FaultKind::Isolate, 1),
@@ -46,11 +46,23 @@ async fn moves_break_no_promise_under_faults() {
         ],
         [Inject(restart), Heal(restart), AwaitRecovery, WAIT, WAIT],
     ];
-    let (_fixture, report) = run_moves("", plan.as_flattened()).await;
+    let (_fixture, report) = run_moves("", has_sparse_vectors, plan.as_flattened()).await;
     assert!(
         report.verdict.statistics.counts["tenant_moves"] > 0,
         "{report}"
     );
+    let query_count = report.verdict.statistics.counts["sparse_queries"];
+    assert_eq!(query_count > 0, has_sparse_vectors, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moves_break_no_promise_under_faults() {
+    check_moves_under_faults(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sparse_queries_of_moving_tenants_equal_brute_force_under_faults() {
+    check_moves_under_faults(true).await;
 }
 
 /// A session deletes its tenant's only item after a move. Returns what a new router then counts on an
@@ -134,7 +146,7 @@ mod mutations {
     async fn assert_caught(mutation: &str, steps: &[Step], rule: Option<Rule>) {
         let step_count = steps.len();
         let plan = [steps, &[Step::RepeatUntilViolation { step_count, rule }]].concat();
-        let (_fixture, report) = run_moves(mutation, &plan).await;
+        let (_fixture, report) = run_moves(mutation, false, &plan).await;
         let mut violations = report.verdict.violations.iter();
         assert!(
             violations.any(|violation| violation.message.contains("moving tenant")),
@@ -145,6 +157,34 @@ mod mutations {
     #[tokio::test(flavor = "multi_thread")]
     async fn skipped_final_copy_is_caught() {
         assert_caught("SkipFinalCopy", &[WAIT], None).await;
+    }
+
+    async fn assert_sparse_bug_caught(mutation: &str, expected_text: &str) {
+        let repetition = Step::RepeatUntilViolation {
+            step_count: 1,
+            rule: None,
+        };
+        let (_fixture, report) = run_moves(mutation, true, &[WAIT, repetition]).await;
+        let mut violations = report.verdict.violations.iter();
+        assert!(
+            violations.any(|violation| violation.message.contains(expected_text)),
+            "{report}"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn edit_that_loses_sparse_vectors_is_caught() {
+        assert_sparse_bug_caught("LoseSparseVectorsInEdit", "sparse_vectors: [] }; expected").await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn statistics_with_deleted_items_are_caught() {
+        assert_sparse_bug_caught("KeepDeadSparseRows", "the sparse query").await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn statistics_without_one_shard_are_caught() {
+        assert_sparse_bug_caught("OmitShardStatistics", "the sparse query").await;
     }
 
     /// `lagging_replica_of_an_earlier_shard_never_shows_a_deleted_item` forces this race.

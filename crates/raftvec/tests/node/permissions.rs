@@ -227,3 +227,52 @@ async fn revocation_applies_to_a_connected_client() -> Result<()> {
     })
     .await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn term_statistics_have_only_the_tenant_of_the_key() -> Result<()> {
+    let fixture = Fixture::start().await?;
+    let admin = fixture.connect("admin")?;
+    let mut spec = admin.get_topology().await?.collections[0]
+        .spec
+        .clone()
+        .unwrap();
+    spec.name = "sparse".into();
+    spec.sparse_fields = vec![SparseFieldSpec {
+        name: "text".into(),
+        modifier: SparseModifier::Idf.into(),
+        ..SparseFieldSpec::default()
+    }];
+    admin.create_collection(spec).await?;
+    let vector = SparseVector::new("text", vec![7], vec![1.0]);
+    for (tenant, item_count) in [("a", 2), ("b", 5)] {
+        let items = (0..item_count).map(|id| Item {
+            id: Some(id.into()),
+            vectors: vec![Vector::new("", &[1.0])],
+            sparse_vectors: vec![vector.clone()],
+            ..Item::default()
+        });
+        let session = admin.open_session("sparse").with_timeout(TIMEOUT);
+        session.with_tenant(tenant).upsert(items.collect()).await?;
+    }
+    let query = Query {
+        sparse_vector: Some(vector.into()),
+        only_statistics: true,
+        ..Query::default()
+    };
+    let session = fixture
+        .connect("key-a")?
+        .open_session("sparse")
+        .with_timeout(TIMEOUT);
+    assert_denied(session.with_tenant("b").query(query.clone()).await);
+    let statistics = session
+        .with_tenant("a")
+        .query(query)
+        .await?
+        .statistics
+        .unwrap();
+    assert_eq!(
+        (statistics.item_count, statistics.document_frequencies),
+        (2, vec![2])
+    );
+    Ok(())
+}

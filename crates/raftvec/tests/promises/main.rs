@@ -15,4 +15,5 @@ mod recovery;
 mod resharding;
 mod sessions;
 mod site;
+mod sparse;
 mod tenants;

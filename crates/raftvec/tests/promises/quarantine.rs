@@ -56,12 +56,12 @@ async fn override_shard(fixture: &Fixture, node_index: usize) {
     fixture.cluster.wait_until_ready().await.unwrap();
 }
 
-fn list_tenant_names(home_shard: u32) -> impl Iterator<Item = String> {
+pub fn list_tenant_names(home_shard: u32) -> impl Iterator<Item = String> {
     let names = (0..).map(|number| format!("tenant{number}"));
     names.filter(move |name| get_home_shard(name, 3) == home_shard)
 }
 
-async fn run_command(fixture: &Fixture, arguments: &str) -> anyhow::Result<String> {
+pub async fn run_command(fixture: &Fixture, arguments: &str) -> anyhow::Result<String> {
     let url = format!("--url=http://{}", fixture.cluster.nodes[0].http_address);
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_raftvec"));
     let output = command.args(arguments.split(' ')).arg(url).output().await?;
@@ -70,7 +70,7 @@ async fn run_command(fixture: &Fixture, arguments: &str) -> anyhow::Result<Strin
 }
 
 /// Returns the id and the item count of each copy of the only quarantined tenant.
-async fn list_copies(fixture: &Fixture, collection: &str) -> Vec<(String, u64)> {
+pub async fn list_copies(fixture: &Fixture, collection: &str) -> Vec<(String, u64)> {
     let output = run_command(fixture, &format!("quarantine list {collection} --json")).await;
     let tenants: Vec<Value> = serde_json::from_str(&output.unwrap()).unwrap();
     assert_eq!(tenants.len(), 1, "{tenants:?}");
@@ -80,12 +80,12 @@ async fn list_copies(fixture: &Fixture, collection: &str) -> Vec<(String, u64)> 
     }))
 }
 
-async fn move_tenant(fixture: &Fixture, tenant: &str, shards: impl std::fmt::Display) {
+pub async fn move_tenant(fixture: &Fixture, tenant: &str, shards: impl std::fmt::Display) {
     let command = format!("reshard move {COLLECTION} --tenant={tenant} --shards={shards}");
     run_command(fixture, &command).await.unwrap();
 }
 
-async fn copy_disk(fixture: &mut Fixture, shard_index: u32) -> (usize, Option<DiskCopy>) {
+pub async fn copy_disk(fixture: &mut Fixture, shard_index: u32) -> (usize, Option<DiskCopy>) {
     let node_index = find_node_index(fixture, shard_index).await;
     let node = &mut fixture.cluster.nodes[node_index];
     node.kill().unwrap();
@@ -95,7 +95,7 @@ async fn copy_disk(fixture: &mut Fixture, shard_index: u32) -> (usize, Option<Di
 }
 
 /// Gives a node its copied disk or an empty one, and waits until its shard has recovered.
-async fn roll_back_shard(
+pub async fn roll_back_shard(
     fixture: &mut Fixture,
     (node_index, disk_copy): (usize, Option<DiskCopy>),
 ) {

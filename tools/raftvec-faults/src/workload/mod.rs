@@ -59,6 +59,8 @@ pub struct WorkloadOptions {
     pub has_moves: bool,
     /// Also reads the moving tenants through HTTP, unless the cluster has TLS or API keys.
     pub has_http_reads: bool,
+    /// Also gives the moving tenants sparse vectors, and compares their queries with brute force.
+    pub has_sparse_vectors: bool,
     /// Takes backups and restores them.
     pub has_backups: bool,
     /// Adds and removes read replicas, if the cluster has more than three nodes.
@@ -75,6 +77,7 @@ impl WorkloadOptions {
             has_declarations: true,
             has_moves: true,
             has_http_reads: true,
+            has_sparse_vectors: true,
             has_backups: true,
             has_read_replicas: true,
             ..seed.into()

@@ -140,6 +140,7 @@ fn check_other_events(
             | Event::Read(_)
             | Event::NodeStart { .. }
             | Event::HttpRead { .. }
+            | Event::SparseQuery
             | Event::Note { .. }
             | Event::TenantMove { .. } => {}
         }
@@ -176,6 +177,7 @@ fn count_events(history: &History) -> Statistics {
     }
     for event in history.events {
         statistics.add_count("http_reads", matches!(event, Event::HttpRead { .. }));
+        statistics.add_count("sparse_queries", matches!(event, Event::SparseQuery));
         if let &Event::TenantMove {
             is_automatic,
             failed_attempt_count,

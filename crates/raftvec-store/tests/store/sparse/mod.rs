@@ -120,29 +120,12 @@ fn count_terms(items: &[Item], query: &SparseVector) -> TermStatistics {
 
 /// Scores every item that has a term of `query`. `items` are all those of the tenant.
 fn rank_items(items: &[Item], query: &SparseVector) -> Vec<(ItemId, f32)> {
-    let statistics = count_terms(items, query);
-    let mut weights = query.values.clone();
-    if query.field == TEXT_FIELD {
-        for (weight, &count) in weights.iter_mut().zip(&statistics.document_frequencies) {
-            let (count, item_count) = (count as f32, statistics.item_count as f32);
-            *weight *= ((item_count - count + 0.5) / (count + 0.5) + 1.0).ln();
-        }
-    }
-    let mut scores = Vec::from_iter(items.iter().filter_map(|item| {
+    let documents = Vec::from_iter(items.iter().filter_map(|item| {
         let vector = item.find_sparse_vector(&query.field)?;
-        let products = query
-            .indices
-            .iter()
-            .zip(&weights)
-            .filter_map(|(term, &weight)| {
-                let value = vector.values[vector.indices.binary_search(term).ok()?];
-                Some(f64::from(weight) * f64::from(value))
-            });
-        let score = products.reduce(|sum, product| sum + product)? as f32;
-        Some((item.id.clone()?, score + 0.0))
+        Some((item.id.clone()?, (&vector.indices[..], &vector.values[..])))
     }));
-    scores.sort_by(|left, right| right.1.total_cmp(&left.1).then(left.0.cmp(&right.0)));
-    scores
+    let has_idf = query.field == TEXT_FIELD;
+    raftvec_synthetic::rank_sparse_vectors(&documents, (&query.indices, &query.values), has_idf)
 }
 
 /// Compares random queries with brute force over the items that a scroll returns.

@@ -5,6 +5,7 @@ mod connections;
 mod quarantine;
 mod requests;
 mod small_tenants;
+mod sparse_vectors;
 mod stored_data;
 mod unread_responses;
 mod unread_streams;

@@ -7,6 +7,7 @@ mod generations;
 mod http_reads;
 mod model;
 mod owner;
+mod sparse;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,9 @@ impl MoveWorkload {
             replication_factor: 3,
             multi_tenant: true,
             generations: vec![build_generation("required")],
+            sparse_fields: Vec::from_iter(
+                context.options.has_sparse_vectors.then(sparse::build_field),
+            ),
             target_shard_item_count: TARGET_SHARD_ITEM_COUNT,
             ..CollectionSpec::default()
         };

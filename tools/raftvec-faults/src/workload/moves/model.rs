@@ -10,6 +10,8 @@ use raftvec_api::{
 };
 use rand::prelude::*;
 
+use super::sparse::{draw_vector, list_stored_vectors};
+
 pub const ID_COUNT: u64 = 400;
 pub const BUCKET_COUNT: u64 = 16;
 const MAX_BATCH_SIZE: usize = 16;
@@ -32,14 +34,22 @@ fn build_payload(id: u64, write_number: u64) -> Vec<u8> {
 }
 
 /// An item's `version` is 0 until a read has shown it.
-#[derive(Default)]
 pub struct TenantModel {
     pub items: BTreeMap<u64, Item>,
     /// The greatest version that each id is known to have had.
     max_versions: BTreeMap<u64, u64>,
+    has_sparse_vectors: bool,
 }
 
 impl TenantModel {
+    pub fn new(has_sparse_vectors: bool) -> Self {
+        Self {
+            items: BTreeMap::new(),
+            max_versions: BTreeMap::new(),
+            has_sparse_vectors,
+        }
+    }
+
     /// Applies a random write, and returns it with the number of items that it affects.
     pub fn apply_random_write(
         &mut self,
@@ -112,18 +122,43 @@ impl TenantModel {
                 };
                 (Operation::UpdateVectors(update), attached_count)
             }
+            90..110 if self.has_sparse_vectors => self.update_sparse_vectors(&ids, rng),
             _ => {
                 let items = Vec::from_iter(ids.iter().map(|&id| Item {
                     id: Some(id.into()),
                     vectors: vec![build_vector("required", id)],
                     payload: build_payload(id, write_number).into(),
                     version: 0,
-                    sparse_vectors: Vec::new(),
+                    sparse_vectors: match self.has_sparse_vectors {
+                        true => list_stored_vectors(&draw_vector(rng)),
+                        false => Vec::new(),
+                    },
                 }));
                 self.items.extend(ids.iter().copied().zip(items.clone()));
                 (Operation::Upsert(Upsert { items }), ids.len())
             }
         }
+    }
+
+    /// Adds, replaces or deletes the sparse vector of each of `ids` that exists.
+    fn update_sparse_vectors(&mut self, ids: &[u64], rng: &mut StdRng) -> (Operation, usize) {
+        let (mut update, mut updated_count) = (UpdateVectors::default(), 0);
+        for &id in ids {
+            let vector = draw_vector(rng);
+            if let Some(item) = self.items.get_mut(&id) {
+                let stored_vectors = list_stored_vectors(&vector);
+                if item.sparse_vectors != stored_vectors {
+                    (item.sparse_vectors, item.version) = (stored_vectors, 0);
+                }
+                updated_count += 1;
+            }
+            update.items.push(ItemVectors {
+                id: Some(id.into()),
+                vectors: Vec::new(),
+                sparse_vectors: vec![vector],
+            });
+        }
+        (Operation::UpdateVectors(update), updated_count)
     }
 
     /// Compares a read of all items with the model, and learns the versions of the changed ones.

@@ -13,7 +13,7 @@ use raftvec_history::{Event, Rule};
 use rand::prelude::*;
 
 use super::model::{ID_COUNT, TenantModel};
-use super::{HttpRead, HttpReader};
+use super::{HttpRead, HttpReader, sparse};
 use crate::choose_element;
 use crate::health::LIVENESS_TIMEOUT;
 use crate::workload::context::{Context, RETRY_DELAY};
@@ -79,7 +79,7 @@ impl Owner {
                 .collect::<Result<_, _>>()?,
             node_routers: node_routers.collect::<Result<_>>()?,
             token,
-            model: TenantModel::default(),
+            model: TenantModel::new(context.options.has_sparse_vectors),
             recent_writes: VecDeque::new(),
             rng,
         })
@@ -267,6 +267,14 @@ impl Owner {
             self.model
                 .check_items(page.items)
                 .map_err(|message| (rule, format!("on node {node_id}, {message}")))?;
+        }
+        if self.context.options.has_sparse_vectors {
+            let query = sparse::draw_query(&mut self.rng);
+            if let Ok(result) = session.query(query.clone()).await {
+                sparse::check_result(&query, &result, &self.model.items)
+                    .map_err(|message| (rule, format!("on node {node_id}, {message}")))?;
+                self.context.recorder.record_event(&Event::SparseQuery);
+            }
         }
         if self.rng.random_bool(0.2)
             && let Ok(description) = session
