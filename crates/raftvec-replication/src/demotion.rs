@@ -175,7 +175,12 @@ impl Instance {
                     self.review_demotion(demotion, response.is_some()).await;
                 }
             }
-            _ = timeout(interval, announcement).await;
+            // On the node's tick, the polls of all groups share one attempt to connect.
+            tokio::select! {
+                biased;
+                () = announcement => {}
+                () = self.wait_for_check(interval) => {}
+            }
         }
     }
 
@@ -222,10 +227,11 @@ impl Instance {
         result.unwrap_or(Ok(()))
     }
 
-    /// Returns one of `candidates` that answers no poll during the demotion delay.
+    /// Returns one of `candidates` that answers no poll during the demotion delay. A quiescent leader
+    /// waits for a permit first.
     async fn find_silent_voter(&self, mut candidates: BTreeSet<NodeId>) -> Option<NodeId> {
         let deadline = Instant::now() + self.group.get_demotion_delay();
-        loop {
+        while !self.has_quiesced() {
             let mut responses = self.group.poll_peers(candidates.clone());
             while let Some((node_id, _)) = responses.next().await {
                 candidates.remove(&node_id);
@@ -235,6 +241,7 @@ impl Instance {
             }
             sleep(self.group.host.config.heartbeat_interval).await;
         }
+        None
     }
 
     /// Ends the demotion if its voter `has_replied`: through the log if possible, and otherwise
@@ -250,6 +257,7 @@ impl Instance {
             let read_index = self.read_rounds.wait_for_read_index();
             !has_replied || timeout(quorum_timeout, read_index).await.is_ok()
         } else if has_replied || demotion.is_ending || !is_active() {
+            self.renew_lease_if_quiescent(quorum_timeout).await;
             timeout(quorum_timeout, self.remove_demotion()).await == Ok(Ok(()))
         } else {
             true

@@ -129,18 +129,17 @@ impl Instance {
         request: RaftRequest,
     ) -> Result<Bytes, Rejection> {
         self.inbound_activity.record_request();
-        if !matches!(
-            request,
-            RaftRequest::Quiesce { .. } | RaftRequest::WatchLeader(_)
-        ) {
-            self.resume();
-        }
+        self.resume_for_request(source, &request);
         Ok(match request {
             RaftRequest::Quiesce {
                 vote,
                 last_log_id,
                 generation,
-            } => encode_message(&self.handle_quiesce(source, vote, last_log_id, generation)),
+            } => encode_message(
+                &self
+                    .handle_quiesce(source, vote, last_log_id, generation)
+                    .await,
+            ),
             RaftRequest::Append {
                 request,
                 is_pipelined,

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use raftvec_log::{GroupIdentity, GroupLog, LogError};
 use raftvec_snapshot::Repository;
 use raftvec_transfer::{Donor, Fetcher};
 use raftvec_transport::Handler;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep};
 
 use crate::disk_health::{DiskHealth, WriteTimer};
@@ -19,11 +19,15 @@ use crate::disk_space::DiskSpace;
 use crate::group::{Group, Placement};
 use crate::handler::RaftHandler;
 use crate::node_watch::NodeWatch;
+use crate::quiescence::MAX_IDLE_ACTIVE_COUNT;
 use crate::{GroupId, HostOptions, NodeId, Replica, ReplicationError, StateMachine, lifecycle};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) type GroupTable = Arc<RwLock<BTreeMap<GroupId, Arc<Group>>>>;
+
+/// When each quiescent replica of a node stopped its timers.
+pub type QuiescentGroups = BTreeMap<GroupId, Instant>;
 
 /// The services that all replicas of a node share.
 pub(crate) struct HostServices {
@@ -35,6 +39,9 @@ pub(crate) struct HostServices {
     pub unwritable_samples: Notify,
     pub fatal_error: SetOnce<String>,
     pub node_watch: Arc<NodeWatch>,
+    pub quiescent_groups: Mutex<Arc<QuiescentGroups>>,
+    /// See [`MAX_IDLE_ACTIVE_COUNT`].
+    pub demotion_permits: Semaphore,
     /// Held while a scrub reads a file and pauses, so that the rate is that of the whole node.
     pub scrub_lock: tokio::sync::Mutex<()>,
     start_time: Instant,
@@ -116,6 +123,8 @@ impl ReplicaHost {
             unwritable_samples: Notify::new(),
             fatal_error: SetOnce::new(),
             node_watch: NodeWatch::new(options.clone()),
+            quiescent_groups: Mutex::default(),
+            demotion_permits: Semaphore::new(MAX_IDLE_ACTIVE_COUNT),
             scrub_lock: tokio::sync::Mutex::new(()),
             start_time: Instant::now(),
         });
@@ -177,6 +186,11 @@ impl ReplicaHost {
     /// Returns the replica of `group_id` if it is open.
     pub fn get_replica(&self, group_id: GroupId) -> Option<Replica> {
         self.get_group(group_id).map(Replica::new)
+    }
+
+    /// Returns the replicas that are quiescent now, without visiting any replica.
+    pub fn get_quiescent_groups(&self) -> Arc<QuiescentGroups> {
+        self.services.quiescent_groups.lock().clone()
     }
 
     /// Stops the replica of `group_id` if it is open, and deletes its snapshots and its log.

@@ -35,6 +35,8 @@ pub(crate) struct Instance {
     pub failure_detector: Arc<FailureDetector>,
     pub read_rounds: ReadRounds,
     pub quiescence: Quiescence,
+    /// The followers whose consent to quiesce this leader awaits.
+    pub awaited_consents: Mutex<BTreeSet<NodeId>>,
     /// The requests of peers.
     pub inbound_activity: Activity,
     /// One permit for each byte that may wait in a proposal.
@@ -89,6 +91,7 @@ impl Instance {
             failure_detector,
             read_rounds: ReadRounds::default(),
             quiescence: Quiescence::default(),
+            awaited_consents: Mutex::default(),
             inbound_activity: Activity::default(),
             leader_first_index: watch::Sender::new(None),
             snapshot_offer: watch::Sender::new(None),

@@ -44,7 +44,7 @@ mod stopped_replica;
 pub use config::{AddressResolver, HostOptions, ReplicationConfig};
 pub use demotion::DemotionArbiter;
 pub use error::{ProposeError, ReadError, Refusal, ReplicationError};
-pub use host::ReplicaHost;
+pub use host::{QuiescentGroups, ReplicaHost};
 pub use proposal::MAX_COMMAND_BYTES;
 pub use raftvec_api::{ApplyError, ApplyErrorKind, ClusterVersion, MAX_CLUSTER_VERSION};
 pub use read_gate::{DEFAULT_MAX_STALENESS, ReadPermit};

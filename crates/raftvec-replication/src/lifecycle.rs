@@ -143,6 +143,7 @@ impl Supervisor {
             }
             group.gate.set_contact_source(None);
             _ = instance.raft.shutdown().await;
+            group.record_quiescence(false);
         }
         group.wait_for_blocking_work().await;
         // The peers have the same override, and would give up a replica that answered no poll.

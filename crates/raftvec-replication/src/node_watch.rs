@@ -78,10 +78,14 @@ impl NodeWatch {
         self.replica_count.store(replica_count, Ordering::Relaxed);
     }
 
+    pub fn get_replica_count(&self) -> usize {
+        self.replica_count.load(Ordering::Relaxed)
+    }
+
     /// Returns how long a peer may be silent before the quiescent groups resume. If many resume
     /// needlessly, their messages delay the next answers, and they never quiesce again.
     pub fn get_silence_timeout(&self) -> Duration {
-        let factor = self.replica_count.load(Ordering::Relaxed) / REPLICAS_PER_TIMEOUT;
+        let factor = self.get_replica_count() / REPLICAS_PER_TIMEOUT;
         self.host.config.election_timeout * factor.clamp(1, MAX_TIMEOUT_FACTOR) as u32
     }
 

@@ -66,6 +66,7 @@ pub(crate) struct ReadRounds {
     /// Makes a leader's next round one of heartbeats, which renew its lease and its followers' timers.
     is_heartbeat_due: AtomicBool,
     last_completed: watch::Sender<CompletedRound>,
+    round_lock: tokio::sync::Mutex<()>,
 }
 
 impl ReadRounds {
@@ -78,6 +79,11 @@ impl ReadRounds {
         wait_for_value(&self.last_completed, |round| round.number > started_count)
             .await
             .read_index
+    }
+
+    /// Waits until the request to the leader that is in progress, if any, has been answered.
+    pub async fn wait_for_started_round(&self) {
+        drop(self.round_lock.lock().await);
     }
 
     fn request_heartbeat(&self) {
@@ -282,6 +288,7 @@ impl Instance {
     }
 
     async fn complete_leader_round(&self) {
+        let _guard = self.read_rounds.round_lock.lock().await;
         loop {
             let number = self.read_rounds.start_round();
             if let Some(read_index) = self.run_read_round().await {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raftvec_api::{DeleteCollectionRequest, ErrorCode, RemoveNodeRequest};
+use raftvec_replication::{ReplicaPhase, ReplicaStatus};
 use tokio::time::sleep;
 
 use crate::test_cluster::{TestCluster, create_spec};
@@ -359,6 +360,39 @@ async fn creation_of_many_shards_keeps_few_groups_active() {
     for shard_index in 0..SHARD_COUNT {
         assert!(cluster.try_write(&collection, shard_index).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failure_of_a_node_with_many_shards_keeps_few_groups_active() {
+    let (mut cluster, collection) = TestCluster::start_with_collection(3, 300).await;
+    let count_replicas = |cluster: &TestCluster, condition: fn(&ReplicaStatus) -> bool| {
+        let mut shards = cluster.get_process(0).list_replicas();
+        shards.retain(|shard| condition(&shard.replica.get_status()));
+        shards.len()
+    };
+    let is_active = |status: &ReplicaStatus| !status.is_quiescent;
+    let is_idle = async || count_replicas(&cluster, is_active) == 0;
+    cluster
+        .wait_until("all groups are quiescent", is_idle)
+        .await;
+    cluster.kill_nodes([2]).await;
+    sleep(Duration::from_millis(200)).await;
+    let is_led = |status: &ReplicaStatus| status.leader.is_some();
+    assert_eq!(count_replicas(&cluster, is_led), 300);
+    sleep(Duration::from_millis(800)).await;
+    for _ in 0..50 {
+        // Each of the two nodes has 64 permits.
+        let active_count = count_replicas(&cluster, is_active);
+        assert!(active_count <= 128, "active_count={active_count}");
+        sleep(Duration::from_millis(200)).await;
+    }
+    let is_settled = |status: &ReplicaStatus| {
+        status.is_quiescent
+            && status.demoted_voter.is_some()
+            && status.phase == ReplicaPhase::Serving
+    };
+    assert_eq!(count_replicas(&cluster, is_settled), 300);
+    cluster.write_to_shard(&collection, 299).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Timeout, Unreachable};
 use openraft::impls::EmptyNode;
-use openraft::network::{RPCOption, RPCTypes};
+use openraft::network::{Backoff, RPCOption, RPCTypes};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -41,6 +41,7 @@ const APPEND_BYTES_PER_SECOND: f64 = 8e6;
 const MAX_APPEND_FAILURE_COUNT: u32 = 5;
 /// The additional time for the fsync of a vote. A late response does no harm.
 const VOTE_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+const APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const OFFER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
@@ -297,6 +298,19 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
             self,
             Box::pin(input),
         ))))
+    }
+
+    /// A quiescent group rarely retries its demoted voter. The end of the demotion resets the backoff.
+    fn backoff(&self) -> Option<Backoff> {
+        let (Network { group, log, .. }, target) = (self.network.clone(), self.target);
+        Some(Backoff::new(std::iter::repeat_with(move || {
+            let is_quiescent =
+                (group.services.quiescent_groups.lock()).contains_key(&group.group_id);
+            match is_quiescent && !group.may_count(&log, target) {
+                true => group.services.get_quiescent_interval(APPEND_RETRY_INTERVAL),
+                false => APPEND_RETRY_INTERVAL,
+            }
+        })))
     }
 
     async fn vote(

@@ -10,6 +10,7 @@ use raftvec_transport::{Handler, Service, TransportError, decode_message};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
+use crate::demotion::{kill_and_demote, start_with_arbiter};
 
 const SESSION_READ: ReadConsistency = ReadConsistency::Session {
     index: 0,
@@ -154,4 +155,62 @@ async fn idle_group_replaces_a_leader_whose_outgoing_connections_fail() {
             .iter()
             .any(|&node_id| cluster.get_status(node_id).is_leader)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_quiesces_without_its_demoted_voter_and_resumes_for_its_return() {
+    for is_killed in [true, false] {
+        let (mut cluster, _, [leader, follower, absent]) = start_with_arbiter().await;
+        match is_killed {
+            true => kill_and_demote(&mut cluster, absent).await,
+            false => cluster.isolate_node(absent),
+        }
+        for _ in 0..2 {
+            cluster.write_commands(1).await;
+            let is_quiescent = || [leader, follower].map(|id| cluster.get_status(id).is_quiescent);
+            (cluster.wait_until("the others are quiescent", || is_quiescent() == [true; 2])).await;
+            sleep(Duration::from_secs(30)).await;
+            assert_eq!(is_quiescent(), [true; 2]);
+            assert_eq!(cluster.get_status(leader).demoted_voter, Some(absent));
+            assert!(cluster.get_replica(leader).is_serving());
+        }
+        let start_time = Instant::now();
+        match is_killed {
+            true => cluster.start_node(absent),
+            false => cluster.network.unblock_links(),
+        }
+        let is_serving = || cluster.get_replica(absent).is_serving();
+        cluster.wait_until("the voter serves", is_serving).await;
+        let duration = start_time.elapsed();
+        assert!(duration < Duration::from_secs(3), "{duration:?}");
+        cluster.assert_converged().await;
+        wait_until_quiescent(&cluster).await;
+    }
+}
+
+struct DelayingHandler(Arc<dyn Handler>);
+
+#[async_trait]
+impl Handler for DelayingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        sleep(Duration::from_millis(80)).await;
+        self.0.handle(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn periodic_request_in_flight_does_not_prevent_quiescence() {
+    let mut cluster = start_quiescent_cluster().await;
+    let leader = cluster.wait_for_leader().await;
+    let handler = DelayingHandler(cluster.get_host(leader).get_raft_handler());
+    (cluster.network).register_handler(&leader.to_string(), Service::Raft, Arc::new(handler));
+    for round in 0..10 {
+        sleep(Duration::from_millis(1_000 + 20 * round)).await;
+        cluster.write_commands(1).await;
+        // The first attempt finds the write, and the second one must succeed.
+        sleep(Duration::from_secs(12)).await;
+        for node_id in 1..=3 {
+            assert!(cluster.get_status(node_id).is_quiescent, "round={round}");
+        }
+    }
 }
