@@ -15,6 +15,7 @@ use crate::catalog::{CATALOG_GROUP_ID, CatalogReplica, CatalogState};
 use crate::context::{CatalogVerificationLevel, NodeContext, REMOVAL_CHECK_MESSAGE};
 use crate::leader::{CatalogLeader, LeaderState};
 use crate::planner::Instruction;
+use crate::status::CachedReport;
 use crate::{LoadMeter, ShardMachine};
 
 /// The catalog leader plans again after this time, which lets it abandon a move.
@@ -43,6 +44,7 @@ pub struct ShardReplica<S> {
 }
 
 pub(crate) struct HostedShard<S> {
+    pub group_id: GroupId,
     pub shard: Arc<ShardReplica<S>>,
     /// The placement does not list the replica as a voter, so readiness does not depend on it.
     pub is_incoming: bool,
@@ -109,12 +111,12 @@ impl<S: ShardMachine> LocalView<S> {
         })
     }
 
+    pub fn list_hosted_shards(&self) -> impl Iterator<Item = &HostedShard<S>> {
+        (self.collections.values()).flat_map(|collection| collection.shards.values())
+    }
+
     pub fn list_shards(&self) -> impl Iterator<Item = &Arc<ShardReplica<S>>> {
-        let hosted = self
-            .collections
-            .values()
-            .flat_map(|collection| collection.shards.values());
-        hosted.map(|hosted| &hosted.shard)
+        self.list_hosted_shards().map(|hosted| &hosted.shard)
     }
 
     /// Lists every replica, the catalog's included, with its state machine.
@@ -181,6 +183,7 @@ pub(crate) struct Member<S> {
     pub view: ArcSwap<LocalView<S>>,
     pub describe_memory: Arc<dyn Fn() -> raftvec_api::MemoryUsage + Send + Sync>,
     pub leader_state: Arc<LeaderState>,
+    pub quiescent_reports: Mutex<BTreeMap<GroupId, CachedReport>>,
 }
 
 impl<S: ShardMachine> Member<S> {

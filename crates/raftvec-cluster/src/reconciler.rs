@@ -285,6 +285,7 @@ impl<S: ShardMachine> Reconciler<S> {
             shards.insert(
                 shard_index,
                 HostedShard {
+                    group_id: group.id,
                     shard: shard.clone(),
                     is_incoming,
                 },

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use raftvec_api as api;
-use raftvec_replication::{Replica, ReplicaPhase, ReplicaStatus, StateMachine};
+use raftvec_replication::{GroupId, Replica, ReplicaPhase, ReplicaStatus, StateMachine};
+use tokio::time::Instant;
 
-use crate::member::Member;
+use crate::catalog::CATALOG_GROUP_ID;
+use crate::member::{LocalView, Member};
 use crate::planner::{Leadership, NodeReport, ReplicaExtension, ReplicaReport, ReportExtension};
 use crate::{ShardMachine, ShardReplica};
 
@@ -15,6 +18,17 @@ const REPORTED_DIGEST_COUNT: usize = 16;
 const MEBIBYTE: u64 = 1 << 20;
 /// Capacities are rounded down to this, because each change of a report causes a heartbeat.
 const CAPACITY_UNIT_MIB: u64 = 64;
+
+/// A quiescent replica's size and load can still change.
+const CACHED_REPORT_LIFETIME: Duration = Duration::from_secs(5);
+
+/// The report of a quiescent replica.
+pub(crate) struct CachedReport {
+    quiescence_start_time: Instant,
+    expiry_time: Instant,
+    report: ReplicaReport,
+    extension: ReplicaExtension,
+}
 
 impl<S: ShardMachine> Member<S> {
     /// The catalog leader's replica also shows what repairs wait for.
@@ -42,15 +56,18 @@ impl<S: ShardMachine> Member<S> {
 
     pub fn create_report(&self) -> NodeReport {
         let view = self.view.load();
-        let mut read_replica_ids = BTreeMap::new();
-        let replicas = view.list_replicas().into_iter().map(|(replica, machine)| {
-            let (group_id, mut status) = (replica.get_group_id(), replica.get_status());
-            if status.is_leader && !status.read_replicas.is_empty() {
-                read_replica_ids.insert(group_id, std::mem::take(&mut status.read_replicas));
+        let (mut replicas, mut extensions) = (BTreeMap::new(), BTreeMap::new());
+        if let Some(catalog) = &view.catalog_replica {
+            let status = catalog.replica.get_status();
+            let report = create_replica_report(&catalog.replica, status, &*catalog.machine);
+            replicas.insert(CATALOG_GROUP_ID, report);
+        }
+        self.visit_shard_reports(&view, |group_id, report, extension| {
+            replicas.insert(group_id, report.clone());
+            if *extension != ReplicaExtension::default() {
+                extensions.insert(group_id, extension.clone());
             }
-            (group_id, create_replica_report(replica, status, machine))
         });
-        let replicas = replicas.collect();
         let deleted_groups = view
             .state
             .tombstones
@@ -75,19 +92,45 @@ impl<S: ShardMachine> Member<S> {
                 lacks_join_address: self.context.lacks_join_address(),
                 may_lack_join_address: self.context.may_lack_join_address(),
                 available_replica_count: Some(count_available_replicas(&memory)),
-                replicas: view
-                    .list_shards()
-                    .map(|shard| {
-                        let group_id = shard.replica.get_group_id();
-                        let node_ids = read_replica_ids.remove(&group_id).unwrap_or_default();
-                        (
-                            group_id,
-                            create_replica_extension(shard, Vec::from_iter(node_ids)),
-                        )
-                    })
-                    .filter(|(_, replica)| *replica != ReplicaExtension::default())
-                    .collect(),
+                replicas: extensions,
             },
+        }
+    }
+
+    /// Reuses the reports of quiescent replicas, which rarely change.
+    fn visit_shard_reports(
+        &self,
+        view: &LocalView<S>,
+        mut visit: impl FnMut(GroupId, &ReplicaReport, &ReplicaExtension),
+    ) {
+        let (quiescent_groups, now) = (self.host.get_quiescent_groups(), Instant::now());
+        let mut cache = self.quiescent_reports.lock();
+        cache.retain(|group_id, cached| {
+            quiescent_groups.get(group_id) == Some(&cached.quiescence_start_time)
+                && now < cached.expiry_time
+        });
+        for hosted in view.list_hosted_shards() {
+            let (group_id, shard) = (hosted.group_id, &hosted.shard);
+            if let Some(cached) = cache.get(&group_id) {
+                visit(group_id, &cached.report, &cached.extension);
+                continue;
+            }
+            let status = shard.replica.get_status();
+            let read_replica_ids = status.read_replicas.iter().filter(|_| status.is_leader);
+            let extension = create_replica_extension(shard, read_replica_ids.copied().collect());
+            let report = create_replica_report(&shard.replica, status, &*shard.machine);
+            visit(group_id, &report, &extension);
+            if let Some(&quiescence_start_time) = quiescent_groups.get(&group_id)
+                && report.is_serving
+            {
+                let cached = CachedReport {
+                    quiescence_start_time,
+                    expiry_time: now + CACHED_REPORT_LIFETIME,
+                    report,
+                    extension,
+                };
+                cache.insert(group_id, cached);
+            }
         }
     }
 }

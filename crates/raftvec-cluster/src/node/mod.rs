@@ -5,6 +5,7 @@ mod force_rejoin;
 mod handler;
 mod keyed_overrides;
 mod recover;
+mod replica_scan;
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +28,7 @@ use crate::reconciler::Reconciler;
 use crate::status::describe_shard;
 use crate::{ClusterConfig, NodeResources, ShardMachine, ShardReplica, WriteIdSet};
 use handler::PeerHandler;
+pub use replica_scan::ReplicaScan;
 
 /// One node of a cluster. Clones refer to the same node.
 pub struct ClusterNode<S> {
@@ -361,6 +363,7 @@ impl<S: ShardMachine> SharedState<S> {
             ),
             describe_memory: resources.describe_memory,
             leader_state: Arc::default(),
+            quiescent_reports: Default::default(),
         };
         (member, reconciler)
     }

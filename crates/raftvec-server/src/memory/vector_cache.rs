@@ -1,15 +1,17 @@
 //! Keeps as many original vectors in memory as the node's memory budget allows.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{Builder, sleep};
 use std::time::Duration;
 
+use raftvec_cluster::ReplicaScan;
 use raftvec_priority::{ThreadPriority, lower_thread_priority, release_reserved_core};
 use raftvec_resources::get_memory_budget;
 use tokio_util::sync::CancellationToken;
 
-use crate::ClusterNode;
 use crate::memory::edit_pressure::evict_payloads_for_edits;
+use crate::{ClusterNode, ShardReplica};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Vectors leave memory above this percentage of the usage at which writes are refused.
@@ -24,8 +26,9 @@ pub fn start_vector_cache(cluster: &ClusterNode, stop: &CancellationToken) -> st
     Builder::new()
         .name("vector-eviction".into())
         .spawn(move || {
+            let mut scan = ReplicaScan::new(&evicting_cluster);
             while !evicting_stop.is_cancelled() {
-                evict_vectors(&evicting_cluster);
+                evict_vectors(&evicting_cluster, scan.list_replicas());
                 sleep(CHECK_INTERVAL);
             }
         })?;
@@ -35,19 +38,23 @@ pub fn start_vector_cache(cluster: &ClusterNode, stop: &CancellationToken) -> st
         .spawn(move || {
             // Loading makes queries cheaper, so an overload would last longer with a smaller share.
             lower_thread_priority(ThreadPriority::Reduced);
+            let mut scan = ReplicaScan::new(&cluster);
             while !stop.is_cancelled() {
-                if !load_vectors(&cluster) {
-                    release_reserved_core();
-                    sleep(CHECK_INTERVAL);
+                let mut shards = scan.list_replicas();
+                while !stop.is_cancelled() && load_vectors(shards) {
+                    shards = cluster.list_replicas();
                 }
+                release_reserved_core();
+                sleep(CHECK_INTERVAL);
             }
         })?;
     Ok(())
 }
 
-/// Returns the bytes that are used or that restores need, and `percent` of the growth limit.
-fn measure_memory(cluster: &ClusterNode, percent: u64) -> (usize, usize) {
-    let restore_bytes: u64 = (cluster.list_replicas().iter())
+/// Returns the bytes that are used or that restores need, and `percent` of the growth limit. A replica
+/// that awaits a restore is never quiescent, so it is in every round of a scan.
+fn measure_memory(shards: &[Arc<ShardReplica>], percent: u64) -> (usize, usize) {
+    let restore_bytes: u64 = (shards.iter())
         .map(|shard| shard.machine.restore_reservation.get_claimed_bytes())
         .sum();
     let status = get_memory_budget().get_status();
@@ -58,10 +65,12 @@ fn measure_memory(cluster: &ClusterNode, percent: u64) -> (usize, usize) {
     )
 }
 
-fn evict_vectors(cluster: &ClusterNode) {
-    let (used_bytes, threshold_bytes) = measure_memory(cluster, EVICTION_PERCENT);
+fn evict_vectors(cluster: &ClusterNode, mut shards: Vec<Arc<ShardReplica>>) {
+    let (used_bytes, threshold_bytes) = measure_memory(&shards, EVICTION_PERCENT);
     let mut excess_bytes = used_bytes.saturating_sub(threshold_bytes);
-    let shards = cluster.list_replicas();
+    if excess_bytes > 0 {
+        shards = cluster.list_replicas();
+    }
     for shard in &shards {
         if let Some(repository) = shard.replica.get_repository() {
             shard.machine.shard.evict_payloads(&repository);
@@ -80,11 +89,10 @@ fn evict_vectors(cluster: &ClusterNode) {
 }
 
 /// Returns whether there was any work.
-fn load_vectors(cluster: &ClusterNode) -> bool {
-    let (used_bytes, threshold_bytes) = measure_memory(cluster, LOADING_PERCENT);
+fn load_vectors(mut shards: Vec<Arc<ShardReplica>>) -> bool {
+    let (used_bytes, threshold_bytes) = measure_memory(&shards, LOADING_PERCENT);
     let mut available_bytes = threshold_bytes.saturating_sub(used_bytes);
     // A recovering replica needs the disk and the cores more.
-    let mut shards = cluster.list_replicas();
     shards.retain(|shard| shard.replica.is_serving());
     shards.iter().any(|shard| {
         let machine = &shard.machine;

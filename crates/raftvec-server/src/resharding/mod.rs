@@ -20,6 +20,7 @@ use raftvec_api::{
     require_field,
 };
 use raftvec_client::Client;
+use raftvec_cluster::ReplicaScan;
 use raftvec_resharding::{Action, Coordinator};
 use raftvec_resources::get_memory_budget;
 
@@ -122,8 +123,9 @@ fn may_move(home: &ShardReplica, tenant: &str) -> bool {
 async fn run_moves(cluster: ClusterNode, router: Client) {
     let mut running_keys = HashSet::new();
     let mut runs = FuturesUnordered::new();
+    let mut scan = ReplicaScan::new(&cluster);
     loop {
-        for home in list_led_shards(&cluster) {
+        for home in scan.list_led_shards() {
             let mut moves = home.machine.shard.list_running_moves();
             moves.retain(|known| may_move(&home, &known.tenant));
             for tenant_move in moves {

@@ -14,7 +14,7 @@ use raftvec_api::{
     CLUSTER_VERSION_3, CLUSTER_VERSION_4, Error, Result, require_field, shard_command,
 };
 use raftvec_client::Client;
-use raftvec_cluster::ShardMachine as _;
+use raftvec_cluster::{ReplicaScan, ShardMachine as _};
 
 use super::quarantine::Quarantine;
 use super::{POLL_INTERVAL, wait_for_move};
@@ -64,12 +64,17 @@ pub async fn run_override_recovery(cluster: ClusterNode, router: Client) {
 }
 
 async fn recover_overridden_shards(cluster: &ClusterNode, router: &Client) {
-    let mut max_delay = POLL_INTERVAL;
+    let (mut max_delay, mut scan) = (POLL_INTERVAL, ReplicaScan::new(cluster));
+    let is_pending = |shard: &Arc<ShardReplica>| {
+        find_pending_override(shard).is_some() && get_format_version(shard) >= CLUSTER_VERSION_3
+    };
     loop {
-        let mut shards = list_led_shards(cluster);
-        shards.retain(|shard| {
-            find_pending_override(shard).is_some() && get_format_version(shard) >= CLUSTER_VERSION_3
-        });
+        let mut shards = scan.list_led_shards();
+        // The shards of a collection recover together.
+        if max_delay > POLL_INTERVAL || shards.iter().any(is_pending) {
+            shards = list_led_shards(cluster);
+        }
+        shards.retain(is_pending);
         max_delay = match recover_collections(cluster, router, shards).await {
             true => POLL_INTERVAL,
             false => (2 * max_delay).min(MAX_RETRY_DELAY),

@@ -4,6 +4,8 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftvec_cluster::ReplicaScan;
+
 use crate::proposals::{list_led_shards, propose_expiry, propose_noop};
 use crate::write::write_driver::resume_bulk_writes;
 use crate::{ClusterNode, ShardReplica};
@@ -82,9 +84,10 @@ impl LogSample {
 /// Each log entry does a bounded amount of compaction, so a shard that is idle after a large
 /// delete needs further entries. An idle shard also needs one to adopt a new cluster version.
 async fn advance_compaction(cluster: &ClusterNode) {
+    let mut scan = ReplicaScan::new(cluster);
     loop {
         tokio::time::sleep(COMPACTION_INTERVAL).await;
-        for shard in list_led_shards(cluster) {
+        for shard in scan.list_led_shards() {
             let store = &shard.machine.shard;
             if store.has_pending_compaction()
                 || store.get_format_version() < cluster.get_cluster_version()
@@ -97,9 +100,10 @@ async fn advance_compaction(cluster: &ClusterNode) {
 
 /// Releases the memory that a failed leader has announced.
 async fn expire_announcements(cluster: &ClusterNode) {
+    let mut scan = ReplicaScan::new(cluster);
     loop {
         tokio::time::sleep(ANNOUNCEMENT_EXPIRY_INTERVAL).await;
-        for shard in cluster.list_replicas() {
+        for shard in scan.list_replicas() {
             shard
                 .machine
                 .announced_growth

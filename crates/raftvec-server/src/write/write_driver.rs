@@ -7,6 +7,7 @@ use futures::future::OptionFuture;
 use raftvec_api::shard_command::Kind;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Error, ErrorCode, PlannedWrite, Result, WritePlan, WriteRequest, WriteResponse};
+use raftvec_cluster::ReplicaScan;
 use raftvec_resources::Deadline;
 use raftvec_store::{PreparedWrite, Shard};
 use tokio::time::{sleep, timeout};
@@ -15,7 +16,7 @@ use crate::memory::edit_pressure::wait_for_step_memory;
 use crate::memory::growth_reservation::{GrowthReservation, reserve_on_voters};
 use crate::memory::request_size::estimate_planning_bytes;
 use crate::memory::{estimate_growth_bytes, reserve_request};
-use crate::proposals::{get_format_version, list_led_shards, propose_command, propose_noop};
+use crate::proposals::{get_format_version, propose_command, propose_noop};
 use crate::scheduler::{Flow, Scheduler, Work};
 use crate::shard_machine::tenant_locks::TenantGuard;
 use crate::{ClusterNode, ShardReplica};
@@ -199,9 +200,10 @@ async fn finish_bulk_write(shard: &ShardReplica, tenant: &str) -> Result<()> {
 
 /// Finishes the bulk writes that an earlier leader started. Runs until it is dropped.
 pub async fn resume_bulk_writes(cluster: &ClusterNode) {
+    let mut scan = ReplicaScan::new(cluster);
     loop {
         sleep(RESUME_INTERVAL).await;
-        for shard in list_led_shards(cluster) {
+        for shard in scan.list_led_shards() {
             for tenant in shard.machine.shard.list_bulk_writes() {
                 if let Some(guard) = shard.machine.tenant_locks.try_lock_tenant(&tenant) {
                     spawn_steps(shard.clone(), tenant, guard, None);
