@@ -97,7 +97,7 @@ pub async fn create_collection(context: Context) -> HttpResult {
     };
     if spec.generations.is_empty() && !spec.sparse_fields.is_empty() {
         return Err(Error::invalid_argument(
-            "vectors is empty; a collection with only sparse vectors is not supported",
+            "vectors is empty; a collection with only sparse_vectors is not supported",
         )
         .into());
     }
