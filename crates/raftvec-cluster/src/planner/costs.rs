@@ -9,15 +9,15 @@ use raftvec_replication::NodeId;
 
 use super::Observations;
 use super::load::{Demand, compute_mean};
+use super::peers::PeerTable;
 use crate::catalog::{CatalogState, Group, MoveReason};
 
 /// The utilization that one voter counts as, which spreads idle and empty shards.
 const VOTER_UTILIZATION: f64 = 0.01;
 /// A target's measured cost is multiplied by this, so that noise causes no move.
 const MOVE_MARGIN: f64 = 1.2;
-/// Adds to that factor for each other voter with which the target shares no shard yet. The loss of
-/// any two nodes that share a shard costs it its majority.
-const NEW_PAIR_MARGIN: f64 = 0.1;
+/// Adds to that factor for each peer beyond the limit of [`PeerTable`].
+const EXCESS_PEER_MARGIN: f64 = 0.1;
 
 /// What a replica uses, or what a node has.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,9 +47,10 @@ impl Cost {
         self.count + self.cpu + self.memory
     }
 
-    fn add_margin(self, new_pair_count: usize) -> f64 {
+    fn add_margin(self, excess_peer_count: usize) -> f64 {
         self.count
-            + (self.cpu + self.memory) * (MOVE_MARGIN + NEW_PAIR_MARGIN * new_pair_count as f64)
+            + (self.cpu + self.memory)
+                * (MOVE_MARGIN + EXCESS_PEER_MARGIN * excess_peer_count as f64)
     }
 
     /// Names the term that is reduced the most by a move to `target`.
@@ -72,8 +73,7 @@ pub(super) struct CostTable<'a> {
     select_demand: fn(Demand) -> f64,
     nodes: HashMap<NodeId, NodeUsage>,
     mean_capacity: Resources,
-    /// The shards of which both nodes are voters, by ascending pair of ids.
-    pair_counts: HashMap<(NodeId, NodeId), usize>,
+    pub peers: PeerTable,
 }
 
 impl<'a> CostTable<'a> {
@@ -109,7 +109,7 @@ impl<'a> CostTable<'a> {
                 memory_mib: compute_mean(capacities.map(|capacity| capacity.memory_mib)),
             },
             nodes: usages.into_iter().collect(),
-            pair_counts: HashMap::new(),
+            peers: PeerTable::default(),
         };
         for group in state.list_shard_groups() {
             let (replica, voters) = (table.measure_replica(group), group.get_voters_after_move());
@@ -142,40 +142,19 @@ impl<'a> CostTable<'a> {
     pub fn add_voter(&mut self, replica: Resources, node_id: NodeId, other_voters: &[NodeId]) {
         self.add_replica(replica, node_id);
         self.nodes.entry(node_id).or_default().voter_count += 1;
-        for &other in other_voters {
-            *self
-                .pair_counts
-                .entry(order_pair(node_id, other))
-                .or_default() += 1;
-        }
+        self.peers.add_voter(node_id, other_voters);
     }
 
     pub fn remove_voter(&mut self, replica: Resources, node_id: NodeId, other_voters: &[NodeId]) {
         self.nodes
             .insert(node_id, self.subtract_voter(replica, node_id));
-        for &other in other_voters {
-            let count = self
-                .pair_counts
-                .entry(order_pair(node_id, other))
-                .or_default();
-            *count = count.saturating_sub(1);
-        }
+        self.peers.remove_voter(node_id, other_voters);
     }
 
     /// Returns the node's utilization if it also had `replica`.
     pub fn compute_cpu_utilization(&self, replica: Resources, node_id: NodeId) -> f64 {
         let node = &self.nodes[&node_id];
         (node.used.cpu + replica.cpu) / node.capacity.cpu
-    }
-
-    /// Counts the nodes among `voters` that are voters of no shard together with `node_id`.
-    pub fn count_new_pairs(&self, node_id: NodeId, voters: &[NodeId]) -> usize {
-        let is_new = |&&voter: &&NodeId| {
-            self.pair_counts
-                .get(&order_pair(node_id, voter))
-                .is_none_or(|&count| count == 0)
-        };
-        voters.iter().filter(is_new).count()
     }
 
     /// Returns what removing the voter on `source` saves.
@@ -192,10 +171,10 @@ impl<'a> CostTable<'a> {
         &self,
         replica: Resources,
         target: NodeId,
-        new_pair_count: usize,
+        excess_peer_count: usize,
     ) -> f64 {
         self.get_target_cost(replica, target)
-            .add_margin(new_pair_count)
+            .add_margin(excess_peer_count)
     }
 
     /// Returns a function that gives a replica's least cost, with the margin, on any of `targets`.
@@ -239,8 +218,4 @@ impl<'a> CostTable<'a> {
             memory: compute_increase(|resources| resources.memory_mib),
         }
     }
-}
-
-fn order_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
-    (first.min(second), first.max(second))
 }

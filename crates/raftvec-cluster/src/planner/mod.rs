@@ -8,6 +8,7 @@ mod leaders;
 mod load;
 mod new_moves;
 mod observation;
+mod peers;
 mod placement;
 mod read_replicas;
 mod rebalancing;

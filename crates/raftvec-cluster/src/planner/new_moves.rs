@@ -246,8 +246,9 @@ impl<'a> MoveScheduler<'a> {
 
     fn list_targets(&self, group: &Group, source: Option<NodeId>) -> Vec<NodeId> {
         let replica = self.selector.costs.measure_replica(group);
+        let others = list_other_voters(group, source);
         self.selector
-            .rank_targets(replica, &list_other_voters(group, source), source)
+            .rank_targets(replica, &others, others.len() + 1, source)
     }
 
     pub fn start_move(&mut self, group: &Group, proposal: Option<Proposal>) {

@@ -3,12 +3,19 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use hashbrown::HashMap;
 use raftvec_api::CLUSTER_VERSION_2;
 use raftvec_replication::NodeId;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 
 use super::Observations;
 use super::costs::{CostTable, Resources};
+use super::peers::list_ordered_pairs;
 use crate::catalog::{CatalogState, NodeRecord};
+
+const LEADER_PASS_COUNT: usize = 16;
 
 /// A number of replicas or leaderships for each node.
 #[derive(Default)]
@@ -89,40 +96,68 @@ impl<'a> NodeSelector<'a> {
             .count()
     }
 
-    /// Lists the best nodes to join `voters`, the least costly first. All of them share a rack
-    /// with equally few voters. `source` is the node that leaves the group, and is never listed.
+    /// Sums the shards whose reads `node_id` and each of `voters` take over from each other's rack,
+    /// and those that they take over from each other.
+    fn count_failover_shards(&self, node_id: NodeId, voters: &[NodeId]) -> (usize, usize) {
+        let (mut rack_count, mut node_count) = (0, 0);
+        for (survivor, lost_id) in list_ordered_pairs(node_id, voters) {
+            let rack = &self.nodes[&lost_id].rack;
+            for (&peer, &shard_count) in self.costs.peers.list_peers(survivor) {
+                rack_count += shard_count * usize::from(self.nodes[&peer].rack == *rack);
+                node_count += shard_count * usize::from(peer == lost_id);
+            }
+        }
+        (rack_count, node_count)
+    }
+
+    /// Lists the best nodes to join `voters` in a group of `voter_count`, the least costly first. All
+    /// of them share a rack with equally few voters. `source` is the node that leaves the group, and
+    /// is never listed.
     pub fn rank_targets(
         &self,
         replica: Resources,
         voters: &[NodeId],
+        voter_count: usize,
         source: Option<NodeId>,
     ) -> Vec<NodeId> {
-        let is_outside_group =
-            |node_id: &NodeId| !voters.contains(node_id) && Some(*node_id) != source;
-        let mut ranked = Vec::new();
-        for rack_nodes in self.candidates_by_rack.values() {
+        let mut targets = Vec::new();
+        let mut cluster_counts = HashMap::<u64, usize>::new();
+        let mut rack_counts = HashMap::<(u64, &str), usize>::new();
+        for (&rack, rack_nodes) in &self.candidates_by_rack {
             let shared_count = self.count_in_same_rack(rack_nodes[0], voters);
-            // Among equal costs, the rack with the most such nodes goes first. Otherwise the last
-            // nodes with that cost could all be in one rack, where one group cannot use them.
-            let mut node_counts_by_cost = BTreeMap::<u64, usize>::new();
-            for node_id in rack_nodes.iter().rev().copied().filter(is_outside_group) {
-                let new_pair_count = self.costs.count_new_pairs(node_id, voters);
-                // The bits of a positive float have its order.
+            for &node_id in rack_nodes {
+                if voters.contains(&node_id) || Some(node_id) == source {
+                    continue;
+                }
+                let excess_count = self.costs.peers.count_excess_peers(node_id, voters);
                 let cost = self
                     .costs
-                    .get_target_cost_with_margin(replica, node_id, new_pair_count)
-                    .to_bits();
-                let node_count = node_counts_by_cost.entry(cost).or_default();
-                *node_count += 1;
-                ranked.push((
-                    shared_count,
-                    cost,
-                    new_pair_count,
-                    Reverse(*node_count),
-                    node_id,
-                ));
+                    .get_target_cost_with_margin(replica, node_id, excess_count);
+                // The bits of a positive float have its order.
+                let cost = cost.to_bits();
+                *cluster_counts.entry(cost).or_default() += 1;
+                *rack_counts.entry((cost, rack)).or_default() += 1;
+                targets.push((shared_count, cost, excess_count, rack, node_id));
             }
         }
+        let rank_target = |(shared_count, cost, excess_count, rack, node_id)| {
+            // A rack goes first if each of the groups that the nodes of this cost can fill needs one
+            // of its nodes. Otherwise the last of them could all be in one rack.
+            let group_count = (cluster_counts[&cost] + voters.len()) / voter_count;
+            let rack_count = rack_counts[&(cost, rack)];
+            let required_count = Some(rack_count).filter(|&count| count >= group_count);
+            let failover_counts = self.count_failover_shards(node_id, voters);
+            (
+                shared_count,
+                cost,
+                Reverse(required_count),
+                excess_count,
+                failover_counts,
+                Reverse(rack_count),
+                node_id,
+            )
+        };
+        let mut ranked = Vec::from_iter(targets.into_iter().map(rank_target));
         ranked.sort_unstable();
         let best = ranked.chunk_by(|left, right| left.0 == right.0).next();
         best.into_iter()
@@ -136,7 +171,7 @@ impl<'a> NodeSelector<'a> {
         let mut voters = Vec::new();
         for _ in 0..voter_count {
             let target = *self
-                .rank_targets(Resources::default(), &voters, None)
+                .rank_targets(Resources::default(), &voters, voter_count, None)
                 .first()?;
             self.costs.add_voter(Resources::default(), target, &voters);
             voters.push(target);
@@ -217,9 +252,13 @@ impl<'a> LeaderCounts<'a> {
     }
 
     pub fn move_leader(&mut self, source: NodeId, target: NodeId) {
-        self.by_node.decrement(source);
-        *self.by_rack.entry(self.get_rack(source)).or_default() -= 1;
+        self.remove_leader(source);
         self.add_leader(target);
+    }
+
+    fn remove_leader(&mut self, node_id: NodeId) {
+        self.by_node.decrement(node_id);
+        *self.by_rack.entry(self.get_rack(node_id)).or_default() -= 1;
     }
 
     fn add_leader(&mut self, node_id: NodeId) {
@@ -245,13 +284,25 @@ pub(crate) fn place_shards(
     let costs = CostTable::new(state, &observations, |demand| demand.mean);
     let mut selector = NodeSelector::new(state, costs, is_live);
     let mut leader_counts = LeaderCounts::from_state(state);
-    (0..shard_count)
-        .map(|_| {
-            let mut voters = selector.place_group(replication_factor as usize)?;
-            let leader_index = leader_counts.select_leader_index(&voters);
+    let mut groups = Vec::new();
+    for _ in 0..shard_count {
+        let mut voters = selector.place_group(replication_factor as usize)?;
+        let leader_index = leader_counts.select_leader_index(&voters);
+        voters.swap(0, leader_index);
+        leader_counts.add_leader(voters[0]);
+        groups.push(voters);
+    }
+    // An early choice can leave a later group with only busy voters. The shuffle changes the choice
+    // among equal counts, which can make room for another group's leader.
+    let mut random = StdRng::seed_from_u64(0);
+    for _ in 0..LEADER_PASS_COUNT {
+        for voters in &mut groups {
+            leader_counts.remove_leader(voters[0]);
+            voters.shuffle(&mut random);
+            let leader_index = leader_counts.select_leader_index(voters);
             voters.swap(0, leader_index);
             leader_counts.add_leader(voters[0]);
-            Some(voters)
-        })
-        .collect()
+        }
+    }
+    Some(groups)
 }

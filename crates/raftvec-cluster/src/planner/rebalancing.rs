@@ -81,9 +81,11 @@ impl MoveScheduler<'_> {
         let costs = &self.selector.costs;
         let target = self.find_target(group, Some(source), Purpose::Optional)?;
         let replica = costs.measure_replica(group);
-        let new_pair_count = costs.count_new_pairs(target, &list_other_voters(group, Some(source)));
+        let excess_peer_count = costs
+            .peers
+            .count_excess_peers(target, &list_other_voters(group, Some(source)));
         let source_cost = costs.get_source_cost(replica, source);
-        let is_improvement = costs.get_target_cost_with_margin(replica, target, new_pair_count)
+        let is_improvement = costs.get_target_cost_with_margin(replica, target, excess_peer_count)
             < source_cost.get_total()
             && self.compare_rack_sharing(group, source, target).is_le();
         let reason = source_cost.explain_move(costs.get_target_cost(replica, target));

@@ -67,7 +67,7 @@ fn count_moves(cluster: &mut ModelCluster, duration_s: u64) -> usize {
     cluster.planned_moves.len() - previous_count
 }
 
-fn count_voter_pairs(cluster: &ModelCluster) -> usize {
+pub fn count_voter_pairs(cluster: &ModelCluster) -> usize {
     let mut pairs = BTreeSet::new();
     for group in cluster.state.list_shard_groups() {
         for first in &group.voters {
@@ -307,12 +307,6 @@ fn swinging_sizes_move_no_voter_twice() {
                 .count()
         )
     );
-}
-
-#[test]
-fn new_shards_reuse_voter_sets() {
-    let cluster = create_large_cluster(384, 0);
-    assert_eq!(count_voter_pairs(&cluster), 144);
 }
 
 /// Shard loads follow a Zipf distribution, and speeds differ by a factor of up to 4.

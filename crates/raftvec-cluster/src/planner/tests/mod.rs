@@ -2,6 +2,7 @@ mod layout;
 mod load;
 mod model;
 mod model_load;
+mod peers;
 
 use rand::RngExt;
 
