@@ -143,8 +143,8 @@ impl StoppingRule {
             // The rows that `find_row` rejects may all be in the scanned cells.
             let hit_count =
                 visits.iter().filter(is_hit).count() as f32 * ranking.get_accepted_share();
-            // The graph's own misses take the other half.
-            MAX_MISS_SHARE * (0.5 / self.unlinked_share).max(1.0) * hit_count.max(1.0)
+            // The actual misses grow with about the root of the permitted ones (journal 1600).
+            MAX_MISS_SHARE * (0.5 / self.unlinked_share).max(1.0).powi(2) * hit_count.max(1.0)
         });
         let max_row_count = self.find_round_size(visits, ranking.get_k());
         run_kernel!(Kernel::get_fastest(), |simd| {
