@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use crate::cells::{CellIndex, Frame, Placement};
 use crate::config::{IndexConfig, ResultCount};
 use crate::context::Context;
-use crate::file::{FileStore, IndexCapture, SaveHistory, load_tenants};
+use crate::file::{IndexCapture, SaveHistory, load_tenants};
+use crate::file_store::FileStore;
 use crate::filter::{RowFilter, SlotBlock};
 use crate::maintenance::{MaintainedTenant, Progress, Purge};
 use crate::metric::Neighbor;
@@ -298,7 +299,7 @@ impl GenerationIndex {
         tables.flat_map(SlotBlock::split_table).collect()
     }
 
-    /// Does a few milliseconds of linking, delete repair or calibration with any recent `rows`.
+    /// Does a few milliseconds of work on cells, sweeps, linking or calibration with any recent `rows`.
     /// With a large link backlog, some calls take up to about a second.
     ///
     /// Returns false if there is nothing to do now. Searches create work too, so call it
@@ -406,7 +407,7 @@ impl GenerationIndex {
         self.context.unlinked_count.load(Ordering::Relaxed)
     }
 
-    /// Returns the number of rows that wait to be linked, or for their graph's calibration. Queries
+    /// Returns the unlinked rows plus those that wait for the calibration of a graph without cells. Queries
     /// may scan them. It takes constant time.
     pub fn get_unindexed_count(&self) -> u64 {
         self.get_unlinked_count() + self.context.uncalibrated_count.load(Ordering::Relaxed)

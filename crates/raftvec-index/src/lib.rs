@@ -1,13 +1,13 @@
 //! The similarity index that a replica derives from its rows.
 //!
-//! A [`GenerationIndex`] keeps short codes of every tenant's vectors in [`cells`], adds a proximity
+//! A [`GenerationIndex`] keeps short codes of every tenant's vectors in cells, adds a proximity
 //! graph to large tenants in the background, and reranks candidates on the original vectors. The
 //! caller's [`RowSource`] alone decides which rows are visible. `docs/index.md` describes the algorithms.
 
 mod block_bitmap;
 mod bulk;
 mod calibration;
-pub mod cells;
+mod cells;
 mod chunk_pool;
 mod collector;
 mod column;
@@ -16,6 +16,7 @@ mod context;
 mod coverage;
 mod dense;
 mod file;
+mod file_store;
 mod filter;
 mod generation;
 mod graph;
@@ -58,8 +59,10 @@ mod workload;
 mod write_pacer;
 
 pub use block_bitmap::{BlockBitmap, SLOTS_PER_BLOCK};
+pub use cells::Placement;
 pub use config::{IndexConfig, ResultCount};
-pub use file::{FileId, FileStore, IndexCapture, SavedIndex};
+pub use file::{IndexCapture, SavedIndex};
+pub use file_store::{FileId, FileStore};
 pub use filter::{RowFilter, SearchFilter, SlotBlock, SlotFilter};
 pub use generation::{GenerationIndex, IndexStatistics};
 pub use graph_economy::set_default_graph_threshold;

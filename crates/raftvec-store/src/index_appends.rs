@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use raftvec_index::GenerationIndex;
-use raftvec_index::cells::Placement;
+use raftvec_index::{GenerationIndex, Placement};
 
 /// One call holds the lock that the tenant's other writes and its maintenance take.
 pub(crate) const MAX_ROWS_PER_INDEX_CALL: usize = 64;

@@ -8,8 +8,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::ValueEnum;
 use parking_lot::Mutex;
-use raftvec_index::cells::Placement;
-use raftvec_index::{FileId, FileStore, GenerationIndex, IndexConfig, Metric, normalize_vector};
+use raftvec_index::{
+    FileId, FileStore, GenerationIndex, IndexConfig, Metric, Placement, normalize_vector,
+};
 use raftvec_priority::get_thread_cpu_time;
 use rand::prelude::*;
 

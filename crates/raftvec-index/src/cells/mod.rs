@@ -39,6 +39,6 @@ pub use file::{CellFiles, LoadedCells, SavedCells};
 pub use frame::Frame;
 pub use index::CellIndex;
 pub(crate) use memory_estimate::estimate_cell_bytes;
-pub use partition::{CellCapture, CellStatistics, Placement};
+pub use partition::{CellCapture, Placement};
 pub use replacement::ReplacementStep;
 pub use search::{CellQuery, CellResults, GraphResults, SearchCost, UnlinkedRows};

@@ -18,7 +18,6 @@ mod section;
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use layout::Layout;
 pub(crate) use load::load_tenants;
 pub(crate) use save::SaveHistory;
@@ -27,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calibration::Calibrations;
 use crate::config::{FileSizes, IndexConfig};
+use crate::file_store::{FileId, FileStore};
 
 /// The root and every base and delta file start with a magic and the format version (little-endian u32).
 const SIGNATURE: &[u8] = b"RVIX\x06\x00\x00\x00";
@@ -37,36 +37,6 @@ const _: () = assert!(
     cfg!(target_endian = "little"),
     "slots are stored in little-endian byte order"
 );
-
-/// Identifies a file of a [`FileStore`] by its content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FileId {
-    /// Hash of the content.
-    pub hash: u128,
-    /// Length of the content in bytes.
-    pub length: u64,
-}
-
-/// Storage for immutable files. It may drop any file that is not pinned.
-pub trait FileStore: Sync {
-    /// Why a file cannot be read or written.
-    type Error: std::fmt::Display;
-
-    /// Pins `file` and returns true, unless it no longer exists.
-    fn pin_file(&self, file: FileId) -> bool;
-
-    /// Returns the verified content of `file`. A loaded index keeps it until its first maintenance.
-    fn read_file(&self, file: FileId) -> Result<Bytes, Self::Error>;
-
-    /// Returns whether a load may keep `byte_count` bytes of files, which are then in memory twice
-    /// for a while. Otherwise it copies and releases one file after another, which takes longer.
-    fn may_keep_files(&self, _byte_count: u64) -> bool {
-        true
-    }
-
-    /// Stores and pins a file.
-    fn write_file(&self, bytes: &[u8]) -> Result<FileId, Self::Error>;
-}
 
 impl FileSizes {
     fn list_blocks(self, table_id: u64, slot_count: u32) -> impl Iterator<Item = BlockId> {

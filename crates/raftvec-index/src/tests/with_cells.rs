@@ -3,7 +3,6 @@
 use super::data::{Generator, map_components};
 use super::fixture::*;
 use super::indexed_filters::check_selectivities;
-use crate::cells::Placement;
 use crate::table_state::RecordCoverage;
 use crate::*;
 

@@ -164,7 +164,7 @@ impl StateMachine for ShardMachine {
     }
 
     fn can_recompute_lost_files(&self) -> bool {
-        self.shard.get_unlinked_count() <= MAX_RELINKED_COUNT
+        self.shard.get_statistics().unlinked_count <= MAX_RELINKED_COUNT
     }
 
     fn get_digests(&self) -> Vec<(u64, u64)> {

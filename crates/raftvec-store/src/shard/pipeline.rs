@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parking_lot::RwLockWriteGuard;
 use raftvec_api::{ApplyError, ApplyErrorKind, GenerationSpec};
-use raftvec_index::cells::Placement;
+use raftvec_index::Placement;
 
 use super::Shard;
 use crate::apply::{DecodedEntry, State, decode_entries};

@@ -82,7 +82,7 @@ impl Shard {
         view.payload_indexes.estimate_unsaved_duration() + durations.sum()
     }
 
-    /// Returns the sum of the dimensions of the vectors that wait to be linked, in constant time.
+    /// Returns the sum of the dimensions of the vectors of [`Self::get_unlinked_count`], in constant time.
     pub fn count_unlinked_values(&self) -> u64 {
         let view = self.published_view.load();
         let value_counts = view.generations.iter().map(|generation| {
@@ -91,7 +91,8 @@ impl Shard {
         value_counts.sum()
     }
 
-    /// Returns the number of vectors that wait to be linked, in constant time.
+    /// Returns the number of vectors that wait for another cell or, without cells, to be linked. It takes
+    /// constant time.
     pub fn get_unlinked_count(&self) -> u64 {
         let view = self.published_view.load();
         view.generations

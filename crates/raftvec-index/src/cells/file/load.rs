@@ -15,7 +15,7 @@ use crate::cells::layout::{LANE_COUNT, LINE_BYTES, MAX_CELL_ROW_COUNT, MAX_TAIL_
 use crate::cells::locations::{Location, MAX_CELL_COUNT};
 use crate::cells::partition::Partition;
 use crate::config::IndexConfig;
-use crate::file::{FileId, FileStore};
+use crate::file_store::{FileId, FileStore};
 use crate::parse::{LoadError, LoadResult, check_below, check_equal, take_bytes, take_value};
 
 /// No encoder produces a squared distance of this magnitude, and estimates from smaller ones

@@ -14,7 +14,7 @@ use super::cell::CellHeader;
 use super::frame::Frame;
 use super::index::CellIndex;
 use crate::config::IndexConfig;
-use crate::file::FileId;
+use crate::file_store::FileId;
 
 /// The root starts with a magic and the format version (little-endian u32).
 const SIGNATURE: &[u8] = b"RVCL\x01\x00\x00\x00";

@@ -12,7 +12,7 @@ use crate::cells::encoding::EncodedRow;
 use crate::cells::layout::{LINE_BYTES, Layout};
 use crate::cells::partition::CellCapture;
 use crate::config::{FileSizes, IndexConfig};
-use crate::file::{FileId, FileStore};
+use crate::file_store::{FileId, FileStore};
 use crate::parse::append_value;
 
 /// A file is rewritten once less than one byte in this many is used.
