@@ -100,6 +100,7 @@ impl FromRequest<Arc<RouterState>> for Context {
                     "cannot read a body of at most {MAX_MESSAGE_BYTES} bytes: {error}"
                 ))
             })?;
+        target.set_request(parts.uri.path(), &body);
         let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
             .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
         let session = match parameters.timeout {

@@ -8,8 +8,9 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use raftvec_api::{HTTP_REFUSALS, RefusalDetail};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::refusal_pacer::RefusalPacer;
+use crate::retry_pacer::RetryPacer;
 
 /// An extension of a request, in which its route records what the request addresses.
 #[derive(Default)]
@@ -17,11 +18,17 @@ pub(crate) struct RequestTarget {
     collection: OnceLock<String>,
     /// Empty if the request has several tenants.
     tenant: Mutex<Option<String>>,
+    /// Equal for a request and its retries.
+    request_hash: OnceLock<u64>,
 }
 
 impl RequestTarget {
     pub fn set_collection(&self, collection: &str) {
         self.collection.get_or_init(|| collection.to_owned());
+    }
+
+    pub fn set_request(&self, path: &str, body: &[u8]) {
+        (self.request_hash).get_or_init(|| xxh3_64_with_seed(body, xxh3_64(path.as_bytes())));
     }
 
     /// The caller's API key must cover `tenant`, so that no caller can put another's name on the dashboard.
@@ -35,13 +42,13 @@ impl RequestTarget {
 }
 
 /// Adds the layer to `router`, outside every layer that can refuse a request. A response that it has
-/// counted has a [`RefusalDetail`] as an extension. It also delays frequent refusals for overload.
+/// counted has a [`RefusalDetail`] as an extension. It also delays the 429 of an early retry.
 pub fn add_refusal_layer(router: Router) -> Router {
     router.layer(from_fn_with_state(Arc::default(), record_refusal))
 }
 
 async fn record_refusal(
-    State(pacer): State<Arc<RefusalPacer>>,
+    State(pacer): State<Arc<RetryPacer>>,
     mut request: Request,
     next: Next,
 ) -> Response {
@@ -63,8 +70,10 @@ async fn record_refusal(
         HTTP_REFUSALS.record_detail(&detail);
         response.extensions_mut().insert(detail);
     }
-    if response.status() == StatusCode::TOO_MANY_REQUESTS {
-        pacer.delay_refusal().await;
+    if response.status() == StatusCode::TOO_MANY_REQUESTS
+        && let Some(&request_hash) = target.request_hash.get()
+    {
+        pacer.delay_refusal(request_hash).await;
     }
     response
 }
