@@ -23,7 +23,6 @@ use crate::shard_machine::command_scope::get_read_scope;
 use crate::write::admission::admit_write;
 use crate::write::deleted_writes::check_deleted_writes;
 use crate::write::record_quota::check_record_quota;
-use crate::write::vector_load::measure_vector_load;
 use crate::write::write_driver::propose_write;
 use crate::{ClusterNode, ShardReplica};
 
@@ -120,16 +119,7 @@ impl ShardService {
                 Refusal::DiskFull,
             )));
         }
-        let machine = &shard.machine;
-        let _admitted_write = machine
-            .link_throttle
-            .admit_write(
-                measure_vector_load(&shard, &request),
-                || machine.shard.get_unlinked_count(),
-                || shard.replica.get_max_pending_work_count(),
-            )
-            .await?;
-        wait_for_move(|| machine.shard.is_write_delayed(&request)).await;
+        wait_for_move(|| shard.machine.shard.is_write_delayed(&request)).await;
         propose_write(&shard, &self.scheduler, request).await
     }
 

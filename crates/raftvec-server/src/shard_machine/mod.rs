@@ -4,7 +4,6 @@
 pub(crate) mod announced_growth;
 pub(crate) mod command_scope;
 pub(crate) mod latency_counts;
-pub(crate) mod link_throttle;
 pub(crate) mod memory_pressure;
 pub(crate) mod read_usage;
 pub(crate) mod restore_reservation;
@@ -30,7 +29,6 @@ use raftvec_store::{RecordedWrites, Shard, ShardConfig};
 use crate::shard_machine::announced_growth::AnnouncedGrowth;
 use crate::shard_machine::command_scope::get_command_scope;
 use crate::shard_machine::latency_counts::LatencyCounts;
-use crate::shard_machine::link_throttle::LinkThrottle;
 use crate::shard_machine::memory_pressure::{apply_entries, has_memory_for_command};
 use crate::shard_machine::read_usage::{ReadUsage, Usage};
 use crate::shard_machine::restore_reservation::RestoreReservation;
@@ -58,7 +56,6 @@ pub struct ShardMachine {
     pub restore_reservation: RestoreReservation,
     pub write_pause: WritePause,
     pub tenant_locks: TenantLocks,
-    pub link_throttle: LinkThrottle,
     pub write_pacer: WritePacer,
     /// Identifies the replica to the node's write budget.
     write_budget_key: u64,
@@ -82,7 +79,6 @@ impl ShardMachine {
             restore_reservation: RestoreReservation::default(),
             write_pause: WritePause::default(),
             tenant_locks: TenantLocks::default(),
-            link_throttle: LinkThrottle::default(),
             write_pacer: WritePacer::default(),
             write_budget_key: rand::random(),
             read_usage: ReadUsage::default(),

@@ -67,7 +67,7 @@ impl WritePacer {
         let queue = &queues[load.tenant_hash as usize % QUEUE_COUNT][usize::from(load.is_bulk)];
         queue.wait_for(admission).await.ok_or_else(|| {
             Error::overloaded(format!(
-                "queries need the cores of the shard's nodes, which limit its writes to {} bytes/s",
+                "queries or index maintenance limit the shard's writes to {} bytes/s",
                 get_max_rate()
             ))
         })

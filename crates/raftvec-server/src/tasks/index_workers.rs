@@ -12,9 +12,8 @@ use raftvec_replication::{Replica, ReplicaPhase};
 use raftvec_resources::get_background_thread_count;
 use tokio_util::sync::CancellationToken;
 
-use crate::ClusterNode;
 use crate::shard_machine::ShardMachine;
-use crate::shard_machine::link_throttle::get_urgent_value_count;
+use crate::{ClusterNode, ShardReplica};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without work, polls are [`LONG_IDLE_INTERVAL`] apart.
@@ -22,9 +21,8 @@ const LONG_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
 const LONG_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker that has been blocked for this long after doing work moves to a new thread.
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A replica whose backlog delays writes gets this many steps for each step of another one. With equal
-/// turns, a bulk load would advance at one replica's share of the node's linking rate.
-const THROTTLED_STEP_RATIO: usize = 8;
+/// A backlog of this many vector values costs a query about as much as its search.
+const MIN_DUE_VALUE_COUNT: u64 = 3 << 20;
 
 /// Starts the workers, which run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
@@ -83,74 +81,69 @@ impl Worker {
     }
 }
 
-/// Returns whether readiness waits for the maintenance of `machine`, or its backlog makes queries dear.
-fn is_maintenance_due(machine: &ShardMachine) -> bool {
-    machine.is_cold.load(Relaxed)
-        || machine.shard.count_unmaintained_values() >= get_urgent_value_count()
+/// The order in which replicas get the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// Readiness waits for the loading of its indexes, which takes several short steps for each tenant.
+    Loading,
+    /// Readiness waits for other work, or the backlog makes queries dear.
+    Due,
+    /// Its work takes only what queries leave.
+    Deferrable,
+}
+
+impl Urgency {
+    fn measure(machine: &ShardMachine) -> Self {
+        let is_cold = machine.is_cold.load(Relaxed);
+        if is_cold && machine.shard.is_index_in_files() {
+            Self::Loading
+        } else if is_cold || machine.shard.count_unmaintained_values() >= MIN_DUE_VALUE_COUNT {
+            Self::Due
+        } else {
+            Self::Deferrable
+        }
+    }
 }
 
 /// Does one round of work on the replicas, and returns whether there was any.
 fn maintain_indexes(cluster: &ClusterNode) -> bool {
     let replicas = cluster.list_replicas();
-    let is_due = (replicas.iter()).any(|replica| is_maintenance_due(&replica.machine));
-    set_deadline(is_due.then(Instant::now));
-    let did_work = run_round(
-        &replicas,
-        |replica| {
-            replica.machine.is_cold.load(Relaxed) && replica.machine.shard.is_index_in_files()
-        },
-        |replica| {
-            let machine = &replica.machine;
-            (machine.link_throttle).is_near_limit(machine.shard.count_unlinked_values())
-        },
-        |replica| {
-            if is_recovering(&replica.replica) {
-                return false;
-            }
-            let did_work = replica.machine.shard.run_index_maintenance();
-            yield_if_due();
-            did_work
-        },
-    );
+    let get_urgency = |replica: &Arc<ShardReplica>| Urgency::measure(&replica.machine);
+    let did_work = run_round(&replicas, get_urgency, |replica, urgency| {
+        if is_recovering(&replica.replica) {
+            return false;
+        }
+        set_deadline((urgency != Urgency::Deferrable).then(Instant::now));
+        let did_work = replica.machine.shard.run_index_maintenance();
+        yield_if_due();
+        did_work
+    });
     if !did_work {
         release_reserved_core();
     }
     did_work
 }
 
-/// Runs one step on each replica that is loading its indexes, or on each other one if those have no
-/// work. Readiness waits for the loading, which takes several short steps for each tenant.
-/// Replicas whose writes are throttled get further steps.
+/// Runs one step on each replica of the highest urgency that has any work.
 fn run_round<T>(
     replicas: &[T],
-    is_loading: impl Fn(&T) -> bool,
-    is_throttled: impl Fn(&T) -> bool,
-    mut run_step: impl FnMut(&T) -> bool,
+    get_urgency: impl Fn(&T) -> Urgency,
+    mut run_step: impl FnMut(&T, Urgency) -> bool,
 ) -> bool {
-    let (loading, others): (Vec<_>, Vec<_>) =
-        replicas.iter().partition(|replica| is_loading(replica));
-    if loading
-        .into_iter()
-        .filter(|replica| run_step(replica))
-        .count()
-        > 0
-    {
-        return true;
-    }
-    let (throttled, others): (Vec<_>, Vec<_>) = others
-        .into_iter()
-        .partition(|replica| is_throttled(replica));
-    let mut did_work = throttled.iter().filter(|replica| run_step(replica)).count() > 0;
-    let mut throttled = throttled.into_iter().cycle();
-    for replica in others {
-        if run_step(replica) {
-            did_work = true;
-            for replica in throttled.by_ref().take(THROTTLED_STEP_RATIO) {
-                run_step(replica);
-            }
-        }
-    }
-    did_work
+    let mut queue = Vec::from_iter(
+        replicas
+            .iter()
+            .map(|replica| (get_urgency(replica), replica)),
+    );
+    queue.sort_by_key(|&(urgency, _)| urgency);
+    queue
+        .chunk_by(|left, right| left.0 == right.0)
+        .any(|group| {
+            let outcomes = group
+                .iter()
+                .map(|&(urgency, replica)| run_step(replica, urgency));
+            outcomes.filter(|&did_work| did_work).count() > 0
+        })
 }
 
 /// Linking slows `apply`, and a recovering replica serves only once it has applied its backlog.
@@ -168,32 +161,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn other_replicas_get_a_step_only_once_the_loading_ones_have_no_work() {
-        let (mut remaining_counts, mut steps) = ([1, 3, 2], Vec::new());
-        let mut run_step = |&index: &usize| {
+    fn replica_gets_a_step_only_once_the_more_urgent_ones_have_no_work() {
+        use Urgency::{Deferrable, Due, Loading};
+        let urgencies = [Deferrable, Loading, Deferrable, Due];
+        let (mut remaining_counts, mut steps) = ([1, 3, 2, 2], Vec::new());
+        let mut run_step = |&index: &usize, _| {
             let has_work = remaining_counts[index] > 0;
             remaining_counts[index] -= usize::from(has_work);
             steps.extend(has_work.then_some(index));
             has_work
         };
-        while run_round(&[0, 1, 2], |&index| index == 1, |_| false, &mut run_step) {}
-        assert_eq!(steps, [1, 1, 1, 0, 2, 2]);
-    }
-
-    #[test]
-    fn throttled_replicas_share_most_steps_and_no_replica_starves() {
-        let mut step_counts = [0; 12];
-        let replicas = Vec::from_iter(0..step_counts.len());
-        let run_step = |&index: &usize| {
-            step_counts[index] += 1;
-            true
-        };
-        assert!(run_round(
-            &replicas,
-            |_| false,
-            |index| [3, 11].contains(index),
-            run_step
-        ));
-        assert_eq!(step_counts, [1, 1, 1, 41, 1, 1, 1, 1, 1, 1, 1, 41]);
+        while run_round(&[0, 1, 2, 3], |&index| urgencies[index], &mut run_step) {}
+        assert_eq!(steps, [1, 1, 1, 3, 3, 0, 2, 2]);
     }
 }

@@ -1,4 +1,4 @@
-//! Decides which writes wait while queries need the cores.
+//! Decides which writes wait while queries or index maintenance need the cores.
 
 use prost::Message;
 use raftvec_api::sharding::get_tenant;
@@ -12,14 +12,30 @@ use crate::shard_machine::write_pacer::WriteLoad;
 
 /// A larger write is part of a bulk load.
 const MAX_ORDINARY_WRITE_BYTES: usize = 128 << 10;
+/// A core scans this many values of vectors that wait for index maintenance in about 1 ms.
+const MAX_BACKLOG_VALUE_COUNT: u64 = 24 << 20;
+/// The rate of a shard with a greater backlog on any voter. One core links more rows than that into a graph.
+const BACKLOGGED_BYTES_PER_S: u64 = 2 << 20;
 
 /// Waits until the leader and the other voters that respond have time for `request`.
 pub async fn admit_write(shard: &ShardReplica, request: &WriteRequest) -> Result<()> {
-    let get_max_rate = || shard.replica.get_max_write_rate();
+    let get_max_rate = || {
+        let rate = shard.replica.get_max_write_rate();
+        match has_index_backlog(shard) {
+            true => rate.min(BACKLOGGED_BYTES_PER_S),
+            false => rate,
+        }
+    };
     match describe_load(request) {
         Some(load) => (shard.machine.write_pacer.admit_write(load, get_max_rate)).await,
         None => Ok(()),
     }
+}
+
+fn has_index_backlog(shard: &ShardReplica) -> bool {
+    let row_count = shard.replica.get_max_pending_work_count();
+    let exceeds_limit = |dimension| row_count * u64::from(dimension) > MAX_BACKLOG_VALUE_COUNT;
+    row_count > 0 && (shard.machine.shard.list_dimensions().into_iter()).any(exceeds_limit)
 }
 
 /// Returns `None` for a change of a schema or layout, for which other requests may be waiting.

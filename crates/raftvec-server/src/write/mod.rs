@@ -3,5 +3,4 @@
 pub(crate) mod admission;
 pub(crate) mod deleted_writes;
 pub(crate) mod record_quota;
-pub(crate) mod vector_load;
 pub(crate) mod write_driver;
