@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use raftvec_cluster::ReplicaScan;
 use raftvec_priority::{
     ThreadPriority, lower_thread_priority, release_reserved_core, set_deadline, yield_if_due,
 };
@@ -64,14 +65,14 @@ impl Worker {
                 None if self.clone().spawn_thread().is_ok() => return,
                 None => {}
             }
-            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster) {}
+            while !self.stop.is_cancelled() && maintain_indexes(&self.cluster.list_replicas()) {}
             timeout = THREAD_IDLE_TIMEOUT;
         }
     }
 
     fn poll_for_work(&self) {
-        let idle_since = Instant::now();
-        while !self.stop.is_cancelled() && !maintain_indexes(&self.cluster) {
+        let (idle_since, mut scan) = (Instant::now(), ReplicaScan::new(&self.cluster));
+        while !self.stop.is_cancelled() && !maintain_indexes(&scan.list_replicas()) {
             std::thread::sleep(if idle_since.elapsed() < LONG_IDLE_THRESHOLD {
                 IDLE_INTERVAL
             } else {
@@ -106,10 +107,9 @@ impl Urgency {
 }
 
 /// Does one round of work on the replicas, and returns whether there was any.
-fn maintain_indexes(cluster: &ClusterNode) -> bool {
-    let replicas = cluster.list_replicas();
+fn maintain_indexes(replicas: &[Arc<ShardReplica>]) -> bool {
     let get_urgency = |replica: &Arc<ShardReplica>| Urgency::measure(&replica.machine);
-    let did_work = run_round(&replicas, get_urgency, |replica, urgency| {
+    let did_work = run_round(replicas, get_urgency, |replica, urgency| {
         if is_recovering(&replica.replica) {
             return false;
         }
