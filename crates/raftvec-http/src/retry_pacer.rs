@@ -1,4 +1,5 @@
-//! Enforces `Retry-After` on callers that retry sooner. See journal/1643-floods-and-retries.md.
+//! Imposes an exponential backoff on callers that retry before `Retry-After`.
+//! See journal/1643-floods-and-retries.md.
 //!
 //! A refusal costs a router a good part of an answer's CPU time. Callers that retry at once would
 //! otherwise keep its cores busy with refusals, and so prolong the overload.
@@ -11,10 +12,13 @@ use tokio::time::{Instant, sleep_until};
 
 /// That of the header.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Below the default timeout of Qdrant's clients.
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
 
-/// By the hash of each recently refused request, when its last refusal was or will be sent.
+/// By the hash of each recently refused request, when its last refusal was or will be sent, and the
+/// backoff of an early retry.
 #[derive(Default)]
-pub(crate) struct RetryPacer(Mutex<HashMap<u64, Instant>>);
+pub(crate) struct RetryPacer(Mutex<HashMap<u64, (Instant, Duration)>>);
 
 impl RetryPacer {
     /// Returns at once, unless the same request was refused less than [`RETRY_AFTER`] ago.
@@ -23,15 +27,19 @@ impl RetryPacer {
         let send_time = {
             let mut send_times = self.0.lock().expect("no holder panics");
             if send_times.len() == send_times.capacity() {
-                send_times.retain(|_, time| *time + RETRY_AFTER > now);
+                send_times.retain(|_, (time, _)| *time + RETRY_AFTER > now);
                 // Keeps the cost of this scan constant for each request.
                 let count = send_times.len();
                 send_times.shrink_to(2 * count);
                 send_times.reserve(count);
             }
-            let send_time = (send_times.get(&request_hash))
-                .map_or(now, |&time| now.max(time.min(now) + RETRY_AFTER));
-            send_times.insert(request_hash, send_time);
+            let (send_time, next_backoff) = match send_times.get(&request_hash) {
+                Some(&(time, backoff)) if now < time + RETRY_AFTER => {
+                    (time.min(now) + backoff, MAX_BACKOFF.min(2 * backoff))
+                }
+                _ => (now, RETRY_AFTER),
+            };
+            send_times.insert(request_hash, (send_time, next_backoff));
             send_time
         };
         if send_time > now {
@@ -68,7 +76,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_callers_that_retry_before_retry_after_are_slowed() {
         let short_interval = Duration::from_millis(10);
-        assert_eq!(count_attempts(short_interval, true).await, [4; 500]);
+        assert_eq!(count_attempts(short_interval, true).await, [3; 500]);
         assert_eq!(count_attempts(RETRY_AFTER, true).await, [3; 500]);
         assert_eq!(count_attempts(short_interval, false).await, [300; 500]);
     }
