@@ -104,7 +104,7 @@ impl CallServer {
             self.last_call_id = call.id;
             self.work_bytes += call.request.len() + FIXED_WORK_BYTES;
         }
-        self.batch_delay = self.batch_advisor.record_message();
+        self.batch_delay = self.batch_advisor.record_message(batch.calls.len());
         let max_reply_delay = Duration::from_micros(batch.max_reply_delay_us.into());
         let calls = self.calls.register_batch(batch);
         if !calls.is_empty() {

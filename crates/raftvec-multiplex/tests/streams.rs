@@ -25,7 +25,7 @@ struct Server {
     stop: CancellationToken,
     disconnection: CancellationToken,
     is_refusing_streams: bool,
-    overhead_share: Option<f64>,
+    busy_time: Duration,
     stream_count: usize,
     batches: Vec<CallBatch>,
     finished_requests: Vec<Bytes>,
@@ -54,14 +54,15 @@ fn connect() -> (Multiplexer, Arc<Mutex<Server>>) {
     let shared_server = Arc::new(Mutex::new(Server::default()));
     let server = shared_server.clone();
     let client = Multiplexer::new(move |batches| {
+        let [recorder, handler, meter] = [(); 3].map(|()| server.clone());
+        let batch_advisor = BatchAdvisor::new(1, move || meter.lock().busy_time);
         let mut state = server.lock();
         state.stream_count += 1;
-        let [recorder, handler, meter] = [(); 3].map(|()| server.clone());
         let batches = batches.inspect(move |batch| recorder.lock().batches.push(batch.clone()));
         let replies = serve_calls(
             batches.map(Ok),
             state.stop.clone(),
-            BatchAdvisor::new(1, move || meter.lock().overhead_share),
+            batch_advisor,
             move |calls| {
                 for call in calls {
                     call.answer(|request| answer_call(handler.clone(), request));
@@ -128,21 +129,39 @@ async fn reply_waits_for_a_slow_call_no_longer_than_its_request_waited() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn server_advises_a_delay_only_while_it_receives_many_expensive_messages() {
+async fn server_advises_a_delay_only_while_it_is_busy_with_many_small_messages() {
     let (client, server) = connect();
-    for (interval_ms, overhead_share, expected_ms) in [
-        (1, Some(0.3), 10),
-        (10, Some(0.3), 0),
-        (1, None, 10),
-        (1, Some(0.1), 0),
+    for (interval_ms, calls_per_message, utilization, expected_ms) in [
+        (1, 1, 0.9, 8),
+        (10, 1, 0.9, 0),
+        (1, 1, 0.6, 4),
+        (1, 1, 0.3, 0),
+        (1, 6, 1.0, 8),
+        (1, 24, 1.0, 0),
     ] {
-        server.lock().overhead_share = overhead_share;
-        for _ in 0..2_000 {
-            client.call("next".into()).await.unwrap();
-            sleep(interval_ms * MILLISECOND).await;
+        let interval = interval_ms * MILLISECOND;
+        for _ in 0..1_000 {
+            let calls = (0..calls_per_message).map(|_| client.call("next".into()));
+            try_join_all(calls).await.unwrap();
+            sleep(interval).await;
+            server.lock().busy_time += interval.mul_f64(utilization);
         }
         assert_eq!(client.get_batch_delay(), expected_ms * MILLISECOND);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn advice_follows_a_sudden_load_and_ends_with_the_first_call_after_it() {
+    let (client, server) = connect();
+    for _ in 0..120 {
+        client.call("next".into()).await.unwrap();
+        sleep(MILLISECOND).await;
+        server.lock().busy_time += MILLISECOND;
+    }
+    assert_eq!(client.get_batch_delay(), 6 * MILLISECOND);
+    sleep(SECOND).await;
+    client.call("late".into()).await.unwrap();
+    assert_eq!(client.get_batch_delay(), Duration::ZERO);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -266,7 +285,7 @@ async fn repeated_call_id_ends_the_stream() {
     let mut replies = serve_calls(
         stream::iter([Ok(batch)]),
         CancellationToken::new(),
-        BatchAdvisor::new(1, || None),
+        BatchAdvisor::for_current_runtime(),
         drop,
     );
     let status = replies.try_next().await.unwrap_err();

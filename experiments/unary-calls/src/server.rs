@@ -109,7 +109,7 @@ impl DataStream for Executor {
         Ok(Response::new(serve_calls(
             request.into_inner(),
             CancellationToken::new(),
-            raftvec_multiplex::BatchAdvisor::new(1, || None),
+            raftvec_multiplex::BatchAdvisor::for_current_runtime(),
             move |calls| {
                 for call in calls {
                     call.answer(&handle_call);

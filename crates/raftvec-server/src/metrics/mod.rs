@@ -3,7 +3,6 @@
 pub(crate) mod load_metrics;
 pub(crate) mod monitoring_routes;
 pub(crate) mod refusal_metrics;
-pub(crate) mod system_overhead;
 
 use std::time::Instant;
 

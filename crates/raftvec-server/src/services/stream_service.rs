@@ -25,13 +25,11 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::get_core_count;
 use crate::ingress::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::ingress::grpc_server::WindowRefusal;
 use crate::ingress::tenant_hint::{TenantHint, read_admission_rank};
 use crate::memory::request_size::estimate_call_element_bytes;
 use crate::memory::{create_overload_error, reserve_request, reserve_response};
-use crate::metrics::system_overhead::OverheadMeter;
 use crate::scheduler::{Flow, Job, Scheduler, Work};
 use crate::services::data_service::DataService;
 
@@ -58,12 +56,11 @@ pub fn build_stream_routes(
     scheduler: Arc<Scheduler>,
     stop: CancellationToken,
 ) -> Router {
-    let mut overhead_meter = OverheadMeter::default();
     let server = DataStreamServer::new(StreamService {
         data_service,
         stop,
         scheduler,
-        batch_advisor: BatchAdvisor::new(get_core_count(), move || overhead_meter.measure_share()),
+        batch_advisor: BatchAdvisor::for_current_runtime(),
         stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
     });
     let routes = Routes::new(server.max_decoding_message_size(MAX_CALL_BATCH_BYTES));
