@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use memchr::memchr_iter;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use prost_reflect::{DescriptorPool, Kind, MessageDescriptor, MethodDescriptor};
+use prost_reflect::{DescriptorPool, FieldDescriptor, Kind, MessageDescriptor, MethodDescriptor};
 use raftvec_api::payload_edit::Change;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, FILE_DESCRIPTOR_SET, Filter, PayloadEdit, Result};
@@ -27,35 +27,71 @@ pub const MIN_JSON_KEY_BYTES: usize = 5;
 /// The recursion limit of prost.
 const MAX_MESSAGE_DEPTH: usize = 100;
 
+/// What a length-delimited field allocates.
+#[derive(Clone, Copy)]
+enum FieldKind {
+    /// A single string, or an unknown field. The size of the body covers it.
+    Scalar,
+    /// An element of a list of strings.
+    Element,
+    /// Its numbers take as many bytes in memory as in the body, unless the list has grown.
+    FixedWidthList,
+    PackedList,
+    /// With its index in [`RequestDescriptors::messages`].
+    Message(usize),
+}
+
 struct RequestDescriptors {
-    /// The methods of all services, by path.
-    methods: HashMap<String, MethodDescriptor>,
-    call: MessageDescriptor,
+    /// The methods of all services by path, each with the index of its request in `messages`.
+    methods: HashMap<String, (MethodDescriptor, usize)>,
+    /// The fields of each message, by number. Looking one up by reflection costs as much as
+    /// decoding it.
+    messages: Vec<Box<[FieldKind]>>,
+    call_index: usize,
 }
 
 static DESCRIPTORS: LazyLock<RequestDescriptors> = LazyLock::new(|| {
     let pool = DescriptorPool::decode(FILE_DESCRIPTOR_SET).expect("the build has encoded it");
+    let find_index = |name: &str| {
+        let index = (pool.all_messages()).position(|message| message.full_name() == name);
+        index.expect("the API has this message")
+    };
+    let classify_field = |field: FieldDescriptor| match field.kind() {
+        Kind::Message(message) => FieldKind::Message(find_index(message.full_name())),
+        Kind::Fixed32 | Kind::Float => FieldKind::FixedWidthList,
+        _ if field.is_packed() => FieldKind::PackedList,
+        _ if field.is_list() => FieldKind::Element,
+        _ => FieldKind::Scalar,
+    };
+    let list_fields = |message: MessageDescriptor| {
+        let last_number = message.fields().map(|field| field.number()).max();
+        let fields = (0..=last_number.unwrap_or(0)).map(|number| message.get_field(number));
+        Box::from_iter(fields.map(|field| field.map_or(FieldKind::Scalar, classify_field)))
+    };
     let mut methods = HashMap::new();
     for service in pool.services() {
-        let format_path = |name: &str| format!("/{}/{name}", service.full_name());
-        methods.extend((service.methods()).map(|method| (format_path(method.name()), method)));
+        methods.extend(service.methods().map(|method| {
+            let path = format!("/{}/{}", service.full_name(), method.name());
+            let index = find_index(method.input().full_name());
+            (path, (method, index))
+        }));
     }
-    let call = pool.get_message_by_name("raftvec.v1.DataRequest");
     RequestDescriptors {
         methods,
-        call: call.expect("the API has this message"),
+        messages: pool.all_messages().map(list_fields).collect(),
+        call_index: find_index("raftvec.v1.DataRequest"),
     }
 });
 
 /// Returns whether the gRPC method at `path` takes a stream of requests.
 pub fn has_request_stream(path: &str) -> bool {
-    (DESCRIPTORS.methods.get(path)).is_some_and(MethodDescriptor::is_client_streaming)
+    (DESCRIPTORS.methods.get(path)).is_some_and(|(method, _)| method.is_client_streaming())
 }
 
 /// `body` is that of a call with one request. tonic decodes any further messages too, and allocates
 /// the length in a message's header even if the body ends before it.
 pub fn estimate_grpc_element_bytes(path: &str, mut body: &[u8]) -> Result<usize> {
-    let Some(method) = DESCRIPTORS.methods.get(path) else {
+    let Some(&(_, index)) = DESCRIPTORS.methods.get(path) else {
         return Ok(0);
     };
     let (mut framing, mut byte_count) = (MessageFraming::default(), 0);
@@ -66,38 +102,31 @@ pub fn estimate_grpc_element_bytes(path: &str, mut body: &[u8]) -> Result<usize>
                 body.len()
             ))
         })?;
-        byte_count += estimate_message_bytes(&method.input(), message, 0);
+        byte_count += estimate_message_bytes(index, message, 0);
     }
     Ok(byte_count)
 }
 
 /// `request` is an encoded `DataRequest`.
 pub fn estimate_call_element_bytes(request: &[u8]) -> usize {
-    estimate_message_bytes(&DESCRIPTORS.call, request, 0)
+    estimate_message_bytes(DESCRIPTORS.call_index, request, 0)
 }
 
 /// Each nested message counts as an element. So do those before a malformed field, as a decoder
 /// allocates for them.
-fn estimate_message_bytes(
-    descriptor: &MessageDescriptor,
-    mut message: &[u8],
-    depth: usize,
-) -> usize {
-    let mut byte_count = 0;
+fn estimate_message_bytes(index: usize, mut message: &[u8], depth: usize) -> usize {
+    let (fields, mut byte_count) = (&DESCRIPTORS.messages[index], 0);
     while depth <= MAX_MESSAGE_DEPTH
         && let Some((number, value)) = take_delimited_field(&mut message)
     {
-        let Some(field) = descriptor.get_field(number) else {
-            continue;
-        };
-        byte_count += match field.kind() {
-            Kind::Message(descriptor) => {
-                MEMORY_PER_ELEMENT_BYTES + estimate_message_bytes(&descriptor, value, depth + 1)
+        byte_count += match fields.get(number as usize) {
+            Some(&FieldKind::Message(index)) => {
+                MEMORY_PER_ELEMENT_BYTES + estimate_message_bytes(index, value, depth + 1)
             }
-            // They take as many bytes in memory as in the body, unless their list has grown.
-            Kind::Fixed32 | Kind::Float => value.len(),
-            _ if field.is_packed() => value.len() * MEMORY_PER_PACKED_BYTE,
-            _ => usize::from(field.is_list()) * MEMORY_PER_ELEMENT_BYTES,
+            Some(FieldKind::FixedWidthList) => value.len(),
+            Some(FieldKind::PackedList) => value.len() * MEMORY_PER_PACKED_BYTE,
+            Some(FieldKind::Element) => MEMORY_PER_ELEMENT_BYTES,
+            Some(FieldKind::Scalar) | None => 0,
         };
     }
     byte_count
@@ -209,7 +238,7 @@ mod tests {
         }
         let mut paths = Vec::from_iter(DESCRIPTORS.methods.keys());
         paths.retain(|path| {
-            has_request_stream(path) && has_list(&DESCRIPTORS.methods[*path].input())
+            has_request_stream(path) && has_list(&DESCRIPTORS.methods[*path].0.input())
         });
         assert_eq!(paths, ["/raftvec.v1.DataStream/Exchange"]);
     }

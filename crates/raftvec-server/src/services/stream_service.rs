@@ -12,8 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use raftvec_api::data_stream_server::{DataStream, DataStreamServer};
 use raftvec_api::{
-    CallBatch, DataRequest, DataResponse, Error, Result, catch_future_panic, data_request,
-    data_response,
+    CallBatch, DataRequest, Error, Result, catch_future_panic, data_request, data_response,
 };
 use raftvec_auth::Caller;
 use raftvec_multiplex::{
@@ -206,14 +205,19 @@ impl CallHandler {
     /// A response is charged until its last fragment has left the outbox. Only that to a read can be refused.
     fn encode_response(&self, result: Result<data_response::Kind>, charge: BacklogCharge) -> Bytes {
         let is_read = matches!(result, Ok(data_response::Kind::Read(_)));
-        let kind = Some(result.unwrap_or_else(data_response::Kind::Error));
-        let response = DataResponse { kind };
+        // This is the encoding of a `DataResponse`, whose only field is `kind`.
+        let kind = result.unwrap_or_else(data_response::Kind::Error);
+        let byte_count = kind.encoded_len();
+        let encode = || {
+            let mut bytes = Vec::with_capacity(byte_count);
+            kind.encode(&mut bytes);
+            Bytes::from(bytes)
+        };
         if !is_read {
-            let guard = (charge, self.backlog.charge_bytes(response.encoded_len()));
-            return attach_guard(response.encode_to_vec().into(), guard);
+            return attach_guard(encode(), (charge, self.backlog.charge_bytes(byte_count)));
         }
-        match reserve_response(response.encoded_len()) {
-            Ok(reservation) => attach_guard(response.encode_to_vec().into(), (charge, reservation)),
+        match reserve_response(byte_count) {
+            Ok(reservation) => attach_guard(encode(), (charge, reservation)),
             Err(error) => self.encode_response(Err(error), charge),
         }
     }
