@@ -18,5 +18,5 @@ mod tenant_session;
 
 pub use assets::build_asset_routes;
 pub use error::HttpError;
-pub use refusal_layer::add_refusal_layer;
+pub use refusal_layer::RefusalRecorder;
 pub use routes::build_router;

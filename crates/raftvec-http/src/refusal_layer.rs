@@ -2,10 +2,8 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{Method, StatusCode};
-use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use raftvec_api::{HTTP_REFUSALS, RefusalDetail};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -41,39 +39,43 @@ impl RequestTarget {
     }
 }
 
-/// Adds the layer to `router`, outside every layer that can refuse a request. A response that it has
-/// counted has a [`RefusalDetail`] as an extension. It also delays the 429 of an early retry.
-pub fn add_refusal_layer(router: Router) -> Router {
-    router.layer(from_fn_with_state(Arc::default(), record_refusal))
+/// Counts the refusals of one port, and delays the 429 of an early retry.
+#[derive(Default)]
+pub struct RefusalRecorder {
+    pacer: RetryPacer,
 }
 
-async fn record_refusal(
-    State(pacer): State<Arc<RetryPacer>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let target = Arc::<RequestTarget>::default();
-    request.extensions_mut().insert(target.clone());
-    let is_get_request = request.method() == Method::GET;
-    let mut response = next.run(request).await;
-    // Clients use GET to test for a collection, and the dashboard to find out whether it needs a key.
-    let is_probe = is_get_request
-        && [StatusCode::NOT_FOUND, StatusCode::UNAUTHORIZED].contains(&response.status());
-    if let Some(detail) = response.extensions_mut().remove::<RefusalDetail>()
-        && !is_probe
-    {
-        let tenant = target.tenant.lock().expect("no holder panics");
-        let detail = detail.with_target(
-            target.collection.get().map_or("", String::as_str),
-            tenant.as_deref().unwrap_or_default(),
-        );
-        HTTP_REFUSALS.record_detail(&detail);
-        response.extensions_mut().insert(detail);
+impl RefusalRecorder {
+    /// Runs `handle`, which must include every step that can refuse a request. A response that has
+    /// been counted has a [`RefusalDetail`] as an extension.
+    pub async fn run_request<F: Future<Output = Response>>(
+        &self,
+        mut request: Request,
+        handle: impl FnOnce(Request) -> F,
+    ) -> Response {
+        let target = Arc::<RequestTarget>::default();
+        request.extensions_mut().insert(target.clone());
+        let is_get_request = request.method() == Method::GET;
+        let mut response = handle(request).await;
+        // Clients use GET to test for a collection, and the dashboard to find out whether it needs a key.
+        let is_probe = is_get_request
+            && [StatusCode::NOT_FOUND, StatusCode::UNAUTHORIZED].contains(&response.status());
+        if let Some(detail) = response.extensions_mut().remove::<RefusalDetail>()
+            && !is_probe
+        {
+            let tenant = target.tenant.lock().expect("no holder panics");
+            let detail = detail.with_target(
+                target.collection.get().map_or("", String::as_str),
+                tenant.as_deref().unwrap_or_default(),
+            );
+            HTTP_REFUSALS.record_detail(&detail);
+            response.extensions_mut().insert(detail);
+        }
+        if response.status() == StatusCode::TOO_MANY_REQUESTS
+            && let Some(&request_hash) = target.request_hash.get()
+        {
+            self.pacer.delay_refusal(request_hash).await;
+        }
+        response
     }
-    if response.status() == StatusCode::TOO_MANY_REQUESTS
-        && let Some(&request_hash) = target.request_hash.get()
-    {
-        pacer.delay_refusal(request_hash).await;
-    }
-    response
 }

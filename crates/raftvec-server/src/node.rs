@@ -28,6 +28,7 @@ use crate::ingress::authentication::{add_authentication_layer, add_host_check_la
 use crate::ingress::credentials::{Credentials, TlsIdentity};
 use crate::ingress::draining::add_draining_layer;
 use crate::ingress::grpc_server::serve_grpc;
+use crate::ingress::http_ingress::HttpIngress;
 use crate::ingress::listeners::{DescriptorShare, Listeners, accept_connections, serve_http};
 use crate::ingress::scheduling_layer::{add_element_layer, add_scheduling_layer};
 use crate::memory::describe_memory;
@@ -325,7 +326,7 @@ impl Node {
             cluster: self.cluster.clone(),
         });
         let routes = Routes::new(data_server).into_axum_router();
-        let routes = add_scheduling_layer(routes, Protocol::Grpc, self.scheduler.clone());
+        let routes = add_scheduling_layer(routes, self.scheduler.clone());
         let admin_routes = add_element_layer(Routes::new(admin_server).into_axum_router());
         let routes = routes.merge(admin_routes.reset_fallback());
         let routes = add_admission_layer(routes, Protocol::Grpc);
@@ -337,7 +338,7 @@ impl Node {
         let backup_routes = build_backup_routes(self.cluster.clone());
         let routes = routes.merge(backup_routes.reset_fallback());
         let routes = routes.merge(stream_routes.reset_fallback());
-        add_authentication_layer(routes, Protocol::Grpc, keys)
+        add_authentication_layer(routes, keys)
     }
 
     fn build_http_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {
@@ -350,9 +351,7 @@ impl Node {
             cluster.get_node_id()
         })
         .merge(build_metrics_route(encode_node_metrics));
-        let routes = add_scheduling_layer(routes, Protocol::Http, self.scheduler.clone());
-        let routes = add_admission_layer(routes, Protocol::Http);
-        raftvec_http::add_refusal_layer(add_authentication_layer(routes, Protocol::Http, keys))
+        HttpIngress::new(self.scheduler.clone()).add_node_layer(routes, keys)
     }
 
     fn build_public_routes(&self) -> Router {

@@ -68,33 +68,45 @@ fn attach_body_guard(response: Response, guard: Arc<impl Send + Sync + 'static>)
     })
 }
 
-/// Bounds the number of the requests in progress on `router`, and charges them to the memory budget.
+/// Applies [`Admission::admit_request`] to each request for `router`.
 pub fn add_admission_layer(router: Router, protocol: Protocol) -> Router {
-    let admission = Admission {
-        protocol,
-        request_permits: Semaphore::new(MAX_REQUEST_COUNT),
-    };
-    router.layer(from_fn_with_state(Arc::new(admission), admit_request))
+    router.layer(from_fn_with_state(
+        Arc::new(Admission::new(protocol)),
+        async |State(admission): State<Arc<Admission>>, request, next: Next| {
+            (admission.admit_request(request, |request| next.run(request))).await
+        },
+    ))
 }
 
-struct Admission {
+/// The limits of one port.
+pub struct Admission {
     protocol: Protocol,
     request_permits: Semaphore,
 }
 
-async fn admit_request(
-    State(admission): State<Arc<Admission>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    admission
-        .run_request(request, next)
-        .await
-        .unwrap_or_else(|error| admission.protocol.format_error(error))
-}
-
 impl Admission {
-    async fn run_request(&self, request: Request, next: Next) -> Result<Response> {
+    pub fn new(protocol: Protocol) -> Self {
+        Self {
+            protocol,
+            request_permits: Semaphore::new(MAX_REQUEST_COUNT),
+        }
+    }
+
+    /// Bounds the number of the requests in progress in `handle`, and charges them to the memory budget.
+    pub async fn admit_request<F: Future<Output = Response>>(
+        &self,
+        request: Request,
+        handle: impl FnOnce(Request) -> F,
+    ) -> Response {
+        (self.run_request(request, handle).await)
+            .unwrap_or_else(|error| self.protocol.format_error(error))
+    }
+
+    async fn run_request<F: Future<Output = Response>>(
+        &self,
+        request: Request,
+        handle: impl FnOnce(Request) -> F,
+    ) -> Result<Response> {
         let _request_permit = self.request_permits.try_acquire().map_err(|_| {
             Error::overloaded(format!(
                 "the node has {MAX_REQUEST_COUNT} requests in progress"
@@ -120,7 +132,7 @@ impl Admission {
                 })?
                 .map(|(body, reservation)| (body, Some(reservation)))?,
         };
-        let mut response = next.run(Request::from_parts(head, body)).await;
+        let mut response = handle(Request::from_parts(head, body)).await;
         Ok(match (response.extensions_mut().remove(), charge) {
             (Some(BodyReservation(reservation)), _) => attach_body_guard(response, reservation),
             (None, Some(charge)) => self.charge_response(response, &method, backlog, charge),

@@ -13,24 +13,21 @@ use raftvec_auth::{Caller, KeyStore};
 
 use crate::ingress::admission::Protocol;
 
-/// Attaches a [`Caller`] to each request for `router`. With `keys`, a request needs one of them.
-pub fn add_authentication_layer(
-    router: Router,
-    protocol: Protocol,
-    keys: Option<Arc<KeyStore>>,
-) -> Router {
+/// Attaches a [`Caller`] to `request`. With `keys`, it needs one of them.
+pub fn attach_caller(request: &mut Request, keys: Option<&Arc<KeyStore>>) -> Result<()> {
+    let caller = match keys {
+        Some(keys) => Caller::authenticate(keys, request.headers())?,
+        None => check_origin(request.headers()).map(|()| Caller::UNRESTRICTED)?,
+    };
+    request.extensions_mut().insert(caller);
+    Ok(())
+}
+
+/// Applies [`attach_caller`] to each request for the gRPC services of `router`.
+pub fn add_authentication_layer(router: Router, keys: Option<Arc<KeyStore>>) -> Router {
     router.layer(map_request(move |mut request: Request| {
-        let caller = match &keys {
-            Some(keys) => Caller::authenticate(keys, request.headers()),
-            None => check_origin(request.headers()).map(|()| Caller::UNRESTRICTED),
-        };
-        std::future::ready(match caller {
-            Ok(caller) => {
-                request.extensions_mut().insert(caller);
-                Ok(request)
-            }
-            Err(error) => Err(protocol.format_error(error)),
-        })
+        let result = attach_caller(&mut request, keys.as_ref()).map(|()| request);
+        std::future::ready(result.map_err(|error| Protocol::Grpc.format_error(error)))
     }))
 }
 

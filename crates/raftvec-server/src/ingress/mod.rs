@@ -8,6 +8,7 @@ pub(crate) mod connections;
 pub(crate) mod credentials;
 pub(crate) mod draining;
 pub(crate) mod grpc_server;
+pub(crate) mod http_ingress;
 pub(crate) mod key_file;
 pub(crate) mod listeners;
 pub(crate) mod scheduling_layer;

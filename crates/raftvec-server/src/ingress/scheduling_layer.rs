@@ -23,13 +23,15 @@ use crate::scheduler::Scheduler;
 /// Parsing this much takes a few hundred microseconds. The largest call on a stream has this size.
 const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
 
-/// Adds the layer to `router`. It must be inside the admission layer, which bounds the bodies.
-pub fn add_scheduling_layer(
-    router: Router,
-    protocol: Protocol,
-    scheduler: Arc<Scheduler>,
-) -> Router {
-    router.layer(from_fn_with_state((protocol, scheduler), schedule_request))
+/// Applies [`schedule_request`] to each request for the gRPC services of `router`.
+pub fn add_scheduling_layer(router: Router, scheduler: Arc<Scheduler>) -> Router {
+    router.layer(from_fn_with_state(
+        scheduler,
+        async |State(scheduler): State<Arc<Scheduler>>, request, next: Next| {
+            let handle = |request| next.run(request);
+            schedule_request(&scheduler, Protocol::Grpc, request, handle).await
+        },
+    ))
 }
 
 /// Like [`add_scheduling_layer`], for gRPC services whose calls belong to no tenant and never wait
@@ -40,8 +42,9 @@ pub fn add_element_layer(router: Router) -> Router {
             return next.run(request).await;
         }
         let (head, body) = request.into_parts();
+        let handle = |request| next.run(request);
         let response =
-            async { run_handler(Protocol::Grpc, head, collect_chunks(body).await?, next).await };
+            async { run_handler(Protocol::Grpc, head, collect_chunks(body).await?, handle).await };
         (response.await).unwrap_or_else(|error| Protocol::Grpc.format_error(error))
     }))
 }
@@ -51,21 +54,23 @@ async fn collect_chunks(body: Body) -> Result<Vec<Bytes>> {
         .map_err(|error| Error::invalid_argument(format!("request body is incomplete: {error}")))
 }
 
-async fn schedule_request(
-    State((protocol, scheduler)): State<(Protocol, Arc<Scheduler>)>,
+/// Runs `handle`, on blocking threads if `request` is large. Admission must have bounded its body.
+pub async fn schedule_request<F: Future<Output = Response> + Send + 'static>(
+    scheduler: &Scheduler,
+    protocol: Protocol,
     request: Request,
-    next: Next,
+    handle: impl FnOnce(Request) -> F + Send + 'static,
 ) -> Response {
-    catch_future_panic(run_request(&scheduler, protocol, request, next))
+    catch_future_panic(run_request(scheduler, protocol, request, handle))
         .await
         .unwrap_or_else(|error| protocol.format_error(error))
 }
 
-async fn run_request(
+async fn run_request<F: Future<Output = Response> + Send + 'static>(
     scheduler: &Scheduler,
     protocol: Protocol,
     request: Request,
-    next: Next,
+    handle: impl FnOnce(Request) -> F + Send + 'static,
 ) -> Result<Response> {
     let (head, body) = request.into_parts();
     let chunks = collect_chunks(body).await?;
@@ -78,7 +83,7 @@ async fn run_request(
         let caller = Caller::from_extensions(&head.extensions)?;
         large_request_tenant = Some(hint.hash_for_caller(&caller, scheduler));
     }
-    let response = run_handler(protocol, head, chunks, next);
+    let response = run_handler(protocol, head, chunks, handle);
     match large_request_tenant {
         Some(tenant) => {
             scheduler
@@ -91,11 +96,11 @@ async fn run_request(
 
 /// Admission has charged the size of the body. Counting its elements takes a pass over it, so that
 /// is done here, in the tenant's turn.
-async fn run_handler(
+async fn run_handler<F: Future<Output = Response>>(
     protocol: Protocol,
     head: Parts,
     chunks: Vec<Bytes>,
-    next: Next,
+    handle: impl FnOnce(Request) -> F,
 ) -> Result<Response> {
     let body = match <[Bytes; 1]>::try_from(chunks) {
         Ok([chunk]) => chunk,
@@ -105,5 +110,5 @@ async fn run_handler(
         Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body)?,
         Protocol::Http => estimate_json_element_bytes(&body),
     })?;
-    Ok(next.run(Request::from_parts(head, Body::from(body))).await)
+    Ok(handle(Request::from_parts(head, Body::from(body))).await)
 }

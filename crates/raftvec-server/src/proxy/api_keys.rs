@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn, from_fn_with_state};
-use axum::response::Response;
+use axum::middleware::{Next, from_fn_with_state};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use hashbrown::HashMap;
@@ -68,7 +67,11 @@ impl ApiKeyCache {
         })
     }
 
-    async fn authenticate(self: &Arc<Self>, request: &mut Request) -> Result<Arc<KeyConnector>> {
+    /// Attaches a [`Caller`] to `request`.
+    pub async fn authenticate(
+        self: &Arc<Self>,
+        request: &mut Request,
+    ) -> Result<Arc<KeyConnector>> {
         let key = str::from_utf8(find_api_key(request.headers()).unwrap_or_default())
             .map_err(|_| Error::new(ErrorCode::Unauthenticated, "the API key is not UTF-8"))?;
         let verified_key = self.get_verified_key(key).await?;
@@ -86,9 +89,6 @@ impl ApiKeyCache {
             }
         }
         request.extensions_mut().insert(verified_key.caller);
-        request
-            .extensions_mut()
-            .insert(verified_key.connector.clone());
         Ok(verified_key.connector)
     }
 
@@ -156,35 +156,16 @@ impl ApiKeyCache {
     }
 }
 
-/// Attaches a [`Caller`] and its [`KeyConnector`] to each request for `router`, and the latter to
-/// each error response.
+/// Attaches a [`Caller`] to each request for `router`, whose routes do not call the cluster.
 pub fn add_authentication_layer(router: Router, keys: Arc<ApiKeyCache>) -> Router {
-    router.layer(from_fn_with_state(keys, authenticate_request))
-}
-
-async fn authenticate_request(
-    State(keys): State<Arc<ApiKeyCache>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    match keys.authenticate(&mut request).await {
-        Ok(key) => {
-            let mut response = next.run(request).await;
-            if !response.status().is_success() {
-                response.extensions_mut().insert(key);
-            }
-            response
-        }
-        Err(error) => Protocol::Http.format_error(error),
-    }
-}
-
-/// Sets [`REQUEST_KEY`]. It must be inside the scheduling layer, which polls on other threads.
-pub fn add_key_scope_layer(router: Router) -> Router {
-    router.layer(from_fn(
-        async |mut request: Request, next: Next| match request.extensions_mut().remove() {
-            Some(key) => REQUEST_KEY.scope(key, next.run(request)).await,
-            None => next.run(request).await,
+    router.layer(from_fn_with_state(
+        keys,
+        async |State(keys): State<Arc<ApiKeyCache>>, mut request: Request, next: Next| match keys
+            .authenticate(&mut request)
+            .await
+        {
+            Ok(_) => next.run(request).await,
+            Err(error) => Protocol::Http.format_error(error),
         },
     ))
 }

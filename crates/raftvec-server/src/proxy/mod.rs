@@ -4,6 +4,7 @@ mod api_keys;
 mod connector;
 mod monitoring;
 mod refusal_reports;
+mod request_layer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,18 +18,17 @@ use raftvec_resources::enable_memory_budget;
 use tokio_util::sync::CancellationToken;
 use tonic::transport::{Certificate, ClientTlsConfig};
 
-use self::api_keys::{ApiKeyCache, add_authentication_layer, add_key_scope_layer};
+use self::api_keys::{ApiKeyCache, add_authentication_layer};
 use self::connector::ProxyConnector;
 use self::monitoring::{ProxyMetrics, build_readiness_check};
-use self::refusal_reports::add_report_layer;
+use self::request_layer::RequestLayer;
 use crate::config::parse_address;
 use crate::get_core_count;
-use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::is_loopback_host;
 use crate::ingress::credentials::{CA_CERTIFICATE_FILE, TlsIdentity, read_credential_file};
 use crate::ingress::draining::add_draining_layer;
+use crate::ingress::http_ingress::HttpIngress;
 use crate::ingress::listeners::{bind_listener, raise_descriptor_limit, serve_http};
-use crate::ingress::scheduling_layer::add_scheduling_layer;
 use crate::metrics::monitoring_routes::build_probe_routes;
 use crate::node::DRAIN_TIMEOUT;
 use crate::scheduler::Scheduler;
@@ -137,11 +137,13 @@ fn build_routes(
     let keys = ApiKeyCache::new(client.clone(), connector, is_public, plaintext_address);
     let metrics = ProxyMetrics::new();
 
-    let routes = add_key_scope_layer(raftvec_http::build_router(client.clone(), || None));
-    let routes = add_scheduling_layer(routes, Protocol::Http, Scheduler::new(get_core_count()));
-    let routes = add_admission_layer(routes, Protocol::Http);
-    let routes = raftvec_http::add_refusal_layer(add_authentication_layer(routes, keys.clone()));
-    let routes = metrics.add_layer(add_report_layer(routes, client.clone()));
+    let layer = RequestLayer {
+        client: client.clone(),
+        keys: keys.clone(),
+        ingress: HttpIngress::new(Scheduler::new(get_core_count())),
+        metrics: metrics.clone(),
+    };
+    let routes = layer.wrap_router(raftvec_http::build_router(client.clone(), || None));
     add_authentication_layer(metrics.build_route(), keys)
         .merge(routes)
         .merge(raftvec_http::build_asset_routes())

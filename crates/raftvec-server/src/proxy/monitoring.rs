@@ -3,8 +3,6 @@
 use std::time::Instant;
 
 use axum::Router;
-use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -43,9 +41,10 @@ impl ProxyMetrics {
         }
     }
 
-    /// Counts the requests for `router`.
-    pub fn add_layer(&self, router: Router) -> Router {
-        router.layer(from_fn_with_state(self.clone(), record_request))
+    pub fn record_response(&self, response: &Response, start_time: Instant) {
+        self.durations.observe(start_time.elapsed().as_secs_f64());
+        let labels = [("status", response.status().as_u16())];
+        self.responses.get_or_create(&labels).inc();
     }
 
     pub fn build_route(self) -> Router {
@@ -67,21 +66,4 @@ impl ProxyMetrics {
             output
         })
     }
-}
-
-async fn record_request(
-    State(metrics): State<ProxyMetrics>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let start_time = Instant::now();
-    let response = next.run(request).await;
-    metrics
-        .durations
-        .observe(start_time.elapsed().as_secs_f64());
-    metrics
-        .responses
-        .get_or_create(&[("status", response.status().as_u16())])
-        .inc();
-    response
 }

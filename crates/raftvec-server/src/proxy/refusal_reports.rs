@@ -5,9 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
-use axum::extract::State;
-use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use raftvec_api::RefusalDetail;
 use raftvec_client::Client;
@@ -18,22 +15,17 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 /// Further refusals in a report are counted by cause, without names.
 const MAX_NAMED_DETAIL_COUNT: usize = 16;
 
-/// Adds the layer to `router`, outside [`raftvec_http::add_refusal_layer`].
-pub fn add_report_layer(router: Router, client: Client) -> Router {
-    router.layer(map_response_with_state(client, queue_refusal))
-}
-
-async fn queue_refusal(State(client): State<Client>, mut response: Response) -> Response {
+/// Reports `response` soon, if [`raftvec_http::RefusalRecorder`] has counted it.
+pub fn queue_refusal(client: &Client, response: &mut Response) {
     if let Some(key) = response.extensions_mut().remove::<Arc<KeyConnector>>()
         && let Some(detail) = response.extensions_mut().remove()
     {
         let mut details = key.unreported_refusals.lock();
         if details.is_empty() {
-            tokio::spawn(send_report(client, key.clone()));
+            tokio::spawn(send_report(client.clone(), key.clone()));
         }
         merge_detail(&mut details, detail);
     }
-    response
 }
 
 fn merge_detail(details: &mut Vec<RefusalDetail>, detail: RefusalDetail) {
