@@ -17,7 +17,7 @@ use crate::grpc_framing::MessageFraming;
 /// A body is held as received, as parsed, as a log entry and in messages to peers.
 pub const MEMORY_PER_BODY_BYTE: usize = 4;
 /// An element as decoded, with the spare capacity of its list, as validated and as routed.
-pub const MEMORY_PER_ELEMENT_BYTES: usize = 224;
+pub const MEMORY_PER_ELEMENT_BYTES: usize = 288;
 /// The same for one byte of a packed list of numbers.
 const MEMORY_PER_PACKED_BYTE: usize = 24;
 /// A value or an id of a filter on one replica: as decoded from the log entry, and as compiled.
