@@ -16,12 +16,14 @@ use super::LocalState;
 use super::history::get_override_term;
 use crate::ReplicaPhase;
 use crate::error::Failure;
-use crate::group::{Group, Placement};
+use crate::group::{Group, Placement, wait_for_value};
 use crate::instance::Instance;
 use crate::protocol::RaftRequest;
 use crate::raft::{LogPosition, RaftLog};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The same during a download, whose donors have no CPU to spare.
+const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Quick retries from every rejoining replica would delay the catalog's own recovery.
 const CATALOG_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -277,6 +279,8 @@ impl Instance {
     async fn lower_floor(&self) -> Result<(), Failure> {
         while !self.is_floor_reached() {
             tokio::time::sleep(POLL_INTERVAL).await;
+            let download_end = wait_for_value(&self.snapshot_offer, Option::is_none);
+            _ = tokio::time::timeout(DOWNLOAD_POLL_INTERVAL, download_end).await;
             run_poll_round(
                 &self.group,
                 &self.log,
