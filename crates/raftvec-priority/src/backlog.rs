@@ -15,18 +15,13 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(3);
 const MAX_TIMELY_DELAY: Duration = Duration::from_millis(15);
 /// A query that waits this long has missed the latency target.
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
-/// A longer time without such a query ends an overload.
-const MAX_OVERLOAD_GAP: Duration = Duration::from_secs(1);
 /// Queries count as late for this long after a wait of over [`MAX_TIMELY_DELAY`].
 const LATENESS_LIFETIME: Duration = Duration::from_millis(500);
 
-static LATE_QUERY_COUNT: AtomicU64 = AtomicU64::new(0);
 /// Counts from [`EPOCH`].
 static LATENESS_EXPIRY_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
-/// When the last query of an overload, and the first, started. Both count from [`EPOCH`], and are 0
-/// until then.
+/// When the last query of an overload started. It counts from [`EPOCH`], and is 0 until then.
 static LAST_LATE_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
-static OVERLOAD_START_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// Counts from [`EPOCH`].
 static EXPIRY_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
@@ -44,16 +39,11 @@ pub fn record_query_wait(start_time: Instant, delay: Duration) {
         EXPIRY_MICROSECONDS.store(expiry_time.as_micros() as u64, Relaxed);
     }
     if delay > MAX_TIMELY_DELAY {
-        LATE_QUERY_COUNT.fetch_add(1, Relaxed);
         let expiry_time = EPOCH.elapsed() + LATENESS_LIFETIME;
         LATENESS_EXPIRY_MICROSECONDS.store(expiry_time.as_micros() as u64, Relaxed);
     }
     if delay > MIN_OVERLOAD_DELAY {
-        let now = EPOCH.elapsed().as_micros() as u64;
-        let gap = now.saturating_sub(LAST_LATE_MICROSECONDS.swap(now, Relaxed));
-        if Duration::from_micros(gap) > MAX_OVERLOAD_GAP {
-            OVERLOAD_START_MICROSECONDS.store(now, Relaxed);
-        }
+        LAST_LATE_MICROSECONDS.store(EPOCH.elapsed().as_micros() as u64, Relaxed);
     }
 }
 
@@ -66,23 +56,4 @@ pub fn are_queries_late() -> bool {
 pub fn has_missed_latency_target(interval: Duration) -> bool {
     let miss_time = Duration::from_micros(LAST_LATE_MICROSECONDS.load(Relaxed));
     !miss_time.is_zero() && EPOCH.elapsed() <= miss_time + interval
-}
-
-/// The reported delays that were long enough to threaten the latency target.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct LateQueries {
-    /// Since the process started.
-    pub count: u64,
-    /// For how long, up to now, some query has missed the target in every second.
-    pub overload_duration: Duration,
-}
-
-/// Returns the late queries of this process.
-pub fn get_late_queries() -> LateQueries {
-    let start_time = Duration::from_micros(OVERLOAD_START_MICROSECONDS.load(Relaxed));
-    let is_overloaded = has_missed_latency_target(MAX_OVERLOAD_GAP);
-    LateQueries {
-        count: LATE_QUERY_COUNT.load(Relaxed),
-        overload_duration: EPOCH.elapsed().saturating_sub(start_time) * is_overloaded.into(),
-    }
 }
