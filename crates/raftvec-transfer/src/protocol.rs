@@ -147,3 +147,30 @@ impl DonorClient {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offers_are_exchanged_with_release_0_3() {
+        let manifest = Manifest {
+            cluster_id: 1,
+            group_id: 2,
+            last_applied_index: 3,
+            raft_state: Bytes::from_static(b"membership"),
+            contents: Default::default(),
+        };
+        let old_offer = Some((SnapshotId::compute(&manifest), manifest.clone()));
+        let offer: Option<Offer> = decode_message(&encode_message(&old_offer)).unwrap();
+        let offer = offer.unwrap();
+        assert_eq!((&offer.manifest, offer.read_cpu_cores), (&manifest, 0.0));
+
+        let read_cpu_cores = 0.5;
+        let message = encode_message(&Some(Offer {
+            read_cpu_cores,
+            ..offer
+        }));
+        assert_eq!(decode_message(&message), Ok(old_offer));
+    }
+}
