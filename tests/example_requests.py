@@ -14,6 +14,7 @@ FILTER = {
 }
 POINT = {"id": 1, "vector": {"v1": [1, 0]}}
 QUERY = {**SCOPE, "query": {"nearest": [1, 0], "mmr": {}}, "using": "v1", "filter": FILTER}
+FUSION = {**SCOPE, "prefetch": [{"query": [1, 0], "using": "v1"}], "query": {"rrf": {"k": 61}}}
 SEARCH = {**SCOPE, "vector": {"name": "v1", "vector": [1, 0]}, "with_vector": True}
 GROUPS = {**SCOPE, "query": [1, 0], "using": "v1", "group_by": "document", "group_size": 2}
 SELECTION = {**SCOPE, "points": [1]}
@@ -74,7 +75,7 @@ EXAMPLES = [
     Example(READ, "POST", f"{C}/points/scroll", {**SCOPE, "filter": FILTER}),
     Example(READ, "POST", f"{C}/points/count", SCOPE),
     Example(READ, "POST", f"{C}/points/query", QUERY),
-    Example(READ, "POST", f"{C}/points/query/batch", {"searches": [QUERY]}),
+    Example(READ, "POST", f"{C}/points/query/batch", {"searches": [QUERY, FUSION]}),
     Example(READ, "POST", f"{C}/points/query/groups", GROUPS),
     Example(READ, "POST", f"{C}/points/search", SEARCH),
     Example(READ, "POST", f"{C}/points/search/batch", {"searches": [SEARCH]}),

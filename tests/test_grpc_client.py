@@ -94,3 +94,27 @@ def test_creation_with_one_replica_returns_a_warning(api, cluster, http, collect
         _, call = api.AdminStub(channel).CreateCollection.with_call(spec)
     http.delete(f"/collections/{collection}").raise_for_status()
     assert "replication_factor 1" in dict(call.initial_metadata())["x-raftvec-warning"]
+
+
+def test_hybrid_query_with_texts(api, cluster, collection):
+    with grpc.insecure_channel(cluster.nodes[0].grpc_address) as channel:
+        spec = api.CollectionSpec(
+            name=collection,
+            shard_count=3,
+            generations=[{"name": "v1", "dimension": 2, "metric": api.METRIC_EUCLIDEAN}],
+            sparse_fields=[{"name": "text", "modifier": api.SPARSE_MODIFIER_IDF}],
+        )
+        api.AdminStub(channel).CreateCollection(spec)
+        stub, target = api.DataStub(channel), api.Target(collection=collection)
+        texts = [{"field": "text", "document": {"text": f"error E{number}"}} for number in range(9)]
+        items = [
+            api.Item(id={"number": number}, vectors=[pack_vector(number, 0)], sparse_vectors=[text])
+            for number, text in enumerate(texts)
+        ]
+        stub.Write(api.WriteRequest(target=target, upsert={"items": items}))
+        prefetch = [{"vector": pack_vector(0, 0), "k": 2}, {"sparse_vector": texts[7], "k": 1}]
+        query = api.Query(prefetch=prefetch, ranking={"rank_fusion": {"weights": [1, 2]}}, k=5)
+        result = stub.Read(api.ReadRequest(target=target, query=query)).query
+    assert [hit.item.id.number for hit in result.hits] == [7, 0, 1]
+    assert [hit.score for hit in result.hits] == pytest.approx([2 / 3, 1 / 2, 1 / 3])
+    assert result.generation == "v1"

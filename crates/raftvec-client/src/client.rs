@@ -148,7 +148,7 @@ impl Client {
                 deadline_extension,
                 ..route
             };
-            let operation = &embed_write(&route.collection.spec, operation).await?;
+            let (operation, _reservation) = &embed_write(&route.collection.spec, operation).await?;
             Writer {
                 route: &route,
                 caller_write_id,

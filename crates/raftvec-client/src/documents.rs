@@ -8,12 +8,15 @@ use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::{
     Bm25Options, CollectionSpec, Error, Result, SparseVector, read_request, write_request,
 };
+use raftvec_resources::{Reservation, get_memory_budget};
 use raftvec_sparse::{Bm25Embedder, InputError, Language, TokenizerKind, TokenizerOptions};
 
 use crate::offload::run_by_size;
 
 /// Tokenizing a byte takes about as long as this many bytes of other work on a request.
 const TEXT_COST_FACTOR: usize = 16;
+/// Routing, the log and its messages copy each written vector.
+const COPIES_PER_EMBEDDED_VECTOR: usize = 4;
 /// Each takes up to a millisecond to prepare.
 const MAX_OPTION_SET_COUNT: usize = 16;
 /// The name with which Qdrant disables the stemmer and the stop words.
@@ -47,17 +50,22 @@ pub(crate) async fn embed_read<'a>(
         query.visit_parts_mut(&mut |part| {
             (part.sparse_vector.iter_mut()).try_for_each(|vector| embedder.embed_document(vector))
         })?;
+        query.check_term_count()?;
         Ok(Cow::Owned(read_request::Operation::Query(query)))
     });
     Box::pin(embedding).await
 }
 
+/// The request's reservation covers only its texts, so the result reserves the memory for the vectors.
 pub(crate) async fn embed_write<'a>(
     spec: &CollectionSpec,
     operation: &'a write_request::Operation,
-) -> Result<Cow<'a, write_request::Operation>> {
+) -> Result<(
+    Cow<'a, write_request::Operation>,
+    Option<Reservation<'static>>,
+)> {
     if !operation.has_document() {
-        return Ok(Cow::Borrowed(operation));
+        return Ok((Cow::Borrowed(operation), None));
     }
     let (mut operation, mut embedder) = (
         operation.clone(),
@@ -73,7 +81,10 @@ pub(crate) async fn embed_write<'a>(
             })?;
         }
         check_embedded_size(operation.encoded_len())?;
-        Ok(Cow::Owned(operation))
+        let reservation = get_memory_budget()
+            .reserve_elements((embedder.embedded_bytes * COPIES_PER_EMBEDDED_VECTOR) as u64)
+            .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
+        Ok((Cow::Owned(operation), Some(reservation)))
     });
     Box::pin(embedding).await
 }

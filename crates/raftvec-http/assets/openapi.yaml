@@ -863,10 +863,29 @@ components:
       anyOf: [{type: string, minLength: 1, maxLength: 255}, {type: integer, minimum: 0}]
     Vector: {type: array, items: {type: number}, minItems: 1, maxItems: 4096}
     Vectors:
-      description: A vector of the unnamed generation, or vectors by generation
+      description: A vector of the unnamed generation, or vectors by generation and sparse field
       anyOf:
         - $ref: "#/components/schemas/Vector"
-        - {type: object, additionalProperties: {$ref: "#/components/schemas/Vector"}}
+        - {type: object, additionalProperties: {$ref: "#/components/schemas/AnyVector"}}
+    SparseVector:
+      type: object
+      required: [indices, values]
+      properties:
+        indices: {type: array, items: {type: integer, minimum: 0}, maxItems: 65536}
+        values: {type: array, items: {type: number}, maxItems: 65536}
+    Document:
+      description: A text that the server converts to a sparse vector
+      type: object
+      required: [text, model]
+      properties:
+        text: {type: string}
+        model: {type: string, description: qdrant/bm25}
+        options: {type: object}
+    AnyVector:
+      anyOf:
+        - $ref: "#/components/schemas/Vector"
+        - $ref: "#/components/schemas/SparseVector"
+        - $ref: "#/components/schemas/Document"
     Conditions:
       anyOf:
         - $ref: "#/components/schemas/Condition"
@@ -889,7 +908,7 @@ components:
         - {type: object, required: [exclude], properties: {exclude: {type: array, items: {type: string}}}}
     Origin:
       description: A vector, or the id of an item whose vector is used
-      anyOf: [{$ref: "#/components/schemas/Vector"}, {$ref: "#/components/schemas/Id"}]
+      anyOf: [{$ref: "#/components/schemas/AnyVector"}, {$ref: "#/components/schemas/Id"}]
     Name:
       type: object
       required: [name]
@@ -977,6 +996,9 @@ components:
           anyOf:
             - $ref: "#/components/schemas/VectorParameters"
             - {type: object, additionalProperties: {$ref: "#/components/schemas/VectorParameters"}}
+        sparse_vectors:
+          type: object
+          additionalProperties: {type: object, properties: {modifier: {enum: [none, idf]}}}
         shard_number: {type: integer, minimum: 1, maximum: 1024}
         replication_factor: {type: integer, minimum: 1, maximum: 7}
         target_shard_item_count: {type: integer, minimum: 50, description: "By default 1000000 to 3200000, by the memory of the nodes."}
@@ -1019,7 +1041,7 @@ components:
       required: [version]
       properties:
         version: {type: integer}
-    VectorList: {type: array, items: {$ref: "#/components/schemas/Vector"}}
+    VectorList: {type: array, items: {$ref: "#/components/schemas/AnyVector"}}
     Batch:
       type: object
       required: [ids, vectors]
@@ -1141,15 +1163,46 @@ components:
       properties:
         nearest: {$ref: "#/components/schemas/Origin"}
         mmr: {$ref: "#/components/schemas/Mmr"}
-    Query:
-      allOf: [{$ref: "#/components/schemas/QueryOptions"}]
+    Weights: {type: array, items: {type: number, minimum: 0}, description: One for each prefetch}
+    Ranking:
+      description: Scores the hits of the prefetches
+      type: object
+      properties:
+        fusion: {enum: [rrf, dbsf]}
+        rrf:
+          type: object
+          properties:
+            k: {type: integer, minimum: 1, default: 2}
+            weights: {$ref: "#/components/schemas/Weights"}
+        dbsf: {type: object, properties: {weights: {$ref: "#/components/schemas/Weights"}}}
+        formula: {type: [number, string, object]}
+        defaults: {type: object}
+      oneOf: [{required: [fusion]}, {required: [rrf]}, {required: [dbsf]}, {required: [formula]}]
+    Scoring:
       type: object
       properties:
         query:
           anyOf:
             - $ref: "#/components/schemas/Origin"
             - $ref: "#/components/schemas/Nearest"
-        using: {type: string, description: The generation of the query}
+            - $ref: "#/components/schemas/Ranking"
+        using: {type: string, description: The generation or sparse field of the query}
+        prefetch:
+          anyOf:
+            - $ref: "#/components/schemas/Prefetch"
+            - {type: array, items: {$ref: "#/components/schemas/Prefetch"}, maxItems: 64}
+    Prefetch:
+      allOf: [{$ref: "#/components/schemas/Scoring"}]
+      type: object
+      required: [query]
+      properties:
+        filter: {$ref: "#/components/schemas/Filter"}
+        limit: {type: integer, minimum: 1, maximum: 1000}
+        score_threshold: {type: number}
+        params: {type: object, properties: {exact: {type: boolean}}}
+    Query:
+      allOf: [{$ref: "#/components/schemas/QueryOptions"}, {$ref: "#/components/schemas/Scoring"}]
+      type: object
     QueryGroups:
       description: limit counts groups, and limit times group_size is at most 1000. Takes no offset, search_after or mmr
       allOf: [{$ref: "#/components/schemas/Query"}]

@@ -4,6 +4,7 @@ use super::check_filter;
 use super::field_checks::{check_range, require_field};
 use crate::limits::{
     MAX_FUSION_WEIGHT, MAX_K, MAX_PREFETCH_COUNT, MAX_PREFETCH_DEPTH, MAX_PREFETCHED_HIT_COUNT,
+    MAX_SPARSE_TERM_COUNT,
 };
 use crate::ranking::Kind as RankingKind;
 use crate::{Error, Projection, Query, Ranking, Result};
@@ -14,6 +15,16 @@ impl Query {
             self.validate_tree()?;
         }
         self.validate_part(0)
+    }
+
+    /// Checks the size of all sparse vectors together, which is unknown until their texts are embedded.
+    pub fn check_term_count(&self) -> Result<()> {
+        let vectors = self.iter_parts().flat_map(|part| &part.sparse_vector);
+        check_range(
+            "number of indices in the query's sparse vectors",
+            vectors.map(|vector| vector.indices.len()).sum(),
+            0..=MAX_SPARSE_TERM_COUNT,
+        )
     }
 
     fn validate_tree(&self) -> Result<()> {
@@ -28,6 +39,7 @@ impl Query {
             prefetches().map(|part| part.k as usize).sum(),
             0..=MAX_PREFETCHED_HIT_COUNT,
         )?;
+        self.check_term_count()?;
         if (self.iter_parts()).any(|part| part.search_after.is_some() || part.only_statistics) {
             return Err(Error::invalid_argument(
                 "a query with prefetch takes neither search_after nor only_statistics",

@@ -42,6 +42,9 @@ use crate::snapshot::restore_state;
 use crate::view::View;
 use crate::{CapturedSnapshot, ShardConfig};
 
+/// Each part of a query may take about a millisecond without being costly.
+const MAX_LOOKUP_PART_COUNT: usize = 8;
+
 /// One replica's copy of a shard.
 ///
 /// The caller runs [`apply`](Self::apply), [`capture_snapshot`](Self::capture_snapshot),
@@ -180,7 +183,10 @@ impl Shard {
         };
         match &request.operation {
             Some(Operation::Query(query)) if query.prefetch.is_empty() => is_costly(query),
-            Some(Operation::Query(query)) => has_search(query, &[], &is_costly),
+            Some(Operation::Query(query)) => {
+                query.iter_parts().count() > MAX_LOOKUP_PART_COUNT
+                    || has_search(query, &[], &is_costly)
+            }
             Some(Operation::Count(count)) => count.filter.is_some(),
             Some(
                 Operation::Scroll(_) | Operation::ExportRows(_) | Operation::ListPlacements(_),

@@ -199,5 +199,58 @@ pub fn list_http_requests() -> Vec<HttpRequest> {
         400,
         json!({"shard_key": "a", "shard_indexes": repeat_value(json!(0), 500_000)}),
     );
+    requests.extend(list_hybrid_requests());
     requests
+}
+
+fn list_hybrid_requests() -> Vec<HttpRequest> {
+    let create_document = |term_count: u64| {
+        let words = Vec::from_iter((0..term_count).map(|index| format!("{index:x}")));
+        json!({"text": words.join(" "), "model": "qdrant/bm25"})
+    };
+    let create_upsert = |count: u64, vector: Value| {
+        let points = (0..count).map(|id| json!({"id": id, "vector": {"": [1, 1], "text": vector}}));
+        json!({"points": Value::from_iter(points), "update_mode": "update_only"})
+    };
+    let create_fusion =
+        |part: Value| json!({"prefetch": repeat_value(part, 64), "query": {"fusion": "rrf"}});
+    let terms =
+        json!({"indices": Value::from_iter(0..1_000), "values": repeat_value(json!(1), 1_000)});
+    let formula = json!({"sum": repeat_value(json!(1), 1_000)});
+    let formula_part = json!({"prefetch": {"query": [1, 1]}, "query": {"formula": formula}});
+    let writes = [
+        (
+            "short texts",
+            create_upsert(ELEMENT_COUNT, create_document(1)),
+        ),
+        ("long texts", create_upsert(200, create_document(4_000))),
+        ("sparse vectors", create_upsert(800, terms.clone())),
+    ];
+    let queries = [
+        (
+            "texts",
+            create_fusion(json!({"query": create_document(1_000), "using": "text"})),
+        ),
+        (
+            "sparse vectors",
+            create_fusion(json!({"query": terms, "using": "text"})),
+        ),
+        (
+            "formulas",
+            json!({"prefetch": repeat_value(formula_part, 32), "query": {"fusion": "rrf"}}),
+        ),
+    ];
+    let writes = writes.map(|request| ("PUT hybrid/points", request));
+    let queries = queries.map(|request| ("POST hybrid/points/query", request));
+    Vec::from_iter(
+        writes
+            .into_iter()
+            .chain(queries)
+            .map(|(route, (name, body))| HttpRequest {
+                name,
+                route: route.to_owned(),
+                body,
+                expected_status: 200,
+            }),
+    )
 }

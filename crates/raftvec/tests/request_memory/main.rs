@@ -83,8 +83,12 @@ async fn start_servers(
         ("single", 1, "auto"),
         ("sharded", 16, "auto"),
         ("tenants", 1, "custom"),
+        ("hybrid", 16, "auto"),
     ] {
-        let spec = json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": shard_count, "sharding_method": method});
+        let mut spec = json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": shard_count, "sharding_method": method});
+        if name == "hybrid" {
+            spec["sparse_vectors"] = json!({"text": {"modifier": "idf"}});
+        }
         let request = http.put(format!("{url}/collections/{name}"));
         wait_for_success(request.header("idempotency-key", name).json(&spec)).await?;
     }
