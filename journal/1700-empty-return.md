@@ -35,6 +35,19 @@ The least rate is in bytes, not in CPU time, because on the machines of journal 
 settled at 33 to 50 MB/s, and the new floor is 80 MB/s on two cores. A rack behind 10 Gbit/s takes only 39 MB/s from each of 32 donors, but **this has not run on
 separate machines.**
 
+## Results
+
+Time to serve in seconds, in the same small cluster. The builds did not alternate, the machine's other load varied, and the changes were not timed separately.
+
+| Build | 1,500 queries/s | 2,500 queries/s |
+|---|---|---|
+| Starting build, two runs | 3.0 in the first | 8.7 and 6.3, with 216 and 2,336 failed queries |
+| With the throttle, window, order and preloading above, on a quieter machine | 2.4 | 3.6, valid |
+| With the pings and the placement too, and journal 1640's admission, on a saturated machine | | 5.0 to 11.6 in six returns, each with 9 to 2,169 failed queries |
+| All changes, and the cell index, on a saturated machine | 3.2, with one shard's p99 at 98 ms | 3.7 and 4.1, both valid |
+
+In the last row the receiver is the limit, and donors spend at most 19% of a core on transfers. `peak` has not run at full size with these changes.
+
 ## CPU for each byte
 
 `measure_download` fetches 768 MiB with TLS over loopback. Milliseconds for each MiB, from a profile that totals 1.7 on each side; without the profiler, the donor takes 1.3.
