@@ -2,6 +2,7 @@
 
 This is a design. Only the crate `raftvec-sparse` exists ([journal 1560](1560-sparse-posting-lists.md),
 [journal 1561](1561-bm25-terms-and-weights.md)), and no other crate uses it. Nothing below has been tested.
+[Journal 1720](1720-sparse-vectors-in-item-rows.md) has what was built instead of the tables.
 
 ## Decisions
 

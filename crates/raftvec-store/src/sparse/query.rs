@@ -82,6 +82,7 @@ impl View {
     ) -> Result<QueryResult> {
         let field_index = self.config.spec.find_sparse_field(&vector.field)?;
         let index = &self.sparse_indexes.fields[field_index].index;
+        check_deadline(deadline, vector.indices.len() * TERM_LOOKUP_NS)?;
         let mut result = QueryResult {
             generation: vector.field.clone(),
             metric: Metric::Dot.into(),
