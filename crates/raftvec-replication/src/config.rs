@@ -12,6 +12,9 @@ use raftvec_transport::Transport;
 
 use crate::{ClusterId, ClusterVersion, DemotionArbiter, NodeId};
 
+/// [`ReplicationConfig::max_starting_count`] for each core. See journal/1680-idle-groups-with-a-node-down.md.
+pub const STARTING_REPLICAS_PER_CORE: usize = 128;
+
 /// Settings shared by all replicas of a node.
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
@@ -37,6 +40,9 @@ pub struct ReplicationConfig {
     pub irrevocable_demotion_delay: Duration,
     /// Time without a request after which a group stops its periodic messages.
     pub quiescence_delay: Duration,
+    /// The replicas that may start at a time. A group is active until its new replica serves, and too
+    /// many active groups keep each other from getting there.
+    pub max_starting_count: usize,
     /// Delay before each pass that verifies a group's snapshot files.
     pub scrub_interval: Duration,
     /// Limit of the snapshots that this node downloads plus the missed entries that it sends.
@@ -59,6 +65,7 @@ impl Default for ReplicationConfig {
             demotion_delay: Duration::from_secs(1),
             irrevocable_demotion_delay: Duration::from_secs(15),
             quiescence_delay: Duration::from_secs(5),
+            max_starting_count: STARTING_REPLICAS_PER_CORE,
             scrub_interval: Duration::from_secs(60),
             max_transfer_bytes_per_s: None,
             random_seed: 0,

@@ -42,6 +42,8 @@ pub(crate) struct HostServices {
     pub quiescent_groups: Mutex<Arc<QuiescentGroups>>,
     /// See [`MAX_IDLE_ACTIVE_COUNT`].
     pub demotion_permits: Semaphore,
+    /// See [`crate::ReplicationConfig::max_starting_count`].
+    pub start_permits: Arc<Semaphore>,
     /// Held while a scrub reads a file and pauses, so that the rate is that of the whole node.
     pub scrub_lock: tokio::sync::Mutex<()>,
     start_time: Instant,
@@ -125,6 +127,7 @@ impl ReplicaHost {
             node_watch: NodeWatch::new(options.clone()),
             quiescent_groups: Mutex::default(),
             demotion_permits: Semaphore::new(MAX_IDLE_ACTIVE_COUNT),
+            start_permits: Arc::new(Semaphore::new(options.config.max_starting_count)),
             scrub_lock: tokio::sync::Mutex::new(()),
             start_time: Instant::now(),
         });

@@ -41,7 +41,7 @@ mod state_machine;
 mod status;
 mod stopped_replica;
 
-pub use config::{AddressResolver, HostOptions, ReplicationConfig};
+pub use config::{AddressResolver, HostOptions, ReplicationConfig, STARTING_REPLICAS_PER_CORE};
 pub use demotion::DemotionArbiter;
 pub use error::{ProposeError, ReadError, Refusal, ReplicationError};
 pub use host::{QuiescentGroups, ReplicaHost};

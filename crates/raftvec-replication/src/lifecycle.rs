@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftvec_snapshot::Repository;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
@@ -16,6 +17,10 @@ use crate::instance::Instance;
 use crate::recovery::{LocalState, RecoveryDriver, RecoveryMachine, wait_for_rejoin_start};
 
 const RESTART_DELAY: Duration = Duration::from_millis(200);
+/// A replica that waits for its peers or for a transfer stops counting as starting after this time.
+const START_PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An idle group quiesces this soon after its replica serves, if many are active.
+const SETTLING_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) fn spawn_supervisor(group: Arc<Group>) {
     let span = tracing::info_span!(parent: None, "replica", node_id = group.host.node_id, group_id = group.group_id);
@@ -63,7 +68,7 @@ impl Supervisor {
                 None => {}
             }
             if !self.recovery.has_stopped_raft() {
-                let delay = tokio::time::sleep(RESTART_DELAY);
+                let delay = sleep(RESTART_DELAY);
                 group.stop_token.run_until_cancelled(delay).await;
             }
         }
@@ -77,6 +82,7 @@ impl Supervisor {
         instance_token: &CancellationToken,
     ) -> Result<Infallible, Failure> {
         let repository = self.open_repository().await?;
+        self.wait_for_start_permit().await;
         let group = &self.group;
         let local_state = LocalState::open(group, repository, instance_token).await?;
         let mut driver =
@@ -109,6 +115,29 @@ impl Supervisor {
             failure = instance.run_until_failure() => Err(failure),
             result = recover_and_serve => result,
         }
+    }
+
+    /// The catalog never waits, and the creation of a collection has its own limit.
+    async fn wait_for_start_permit(&self) {
+        let group = self.group.clone();
+        if group.get_arbiter().is_none() || group.is_being_created.load(Ordering::Relaxed) {
+            return;
+        }
+        let permit = group.services.start_permits.clone().acquire_owned().await;
+        tokio::spawn(async move {
+            let start = async {
+                while !group.gate.is_serving() {
+                    sleep(group.host.config.heartbeat_interval).await;
+                }
+                sleep(SETTLING_DELAY).await;
+            };
+            _ = timeout(
+                START_PERMIT_TIMEOUT,
+                group.stop_token.run_until_cancelled(start),
+            )
+            .await;
+            drop(permit);
+        });
     }
 
     async fn open_repository(&mut self) -> Result<Repository, Failure> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use raftvec_cluster::ClusterConfig;
 use raftvec_log::LogConfig;
-use raftvec_replication::ReplicationConfig;
+use raftvec_replication::{ReplicationConfig, STARTING_REPLICAS_PER_CORE};
 use raftvec_resources::get_memory_budget;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -130,6 +130,8 @@ impl NodeConfig {
                 max_transfer_bytes_per_s: self
                     .max_transfer_mbit_s
                     .and_then(|mbit_s| NonZeroU64::new(u64::from(mbit_s) * 1_000_000 / 8)),
+                max_starting_count: STARTING_REPLICAS_PER_CORE
+                    * raftvec_resources::get_core_count(),
                 ..ReplicationConfig::default()
             },
         })

@@ -396,6 +396,23 @@ async fn failure_of_a_node_with_many_shards_keeps_few_groups_active() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_starts_few_replicas_at_a_time_also_if_they_cannot_serve() {
+    let (mut cluster, _) = TestCluster::start_with_collection(3, 6).await;
+    cluster.kill_nodes([0, 1, 2]).await;
+    cluster.nodes[0].config.replication.max_starting_count = 2;
+    cluster.nodes[0].start();
+    for expected_count in [2, 4] {
+        sleep(Duration::from_secs(7)).await;
+        let mut shards = cluster.get_process(0).list_replicas();
+        shards.retain(|shard| shard.replica.get_status().term > 0);
+        assert_eq!(shards.len(), expected_count);
+    }
+    cluster.nodes[1].start();
+    cluster.nodes[2].start();
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletion_leaves_the_groups_of_other_collections_quiescent() {
     let (mut cluster, _) = TestCluster::start_with_collection(3, 4).await;
     cluster.create_collection("deleted", 2, 3).await;
