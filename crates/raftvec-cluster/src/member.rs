@@ -14,8 +14,7 @@ use raftvec_replication::{GroupId, NodeId, Replica, ReplicaHost, StateMachine};
 use crate::catalog::{CATALOG_GROUP_ID, CatalogReplica, CatalogState};
 use crate::context::{CatalogVerificationLevel, NodeContext, REMOVAL_CHECK_MESSAGE};
 use crate::leader::{CatalogLeader, LeaderState};
-use crate::planner::Instruction;
-use crate::status::CachedReport;
+use crate::planner::{Instruction, ReplicaExtension, ReplicaReport};
 use crate::{LoadMeter, ShardMachine};
 
 /// The catalog leader plans again after this time, which lets it abandon a move.
@@ -172,6 +171,14 @@ impl<S: ShardMachine> LocalView<S> {
             .filter(|hosted| !hosted.is_incoming)
             .map(|hosted| &*hosted.shard)
     }
+}
+
+/// The report of a quiescent replica.
+pub(crate) struct CachedReport {
+    pub quiescence_start_time: tokio::time::Instant,
+    pub expiry_time: tokio::time::Instant,
+    pub report: ReplicaReport,
+    pub extension: ReplicaExtension,
 }
 
 pub(crate) struct Member<S> {

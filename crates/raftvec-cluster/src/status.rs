@@ -9,7 +9,7 @@ use raftvec_replication::{GroupId, Replica, ReplicaPhase, ReplicaStatus, StateMa
 use tokio::time::Instant;
 
 use crate::catalog::CATALOG_GROUP_ID;
-use crate::member::{LocalView, Member};
+use crate::member::{CachedReport, LocalView, Member};
 use crate::planner::{Leadership, NodeReport, ReplicaExtension, ReplicaReport, ReportExtension};
 use crate::{ShardMachine, ShardReplica};
 
@@ -21,14 +21,6 @@ const CAPACITY_UNIT_MIB: u64 = 64;
 
 /// A quiescent replica's size and load can still change.
 const CACHED_REPORT_LIFETIME: Duration = Duration::from_secs(5);
-
-/// The report of a quiescent replica.
-pub(crate) struct CachedReport {
-    quiescence_start_time: Instant,
-    expiry_time: Instant,
-    report: ReplicaReport,
-    extension: ReplicaExtension,
-}
 
 impl<S: ShardMachine> Member<S> {
     /// The catalog leader's replica also shows what repairs wait for.
