@@ -27,6 +27,9 @@ every 2 s with a timeout of 2 s, for 24 s or more after the kill, and again afte
 Both failed attempts admitted work at a fixed rate: the first because its permits expired, although its groups could not quiesce. Only a
 limit that waits for the work to finish holds on a machine of unknown speed. The three changes of the third row were not measured separately.
 
+The known issue's script then passed in its one run, and `failure_of_a_node_with_many_shards_keeps_few_groups_active` replaces it. The last two runs
+logged only 948 and 960 demotions. A timeout can end the attempt between its commit and that message, but we did not check those groups.
+
 ## What it costs
 
 - Elections are not limited, so failover is as fast as before. The 333 of them still saturate the cores for about 5 s, which is when one read failed.

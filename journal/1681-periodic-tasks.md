@@ -25,7 +25,13 @@ alone would miss the work that time, free memory or a new cluster version makes 
 
 ## Result
 
-RESULT
+Cores on each of three nodes with 500 empty shards, over 10 s from 25 s after the creation. The nodes shared two cores, and the runs alternated.
+
+| Before (aec0abb3) | After, with the changes of journal 1680 |
+|---|---|
+| 0.132, 0.638, 0.093 | 0.054, 0.045, 0.050 |
+
+In its second run the old build saturated the cores, so its groups had not quiesced. Only in the third was its log idle.
 
 The target is missed. The rest is flat: the scans themselves (11%), the memory samples (6%), the planner (5%), the log's purge check, which decodes every
 group's record (5%), the purge task (4%), and the polls between nodes. The idle poll of the index threads still visits every replica. With `ReplicaScan`
