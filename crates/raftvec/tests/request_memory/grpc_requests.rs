@@ -3,8 +3,8 @@
 use prost::Message;
 use raftvec_api::{
     CollectionSpec, ConditionalUpsert, Count, Filter, GenerationSpec, Get, Item, KeySelection,
-    Projection, ReadRequest, Scroll, ShardRepair, ShardSnapshot, Target, UpsertMode, Vector,
-    WriteRequest, read_request, write_request,
+    Projection, ReadRequest, Scroll, ShardRepair, ShardSnapshot, SparseVector, Target, UpsertMode,
+    Vector, WriteRequest, read_request, write_request,
 };
 use tonic::Code;
 
@@ -46,6 +46,26 @@ fn encode_read(collection: &str, operation: read_request::Operation) -> Vec<u8> 
     })
 }
 
+fn encode_update(collection: &str, item_count: u64, sparse_vectors: &[SparseVector]) -> Vec<u8> {
+    let items = (0..item_count).map(|id| Item {
+        id: Some(id.into()),
+        vectors: vec![Vector::new("", &[1.0, 1.0])],
+        sparse_vectors: sparse_vectors.to_vec(),
+        ..Item::default()
+    });
+    let upsert = ConditionalUpsert {
+        items: items.collect(),
+        condition: None,
+        mode: UpsertMode::UpdateOnly.into(),
+    };
+    encode_frame(&WriteRequest {
+        target: create_target(collection),
+        operation: Some(write_request::Operation::ConditionalUpsert(upsert)),
+        timeout_ms: Some(120_000),
+        ..WriteRequest::default()
+    })
+}
+
 pub fn list_grpc_requests() -> Vec<GrpcRequest> {
     use read_request::Operation;
     let mut requests = Vec::new();
@@ -61,23 +81,8 @@ pub fn list_grpc_requests() -> Vec<GrpcRequest> {
         Vec::from_iter((0..count).map(|index| format!("{index:0length$}")))
     };
     for collection in ["single", "sharded"] {
-        let items = (0..ELEMENT_COUNT).map(|id| Item {
-            id: Some(id.into()),
-            vectors: vec![Vector::new("", &[1.0, 1.0])],
-            ..Item::default()
-        });
-        let upsert = ConditionalUpsert {
-            items: items.collect(),
-            condition: None,
-            mode: UpsertMode::UpdateOnly.into(),
-        };
-        let write = WriteRequest {
-            target: create_target(collection),
-            operation: Some(write_request::Operation::ConditionalUpsert(upsert)),
-            timeout_ms: Some(120_000),
-            ..WriteRequest::default()
-        };
-        add_request("items", "Data/Write", Code::Ok, encode_frame(&write));
+        let body = encode_update(collection, ELEMENT_COUNT, &[]);
+        add_request("items", "Data/Write", Code::Ok, body);
         let get = Get {
             ids: (0..ELEMENT_COUNT).map(Into::into).collect(),
             projection: None,
@@ -107,6 +112,10 @@ pub fn list_grpc_requests() -> Vec<GrpcRequest> {
             encode_read(collection, Operation::Scroll(scroll)),
         );
     }
+    // A decoded list of one more than a power of two elements has the most spare capacity.
+    let terms = SparseVector::new("text", (0..1_025).collect(), vec![1.0; 1_025]);
+    let body = encode_update("hybrid", 1_500, &[terms]);
+    add_request("sparse vectors", "Data/Write", Code::Ok, body);
     let negations = (0..30).fold(Filter::default(), |filter, _| {
         raftvec_api::filter::Kind::Not(filter.into()).into()
     });
