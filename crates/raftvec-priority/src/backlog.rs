@@ -13,15 +13,11 @@ const MIN_BACKLOG_WAIT: Duration = Duration::from_millis(3);
 const REPORT_LIFETIME: Duration = Duration::from_millis(3);
 /// A batch of queries or a preemption rarely causes a longer wait unless the cores are saturated.
 const MAX_TIMELY_DELAY: Duration = Duration::from_millis(15);
-/// A query that waits this long has missed the latency target.
-const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 /// Queries count as late for this long after a wait of over [`MAX_TIMELY_DELAY`].
 const LATENESS_LIFETIME: Duration = Duration::from_millis(500);
 
 /// Counts from [`EPOCH`].
 static LATENESS_EXPIRY_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
-/// When the last query of an overload started. It counts from [`EPOCH`], and is 0 until then.
-static LAST_LATE_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// Counts from [`EPOCH`].
 static EXPIRY_MICROSECONDS: AtomicU64 = AtomicU64::new(0);
@@ -42,18 +38,9 @@ pub fn record_query_wait(start_time: Instant, delay: Duration) {
         let expiry_time = EPOCH.elapsed() + LATENESS_LIFETIME;
         LATENESS_EXPIRY_MICROSECONDS.store(expiry_time.as_micros() as u64, Relaxed);
     }
-    if delay > MIN_OVERLOAD_DELAY {
-        LAST_LATE_MICROSECONDS.store(EPOCH.elapsed().as_micros() as u64, Relaxed);
-    }
 }
 
 /// Returns whether a recent wait has threatened the latency target, so that deferrable work should wait.
 pub fn are_queries_late() -> bool {
     EPOCH.elapsed() < Duration::from_micros(LATENESS_EXPIRY_MICROSECONDS.load(Relaxed))
-}
-
-/// Returns whether a query has missed the latency target within the last `interval`.
-pub fn has_missed_latency_target(interval: Duration) -> bool {
-    let miss_time = Duration::from_micros(LAST_LATE_MICROSECONDS.load(Relaxed));
-    !miss_time.is_zero() && EPOCH.elapsed() <= miss_time + interval
 }

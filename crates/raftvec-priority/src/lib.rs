@@ -25,9 +25,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
-pub use crate::backlog::{
-    are_queries_late, has_missed_latency_target, has_query_backlog, record_query_wait,
-};
+pub use crate::backlog::{are_queries_late, has_query_backlog, record_query_wait};
 pub use crate::page_faults::PageFaultPermit;
 pub use crate::query_delay::get_query_delay;
 pub use crate::query_gate::QueryPermit;
