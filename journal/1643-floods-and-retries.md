@@ -18,7 +18,7 @@ machine was loaded, and the capacity varied from 500 to 1,500 queries/s. The tab
 
 | Router | Runs |
 |---|---|
-| Refuses at once | 27%, 27%, 20%; one further run recovered by itself in 1 s |
+| Refuses at once | 27%, 25%, 20%; one further run recovered by itself in 1 s |
 | Delays all frequent refusals by up to 250 ms | 52%; another recovered in 2 s |
 | Delays the repeated refusal of one path and body until `Retry-After` | 41%, 28% |
 | **The same, with 1, 2 and 4 s** | 46% |
