@@ -1,11 +1,13 @@
 //! Immutable aligned bytes with an identity, by which a save recognizes what it has already written.
 
+use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 
+use super::arena::{Allocation, MAX_ALLOCATION_BYTES};
 use super::layout::LINE_BYTES;
 use crate::kernels::prefetch_line;
 
@@ -13,20 +15,64 @@ use crate::kernels::prefetch_line;
 #[repr(C, align(64))]
 pub(super) struct AlignedLine(pub [u8; LINE_BYTES]);
 
-#[derive(Clone)]
+/// Smaller blobs are tails and centroids, which are replaced often and share their pages in the heap.
+const MIN_ARENA_BYTES: usize = 8 << 10;
+
+/// Its bytes do not move with it.
 enum Storage {
-    Heap(Arc<[AlignedLine]>),
-    /// An aligned part of a loaded file. The indirection keeps a cell small.
-    File(Arc<Bytes>),
+    Heap(Vec<AlignedLine>),
+    Arena(Allocation),
+    /// An aligned part of a loaded file.
+    File(Bytes),
+}
+
+impl Storage {
+    /// Passes `line_count` lines of arbitrary content to `fill`.
+    fn new(line_count: usize, fill: impl FnOnce(&mut [AlignedLine])) -> Self {
+        let length = line_count * LINE_BYTES;
+        if (MIN_ARENA_BYTES..=MAX_ALLOCATION_BYTES).contains(&length) {
+            let mut allocation = Allocation::new(length);
+            fill(bytemuck::cast_slice_mut(allocation.get_bytes_mut()));
+            return Self::Arena(allocation);
+        }
+        let mut lines = vec![AlignedLine::zeroed(); line_count];
+        fill(&mut lines);
+        Self::Heap(lines)
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        Self::new(bytes.len() / LINE_BYTES, |lines| {
+            bytemuck::must_cast_slice_mut(lines).copy_from_slice(bytes);
+        })
+    }
+
+    fn get_lines(&self) -> &[AlignedLine] {
+        match self {
+            Self::Heap(lines) => lines,
+            Self::Arena(allocation) => bytemuck::cast_slice(allocation.get_bytes()),
+            Self::File(bytes) => bytemuck::cast_slice(bytes),
+        }
+    }
+}
+
+struct Owner {
+    /// Unique in this process.
+    id: u64,
+    storage: Storage,
 }
 
 /// Clones share the bytes.
 #[derive(Clone)]
 pub(super) struct Blob {
-    /// Unique in this process.
-    id: u64,
-    storage: Storage,
+    /// Those of `owner`. A search would otherwise have another cache miss for each block.
+    lines: NonNull<[AlignedLine]>,
+    owner: Arc<Owner>,
 }
+
+// SAFETY: `lines` is only read, and belongs to `owner`, which is `Send` and `Sync`.
+unsafe impl Send for Blob {}
+// SAFETY: Likewise.
+unsafe impl Sync for Blob {}
 
 fn create_id() -> u64 {
     static NEXT_ID: AtomicU64 = AtomicU64::new(0);
@@ -34,55 +80,52 @@ fn create_id() -> u64 {
 }
 
 impl Blob {
+    fn from_storage(id: u64, storage: Storage) -> Self {
+        let owner = Arc::new(Owner { id, storage });
+        Self {
+            lines: owner.storage.get_lines().into(),
+            owner,
+        }
+    }
+
     /// Passes `line_count` zeroed lines to `fill`.
     pub fn new(line_count: usize, fill: impl FnOnce(&mut [AlignedLine])) -> Self {
-        let mut lines = Arc::from_iter(std::iter::repeat_n(AlignedLine::zeroed(), line_count));
-        fill(Arc::get_mut(&mut lines).expect("the lines are not shared yet"));
-        Self {
-            id: create_id(),
-            storage: Storage::Heap(lines),
-        }
+        let storage = Storage::new(line_count, |lines| {
+            bytemuck::fill_zeroes(lines);
+            fill(lines);
+        });
+        Self::from_storage(create_id(), storage)
     }
 
     /// The length of `bytes` is a multiple of `LINE_BYTES`.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self::new(bytes.len() / LINE_BYTES, |lines| {
-            bytemuck::must_cast_slice_mut(lines).copy_from_slice(bytes);
-        })
+        Self::from_storage(create_id(), Storage::from_bytes(bytes))
     }
 
     /// Like `from_bytes`, but without a copy if `bytes` is aligned.
     pub fn from_file(bytes: Bytes) -> Self {
-        if bytemuck::try_cast_slice::<u8, AlignedLine>(&bytes).is_err() {
-            return Self::from_bytes(&bytes);
-        }
-        Self {
-            id: create_id(),
-            storage: Storage::File(bytes.into()),
+        match bytemuck::try_cast_slice::<u8, AlignedLine>(&bytes) {
+            Ok(_) => Self::from_storage(create_id(), Storage::File(bytes)),
+            Err(_) => Self::from_bytes(&bytes),
         }
     }
 
     /// Returns a blob with the same id that refers to no file.
-    pub fn copy_to_heap(&self) -> Self {
-        match self.storage {
-            Storage::Heap(_) => self.clone(),
-            Storage::File(_) => Self {
-                id: self.id,
-                storage: Storage::Heap(self.get_lines().into()),
-            },
+    pub fn copy_from_file(&self) -> Self {
+        match &self.owner.storage {
+            Storage::File(bytes) => Self::from_storage(self.get_id(), Storage::from_bytes(bytes)),
+            Storage::Heap(_) | Storage::Arena(_) => self.clone(),
         }
     }
 
     pub fn get_id(&self) -> u64 {
-        self.id
+        self.owner.id
     }
 
     #[inline(always)]
     pub fn get_lines(&self) -> &[AlignedLine] {
-        match &self.storage {
-            Storage::Heap(lines) => lines,
-            Storage::File(bytes) => bytemuck::cast_slice(bytes),
-        }
+        // SAFETY: `owner` keeps them alive, and nothing changes them.
+        unsafe { self.lines.as_ref() }
     }
 
     #[inline(always)]
@@ -90,9 +133,9 @@ impl Blob {
         bytemuck::must_cast_slice(self.get_lines())
     }
 
-    /// Includes the line of the reference counts.
+    /// Includes a line for the owner.
     pub fn get_memory_bytes(&self) -> usize {
-        (self.get_lines().len() + 1) * LINE_BYTES
+        (self.lines.len() + 1) * LINE_BYTES
     }
 }
 
