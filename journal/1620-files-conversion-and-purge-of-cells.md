@@ -54,7 +54,8 @@ In the second, cells take 4% of the profile, the slots 8%, the checksums 4%, and
 A table under 100,000 rows migrates. A larger one gains cells in place, on one thread, and answers from its graph until they are complete. A save has the partial
 cells, and a load continues, so a kill loses only the work since the last snapshot.
 
-CONVERSION
+Three real nodes were upgraded from 0.3.0 one at a time, on 4 cores, with collections of 150,000 and 30,000 rows at 128-d and one client that sent a query every 4 ms after the last.
+Over the restarts and the 40 s after them, none of 5,596 queries failed, the p99 was 9.4 ms, the maximum 34 ms and the recall 0.998. Larger tables and a loaded cluster are not measured.
 
 ## Events
 
