@@ -55,7 +55,15 @@ A table under 100,000 rows migrates. A larger one gains cells in place, on one t
 cells, and a load continues, so a kill loses only the work since the last snapshot.
 
 Three real nodes were upgraded from 0.3.0 one at a time, on 4 cores, with collections of 150,000 and 30,000 rows at 128-d and one client that sent a query every 4 ms after the last.
-Over the restarts and the 40 s after them, none of 5,596 queries failed, the p99 was 9.4 ms, the maximum 34 ms and the recall 0.998. Larger tables and a loaded cluster are not measured.
+One node was killed about a tenth into its conversion, and then got the queries. None failed. Larger tables and a loaded cluster are not measured.
+
+| Phase | Queries | p99, ms | Maximum, ms | Recall |
+|---|---|---|---|---|
+| The rolling restart | 304 | 20.5 | 30 | 0.990 |
+| The conversion, with the kill | 1,530 | 7.4 | 10 | 0.995 |
+| Afterwards | 586 | 7.8 | 10 | 0.999 |
+
+An earlier run, whose kill came after the conversion, had no failure in 8,354 queries either, and a maximum of 34 ms.
 
 ## Events
 
