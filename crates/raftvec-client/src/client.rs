@@ -169,6 +169,7 @@ impl Client {
         options: RequestOptions,
     ) -> Result<ReadResponse> {
         let result = self.route_read(&request, options).await;
+        self.topology.sequential_callers.record_read();
         self.replace_truncated_token(result, &request.target, options.timeout)
             .await
     }

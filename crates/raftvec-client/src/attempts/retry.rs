@@ -286,6 +286,7 @@ impl<'a> ShardCall<'a> {
         let connector = &*self.route.topology.connector;
         let is_first_attempt = self.pending_replicas.is_empty() && self.last_error.is_none();
         if is_first_attempt
+            && !self.route.topology.sequential_callers.has_current_task(now)
             && let Some(dispatch) = self.shard.join_batch(
                 self.destination,
                 self.route.get_ranked_read(),

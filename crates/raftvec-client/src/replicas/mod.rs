@@ -7,4 +7,5 @@ pub(crate) mod latency_estimate;
 pub(crate) mod node_health;
 pub(crate) mod queue_delay;
 pub(crate) mod replica;
+pub(crate) mod sequential_callers;
 pub(crate) mod timestamp;

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeConnector;
 use crate::replicas::replica::{NodeState, Replica};
+use crate::replicas::sequential_callers::SequentialCallers;
 use crate::replicas::timestamp::Timestamp;
 use crate::routing::CollectionState;
 use crate::routing::attempt_budget::AttemptBudget;
@@ -40,6 +41,7 @@ pub(crate) struct TopologyCache {
     pub is_forwarding: bool,
     pub seeds: Vec<Node>,
     pub attempt_budget: AttemptBudget,
+    pub sequential_callers: SequentialCallers,
     table: ArcSwap<RoutingTable>,
     install_lock: Mutex<()>,
     /// Locked for as long as a background refresh runs.
@@ -66,6 +68,7 @@ impl TopologyCache {
             connector,
             seeds,
             attempt_budget: AttemptBudget::new(),
+            sequential_callers: SequentialCallers::new(),
             table: ArcSwap::default(),
             install_lock: Mutex::new(()),
             refresh_lock: Arc::default(),

@@ -25,23 +25,27 @@ fn create_cluster(latency_ms: u64, batch_delay_ms: u64) -> Arc<MockCluster> {
     Arc::new(cluster)
 }
 
-/// Sends a read every `interval`, every fifth without a token. Returns each one's start time and
-/// latency.
+/// Every fifth read has no token.
+fn build_read(index: u128) -> ReadRequest {
+    ReadRequest {
+        target: Some(Target {
+            collection: "items".into(),
+            ..Target::default()
+        }),
+        tokens: Vec::from_iter((index % 5 != 0).then(|| SessionToken::new(UUID, 0, 1))),
+        operation: Some(Operation::Get(Get {
+            ids: build_ids([1]),
+            projection: None,
+        })),
+        ..ReadRequest::default()
+    }
+}
+
+/// Sends a read every `interval`. Returns each one's start time and latency.
 async fn send_reads(client: &Client, interval: Duration) -> Vec<(Instant, Duration)> {
     let mut reads = JoinSet::new();
     for index in 0..PHASE_DURATION.as_millis() / interval.as_millis() {
-        let request = ReadRequest {
-            target: Some(Target {
-                collection: "items".into(),
-                ..Target::default()
-            }),
-            tokens: Vec::from_iter((index % 5 != 0).then(|| SessionToken::new(UUID, 0, 1))),
-            operation: Some(Operation::Get(Get {
-                ids: build_ids([1]),
-                projection: None,
-            })),
-            ..ReadRequest::default()
-        };
+        let request = build_read(index);
         let (client, start_time) = (client.clone(), Instant::now());
         reads.spawn(async move {
             let result = client.read(request, RequestOptions::default()).await;
@@ -107,6 +111,32 @@ async fn reads_wait_for_each_other_only_if_they_overlap_on_a_busy_and_distant_no
             (expected_batch_size, Some(expected_max_ms))
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn caller_that_waits_for_each_read_waits_for_no_batch() {
+    let client = Client::with_connector(["seed"], create_cluster(4, 5));
+    client.refresh_topology().await.unwrap();
+    let mut callers = JoinSet::new();
+    for _ in 0..8 {
+        let client = client.clone();
+        callers.spawn(async move {
+            let start_time = Instant::now();
+            for index in 0..200 {
+                let read = client.read(build_read(index), RequestOptions::default());
+                read.await.unwrap();
+            }
+            start_time.elapsed()
+        });
+        sleep(Duration::from_millis(1)).await;
+    }
+    // Only a caller's first read may wait, for at most 5 ms.
+    let durations = callers.join_all().await;
+    let max_duration = Duration::from_millis(200 * 4 + 5);
+    assert!(
+        durations.iter().all(|&duration| duration <= max_duration),
+        "{durations:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
