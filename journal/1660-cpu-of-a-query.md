@@ -67,11 +67,31 @@ At 36,000 queries/s the advice saves 18% of these threads' CPU, and 28% of the l
 p99, and these runs do not show a higher valid rate**: neither build was driven to its limit, and no outage was run. We chose the CPU, because
 without it 35,000 queries/s would take 17 of the 20 cores that a failed rack leaves, before any index work.
 
+## Closed loops
+
+We expected the client's limit of twice its latency, and the 12 calls, to protect callers that wait for each answer. **They did not.**
+`raftvec-bench search --rows 20000 --concurrency 32 --phase-s 2` on three one-core nodes of a busy machine, alternating:
+
+| Advice | Thousands of queries/s | Without advice, in the same series |
+|---|---|---|
+| 40 to 80%, 12 calls | 7.9, 7.0 | 17.3, 19.3 |
+| 40 to 80%, 5 calls | 10.4, 9.9 | |
+| 60 to 90%, 12 calls | 9.9, 7.6 | |
+| 70 to 90%, 8 calls | 10.3, 7.3 | |
+| 60 to 90%, 6 calls | 8.7, 7.8 | |
+| **40 to 80%, 12 calls, and sequential callers exempt** | 12.3, 15.1, 13.9 | 12.4, 13.6, 13.6 |
+
+No threshold helps, because a node cannot tell the two kinds of load apart. The client can: a read does not wait for a batch if one of the same task ended
+within the last millisecond. An open loop of 9,000 queries/s on these nodes still batches: 176 and 177 µs per query against 218 and 221, with a median of 4.2 ms against 0.8.
+
+The rule misses a closed loop that spawns a task for each read, or whose HTTP client takes longer between requests. **Clients and proxies of 0.3.0 lack it.**
+With 128 callers the advice made no difference even without the rule. The old advice was not measured in this closed loop.
+
 ## Not adopted
 
 | Option | Result |
 |---|---|
-| Clients that ignore their own latency | 3 to 7%. That guard protects callers with few requests in flight. |
+| Clients that ignore their own latency | 3 to 7%. That limit also protects the closed loops that the client does not recognize. |
 | ReadIndex shared by a pair of nodes | The tick and the wait above share the system calls as such a message would, and gained 0 to 4%. A node has under 1,000 rounds a second for all its peers, so few coincide. |
 | Linearizable reads first, sleeping workers, longer slices | Under 5% each |
 | Huge pages for the code, or for the heap | No difference beyond the noise of 20%, in two alternating trials each on the small setup |

@@ -32,7 +32,7 @@ fn build_read(index: u128) -> ReadRequest {
             collection: "items".into(),
             ..Target::default()
         }),
-        tokens: Vec::from_iter((index % 5 != 0).then(|| SessionToken::new(UUID, 0, 1))),
+        tokens: Vec::from_iter((!index.is_multiple_of(5)).then(|| SessionToken::new(UUID, 0, 1))),
         operation: Some(Operation::Get(Get {
             ids: build_ids([1]),
             projection: None,
