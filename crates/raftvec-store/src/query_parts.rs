@@ -1,6 +1,6 @@
 //! Evaluates all parts of a query on one view. See journal/1741-prefetch-and-fusion.md.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use raftvec_api::formula_variable::Kind as VariableKind;
 use raftvec_api::{
@@ -10,7 +10,11 @@ use raftvec_api::{
 use raftvec_resources::Deadline;
 
 use crate::read::check_deadline;
+use crate::rows::Location;
 use crate::view::View;
+
+/// The location of every hit so far. A view has no id map, so finding an id again may scan a segment.
+type Locations = HashMap<ItemId, Location>;
 
 fn get_id(hit: &Hit) -> Option<&ItemId> {
     hit.item.as_ref()?.id.as_ref()
@@ -56,12 +60,13 @@ impl View {
         deadline: &Deadline,
     ) -> Result<QueryResult> {
         if query.prefetch.is_empty() {
-            let mut result = self.query_items(tenant, query, deadline)?;
+            let (mut result, _) = self.query_items(tenant, query, deadline)?;
             let metric = result.metric();
             (result.hits).retain(|hit| query.passes_threshold(hit.score, metric));
             return Ok(result);
         }
-        let mut result = self.evaluate_part(tenant, query, &[], deadline)?;
+        let mut locations = Locations::new();
+        let mut result = self.evaluate_part(tenant, query, &[], &mut locations, deadline)?;
         if !query.defers_ranking {
             // A filter that was stopped has returned arbitrary matches, on which a formula may fail.
             check_deadline(deadline, 0)?;
@@ -76,8 +81,13 @@ impl View {
         let alias_projection =
             self.limit_projection_to_alias(query.projection.as_ref(), dense_vector);
         let projection = alias_projection.as_ref().or(query.projection.as_ref());
-        let ids = Vec::from_iter(result.hits.iter().filter_map(get_id).cloned());
-        let locations = self.search_items(tenant, &ids, deadline)?;
+        let locations = Vec::from_iter(
+            result
+                .hits
+                .iter()
+                .filter_map(get_id)
+                .map(|id| locations[id]),
+        );
         let page = self.get_items(&locations, projection, deadline)?;
         for (hit, item) in std::iter::zip(&mut result.hits, page.items) {
             hit.item = Some(item);
@@ -91,15 +101,26 @@ impl View {
         tenant: &str,
         part: &Query,
         filters: &[&Filter],
+        locations: &mut Locations,
         deadline: &Deadline,
     ) -> Result<QueryResult> {
         check_deadline(deadline, 0)?;
         let filters = Vec::from_iter(filters.iter().copied().chain(&part.filter));
         if part.prefetch.is_empty() {
-            return self.query_items(tenant, &extract_search(part, &filters), deadline);
+            let (result, hit_locations) =
+                self.query_items(tenant, &extract_search(part, &filters), deadline)?;
+            locations.extend(
+                result
+                    .hits
+                    .iter()
+                    .filter_map(get_id)
+                    .cloned()
+                    .zip(hit_locations),
+            );
+            return Ok(result);
         }
         let prefetch = part.prefetch.iter().enumerate().map(|(index, part)| {
-            (self.evaluate_part(tenant, part, &filters, deadline))
+            (self.evaluate_part(tenant, part, &filters, locations, deadline))
                 .map_err(|error| error.add_context(format_args!("prefetch[{index}]")))
         });
         let prefetch = prefetch.collect::<Result<Vec<_>>>()?;
@@ -119,7 +140,7 @@ impl View {
                 ..Hit::default()
             }));
             if let Some(formula) = part.get_formula() {
-                self.read_variables(tenant, formula, &ids, &mut hits, deadline)?;
+                self.read_variables(tenant, formula, &ids, locations, &mut hits, deadline)?;
             }
             QueryResult {
                 metric: Metric::Dot.into(),
@@ -134,7 +155,7 @@ impl View {
                 filter: Some(Filter::has_id(ids)),
                 ..extract_search(part, &[])
             };
-            self.query_items(tenant, &search, deadline)?
+            self.query_items(tenant, &search, deadline)?.0
         };
         Ok(QueryResult { prefetch, ..result })
     }
@@ -145,11 +166,11 @@ impl View {
         tenant_name: &str,
         formula: &Formula,
         ids: &[ItemId],
+        locations: &Locations,
         hits: &mut [Hit],
         deadline: &Deadline,
     ) -> Result<()> {
         let tenant = self.get_tenant(tenant_name);
-        let locations = self.search_items(tenant_name, ids, deadline)?;
         for variable in &formula.variables {
             let values: Vec<f64> = match &variable.kind {
                 Some(VariableKind::Condition(condition)) => {
@@ -164,8 +185,8 @@ impl View {
                 Some(kind @ (VariableKind::NumberKey(key) | VariableKind::DatetimeKey(key))) => {
                     let path = PayloadPath::parse_as(key, true)?;
                     let is_datetime = matches!(kind, VariableKind::DatetimeKey(_));
-                    let values = locations.iter().map(|&location| {
-                        let payload = &self.items.get_payload(location);
+                    let values = ids.iter().map(|id| {
+                        let payload = &self.items.get_payload(locations[id]);
                         check_deadline(deadline, payload.len())?;
                         Ok(extract_formula_value(&path, is_datetime, payload))
                     });

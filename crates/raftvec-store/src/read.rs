@@ -115,12 +115,13 @@ fn convert_search_error(error: SearchError) -> Error {
 }
 
 impl View {
+    /// Searches without regard to prefetches, and also returns the location of each hit.
     pub fn query_items(
         &self,
         tenant_name: &str,
         query: &Query,
         deadline: &Deadline,
-    ) -> Result<QueryResult> {
+    ) -> Result<(QueryResult, Vec<Location>)> {
         let tenant = self.get_tenant(tenant_name);
         if let Some(vector) = &query.sparse_vector {
             return self.query_sparse_field(&tenant, query, vector, deadline);
@@ -150,13 +151,14 @@ impl View {
             score,
             ..Hit::default()
         });
-        Ok(QueryResult {
+        let result = QueryResult {
             generation: vector.generation.clone(),
             metric: generation.metadata.spec.metric,
             hits: hits.collect(),
             has_id_order: query.exact || query.search_after.is_some(),
             ..QueryResult::default()
-        })
+        };
+        Ok((result, locations))
     }
 
     /// A query that names no generation gets the vectors that it got before the rename.

@@ -79,7 +79,7 @@ impl View {
         query: &Query,
         vector: &SparseVector,
         deadline: &Deadline,
-    ) -> Result<QueryResult> {
+    ) -> Result<(QueryResult, Vec<Location>)> {
         let field_index = self.config.spec.find_sparse_field(&vector.field)?;
         let index = &self.sparse_indexes.fields[field_index].index;
         check_deadline(deadline, vector.indices.len() * TERM_LOOKUP_NS)?;
@@ -107,7 +107,7 @@ impl View {
             }));
         }
         if query.only_statistics {
-            return Ok(result);
+            return Ok((result, Vec::new()));
         }
         let weighted = WeightedQuery {
             index,
@@ -126,7 +126,7 @@ impl View {
             score,
             ..Hit::default()
         }));
-        Ok(result)
+        Ok((result, locations))
     }
 
     fn rank_sparse_rows(
