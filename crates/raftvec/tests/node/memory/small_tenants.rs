@@ -1,10 +1,10 @@
-//! Tenants with one vector, whose index takes many times the bytes of their rows and files.
+//! Tenants with one vector, whose index takes several times the bytes of their rows and files.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use raftvec_api::{CollectionSpec, Error, ErrorCode, GenerationSpec, Item, Vector};
+use raftvec_api::{CollectionSpec, Datatype, Error, ErrorCode, GenerationSpec, Item, Vector};
 use raftvec_client::Session;
 use raftvec_harness::{LocalCluster, wait_until};
 use serde_json::json;
@@ -12,9 +12,9 @@ use serde_json::json;
 use super::{LIMIT_MIB, TIMEOUT, start_limited_cluster, start_nodes, upsert_batch};
 use crate::{assert_command_fails, run_command};
 
-/// The index of each tenant takes 0.2 MiB.
+/// The index of each tenant takes 32 KiB.
 const DIMENSION: usize = 4_096;
-const TENANT_COUNT: usize = 900;
+const TENANT_COUNT: usize = 4_500;
 /// The growth limit is 448 MiB. That suffices for the restore of [`create_backup`], or to cache the
 /// vectors of [`upsert_large_vectors`], but not for both.
 const CACHE_LIMIT_ARGUMENT: &str = "--memory-limit-mib=640";
@@ -32,13 +32,18 @@ async fn upsert_item(session: &Session, tenant_index: usize, item: Item) -> Resu
     tenant.upsert(vec![item]).await.map(drop)
 }
 
-async fn create_tenants(cluster: &LocalCluster, tenant_count: usize) -> Result<Session> {
+async fn create_tenants(
+    cluster: &LocalCluster,
+    tenant_count: usize,
+    datatype: Datatype,
+) -> Result<Session> {
     let client = cluster.connect()?;
     let spec = CollectionSpec {
         name: "tenants".into(),
         multi_tenant: true,
         generations: vec![GenerationSpec {
             dimension: DIMENSION as u32,
+            datatype: datatype.into(),
             ..GenerationSpec::default()
         }],
         ..CollectionSpec::default()
@@ -58,10 +63,10 @@ fn format_arguments(directory: &Path, cluster: &LocalCluster) -> String {
     format!("{} --url=http://{address}", directory.display())
 }
 
-/// Returns a backup of under 20 MiB, whose restore takes 190 MiB.
+/// Returns a backup of about 60 MiB, whose restore takes 190 MiB.
 async fn create_backup() -> Result<tempfile::TempDir> {
     let (cluster, _) = start_nodes(1, &[]).await?;
-    create_tenants(&cluster, TENANT_COUNT).await?;
+    create_tenants(&cluster, TENANT_COUNT, Datatype::Float16).await?;
     let directory = tempfile::tempdir()?;
     let arguments = format_arguments(directory.path(), &cluster);
     run_command(&format!("backup tenants {arguments}")).await?;
@@ -112,7 +117,7 @@ async fn restore_holds_its_memory_until_it_is_loaded_or_deleted() -> Result<()> 
 
 /// Stores 192 MiB of vectors, in tenants that are too small for a graph.
 async fn upsert_large_vectors(cluster: &LocalCluster) -> Result<()> {
-    let session = create_tenants(cluster, 0).await?;
+    let session = create_tenants(cluster, 0, Datatype::Float32).await?;
     for tenant_index in 0..192 {
         let tenant = session.with_tenant(format!("t{tenant_index}"));
         // A refusal for lack of memory ends with the next snapshot.
@@ -173,7 +178,7 @@ async fn measure_write_charge(
 #[tokio::test(flavor = "multi_thread")]
 async fn first_write_of_a_tenant_is_charged_for_its_index() -> Result<()> {
     let (cluster, _) = start_limited_cluster(1).await?;
-    let session = create_tenants(&cluster, 1).await?;
+    let session = create_tenants(&cluster, 1, Datatype::Float32).await?;
     let existing_tenant_mib = measure_write_charge(&session, std::iter::repeat(0)).await?;
     let new_tenant_mib = measure_write_charge(&session, 1..).await?;
     assert!(new_tenant_mib > existing_tenant_mib, "{new_tenant_mib}");
