@@ -10,6 +10,10 @@ use std::sync::atomic::{AtomicI64, AtomicU32, AtomicUsize};
 const MIN_SAMPLE_COUNT: u32 = 4;
 /// A mean follows about this many searches.
 const MAX_SAMPLE_COUNT: u32 = 32;
+/// A graph makes ordinary queries about as cheap as cells do here, and under half as dear at the second
+/// size (journal 1600).
+const DEFAULT_MIN_ROW_COUNT: usize = 100_000;
+const DEFAULT_EAGER_ROW_COUNT: usize = 500_000;
 const FILTER_CLASS_COUNT: usize = 10;
 const K_CLASS_COUNT: usize = 5;
 
@@ -28,12 +32,11 @@ pub(crate) struct GraphSizes {
 }
 
 impl Default for GraphSizes {
-    /// Journal 1600 has the measurements.
     fn default() -> Self {
         let threshold = GRAPH_THRESHOLD.get().copied();
         Self {
-            min_row_count: threshold.unwrap_or(100_000).into(),
-            eager_row_count: threshold.unwrap_or(500_000).into(),
+            min_row_count: threshold.unwrap_or(DEFAULT_MIN_ROW_COUNT).into(),
+            eager_row_count: threshold.unwrap_or(DEFAULT_EAGER_ROW_COUNT).into(),
         }
     }
 }
@@ -47,6 +50,12 @@ impl GraphSizes {
     /// Returns whether a table of `row_count` rows gets a graph once its queries repay one.
     pub fn allows_graph(&self, row_count: usize) -> bool {
         row_count >= self.min_row_count.load(Relaxed)
+    }
+
+    /// Returns the factor of the cells' cost in a query's plan. Tests set a threshold below the default
+    /// to exercise small graphs, which no query would otherwise use.
+    pub fn get_graph_preference(&self) -> usize {
+        DEFAULT_MIN_ROW_COUNT.div_ceil(self.min_row_count.load(Relaxed).max(1))
     }
 
     /// Returns whether it gets one before any query. It could not build one while the queries that repay

@@ -23,7 +23,7 @@ const SKETCH_COST_RATIO: f64 = 0.35;
 const SKETCH_SCAN_FIXED_COST: f64 = 4000.0;
 
 /// Linking a row, with its share of the checks and calibrations, costs as much as this many expansions.
-const EXPANSIONS_PER_LINK: usize = 500;
+const EXPANSIONS_PER_LINK: usize = 250;
 /// Before a graph is built, its beams are expected to have this width, plus a number per result.
 const TYPICAL_BEAM_WIDTH: usize = 150;
 const TYPICAL_WIDTH_PER_RESULT: usize = 3;
@@ -51,8 +51,8 @@ impl CostModel {
     pub fn new(dimension: usize) -> Self {
         let chunk_count = dimension.div_ceil(128).max(1) as f64;
         Self {
-            // A sketch grows only beyond 768 dimensions, and an expansion from 128 on.
-            cell_sketch_cost: 0.6 * (chunk_count / 6.0).max(1.0) / (0.75 + 0.25 * chunk_count),
+            // A sketch grows only beyond 768 dimensions, and an expansion from 128 on (journal 1600).
+            cell_sketch_cost: 0.28 * (chunk_count / 6.0).max(1.0) / (0.85 + 0.15 * chunk_count),
             expansion_cost: EXPANSION_COST,
             filter_cost: FILTER_COST_BYTES / dimension.max(128) as f64,
             sketch_cost: SKETCH_COST_RATIO,
@@ -91,6 +91,7 @@ impl CostModel {
 
     pub fn convert_cell_cost(self, cost: SearchCost) -> usize {
         let sketch_count = cost.sketch_count
+            + cost.tested_count
             + SKETCHES_PER_CENTROID * cost.centroid_count
             + SKETCHES_PER_CELL * cost.cell_count
             + SKETCHES_PER_CODE * cost.code_count;

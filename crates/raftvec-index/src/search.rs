@@ -80,7 +80,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         let class = QueryClass::new(effective_k, rows_per_match);
         let expected_cost = economy.estimate_cell_cost(class, slot_count);
         let (neighbors, mut cost) = match expected_cost.filter(|_| self.state.has_graph) {
-            Some(cell_cost) => self.try_without_cell_scan(cells, cell_cost)?,
+            Some(cell_cost) => self.try_without_cell_scan(
+                cells,
+                cell_cost * context.graph_sizes.get_graph_preference(),
+            )?,
             None => (None, 0),
         };
         let (neighbors, cell_cost) = match neighbors.zip(expected_cost) {

@@ -72,7 +72,7 @@ pub struct NodeConfig {
     pub payloads_on_disk: bool,
     /// Give a tenant a graph in exactly those shards where it has this many vectors [default: from
     /// 500000, and from 100000 if its queries repay the graph]
-    // A graph takes 2 to 4 times the memory of cells, and 10 times the CPU per write. Raise it for large
+    // With a graph, an index takes 3.5 to 5 times the memory and over 10 times the CPU per write. Raise it for large
     // tenants with few queries (journal 1600).
     #[arg(long, value_name = "VECTORS", value_parser = clap::value_parser!(u32).range(1000..))]
     pub graph_threshold: Option<u32>,

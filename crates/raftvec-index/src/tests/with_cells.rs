@@ -83,6 +83,17 @@ fn memory_estimate_covers_a_table_of_any_size_and_exceeds_a_large_one_by_under_a
 }
 
 #[test]
+fn distant_queries_which_share_their_errors_miss_almost_nothing() {
+    let mut generator = Generator::new(100, 6);
+    let mut fixture = Fixture::with_cells(100, Metric::Euclidean);
+    fixture.append_vectors(generator.sample_clustered(4000));
+    fixture.finish_maintenance();
+    let queries = map_components(generator.sample_gaussian(300), |_, value| 200.0 * value);
+    let recall = fixture.measure_recall(&queries, 100, None);
+    assert!(recall > 0.9995, "recall={recall}");
+}
+
+#[test]
 fn frame_follows_an_offset_and_a_scale() {
     for (offset, scale) in [(300.0, 1.0), (0.0, 1e9), (0.0, 1e-12)] {
         let mut generator = Generator::new(DIMENSION, 3);

@@ -56,6 +56,8 @@ pub struct SearchCost {
     pub cell_count: usize,
     /// Sketches, including the unused lanes of their batches.
     pub sketch_count: usize,
+    /// The rows of the scanned cells, if `candidate_slots` selects among them.
+    pub tested_count: usize,
     /// Codes.
     pub code_count: usize,
     /// Original vectors.
@@ -231,6 +233,9 @@ impl SearchedTable<'_> {
             centroid_count: LANE_COUNT * self.directory.groups.len(),
             cell_count: scan.visits.len(),
             sketch_count: scan.sketch_count,
+            tested_count: request.candidate_slots.map_or(0, |_| {
+                scan.visits.iter().map(|visit| visit.cell.row_count).sum()
+            }),
             code_count: ranking.code_count,
             original_count: 0,
         })

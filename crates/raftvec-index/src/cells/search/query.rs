@@ -15,6 +15,11 @@ const EXTRA_BOUND_WIDTH: f32 = 0.6;
 /// then up to `MAX_BOUND_FACTOR` times as wide.
 const MIN_REGULAR_DIMENSION: f32 = 64.0;
 const MAX_BOUND_FACTOR: f32 = 3.0;
+/// Queries that are this many radii from a cell may all lie in one direction. They then share their errors,
+/// which no mean evens out, so their bounds are `DISTANT_BOUND_FACTOR` times as wide. With `Dot`, the
+/// distance is the frame's center along the query (journal 1601).
+const MIN_DISTANT_RATIO: f32 = 10.0;
+const DISTANT_BOUND_FACTOR: f32 = 1.4;
 /// The rounding of the query and of a sketch's bias acts like this share of its squared norm.
 const QUERY_ROUNDING_SHARE: f32 = 0.005;
 /// The f32 error of a score, relative to the magnitude of its terms.
@@ -84,7 +89,17 @@ impl EncodedQuery {
                     .max(f32::from(metric == Metric::Cosine)),
             ),
         };
-        let factor = squared_factor.sqrt();
+        let squared_distance = match self.layout.metric {
+            Metric::Dot => self.conversion.convert_sort_key(0.0).powi(2),
+            _ => squared_factor,
+        };
+        let is_distant = squared_distance > MIN_DISTANT_RATIO.powi(2) * squared_radius;
+        let factor = squared_factor.sqrt()
+            * if is_distant {
+                DISTANT_BOUND_FACTOR
+            } else {
+                1.0
+            };
         CellErrors {
             sketch: self.sketch_error * factor,
             code: self.code_error * factor,
