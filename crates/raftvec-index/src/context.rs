@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub uncalibrated_count: AtomicU64,
     /// Sum of the tenants' [graph backlogs](crate::table::Table::count_graph_backlog).
     pub graph_backlog_count: AtomicU64,
+    /// The rows that calibrated graphs beside cells do not cover yet.
+    pub graph_lag_count: AtomicU64,
     /// See [`IndexStatistics::scan_count`](crate::IndexStatistics::scan_count).
     pub scan_count: AtomicU64,
     /// See [`IndexStatistics::graph_search_count`](crate::IndexStatistics::graph_search_count).
@@ -62,6 +64,7 @@ impl Context {
             unlinked_count: AtomicU64::new(0),
             uncalibrated_count: AtomicU64::new(0),
             graph_backlog_count: AtomicU64::new(0),
+            graph_lag_count: AtomicU64::new(0),
             overdue_count: AtomicU64::new(0),
             scan_count: AtomicU64::new(0),
             graph_search_count: AtomicU64::new(0),

@@ -419,6 +419,12 @@ impl GenerationIndex {
         self.context.graph_backlog_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the number of rows that a calibrated graph beside cells lacks. Until maintenance has added
+    /// them, its searches cost up to as much as those of the cells. It takes constant time.
+    pub fn get_graph_lag_count(&self) -> u64 {
+        self.context.graph_lag_count.load(Ordering::Relaxed)
+    }
+
     /// Returns the number of unlinked rows plus the dead slots by which sweeps are behind, as they
     /// are while a long save holds its capture. It takes constant time.
     pub fn get_backlog_count(&self) -> u64 {

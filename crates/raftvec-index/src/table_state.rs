@@ -117,6 +117,11 @@ impl TableState {
             && (self.has_uncalibrated_load || self.calibrations.is_overdue(self.change_count))
     }
 
+    /// Returns the number of rows to which the graph is not known to lead.
+    pub fn count_uncovered_rows(&self) -> usize {
+        self.get_unlinked_count() + self.uncovered.count_rows()
+    }
+
     pub fn has_link_backlog(&self) -> bool {
         self.link_queue.len() > MAX_TIMELY_QUEUE_LENGTH
     }
@@ -252,8 +257,7 @@ impl SharedState {
             .saturating_sub(state.get_unlinked_count() as u32);
         self.slot_count.store(state.slot_count, Ordering::Release);
         self.linked_count.store(linked_count, Ordering::Relaxed);
-        let uncovered_count = state.get_unlinked_count() + state.uncovered.count_rows();
-        (self.uncovered_count).store(uncovered_count as u32, Ordering::Relaxed);
+        (self.uncovered_count).store(state.count_uncovered_rows() as u32, Ordering::Relaxed);
         self.live_share_bits
             .store(state.get_live_share().to_bits(), Ordering::Relaxed);
         self.change_count

@@ -1,7 +1,7 @@
 //! One tenant's index: a table, or two while a migration replaces one with the other.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
@@ -29,16 +29,11 @@ pub(crate) struct Tenant {
     state: Mutex<TenantState>,
 }
 
+#[derive(Default)]
 struct TenantState {
     row_count: u64,
-    /// This tenant's part of `Context::unlinked_count`.
-    published_unlinked_count: u64,
-    /// This tenant's part of `Context::overdue_count`.
-    published_overdue_count: u64,
-    /// This tenant's part of `Context::uncalibrated_count`.
-    published_uncalibrated_count: u64,
-    /// This tenant's part of `Context::graph_backlog_count`.
-    published_graph_backlog_count: u64,
+    /// This tenant's parts of the counters of the `Context`, in the order of `publish_backlog`.
+    published_counts: [u64; 5],
     /// Whether rows wait for a cell or for linking.
     has_parallel_backlog: bool,
     /// Whether a row may have been removed since the last request for a purge. A load assumes so.
@@ -53,12 +48,15 @@ impl TenantState {
             tables.current.count_backlog(&current) as u64,
             current.get_live_count() as u64,
         );
-        let mut overdue_count = current
+        let overdue_count = current
             .count_overdue_slots()
             .min(current.overdue_append_count) as u64;
         let is_uncalibrated = !current.has_complete_cells && current.is_calibration_awaited();
-        let mut uncalibrated_count = u64::from(is_uncalibrated) * current.get_node_count() as u64;
-        let mut graph_backlog_count = tables.current.count_graph_backlog(&current) as u64;
+        let uncalibrated_count = u64::from(is_uncalibrated) * current.get_node_count() as u64;
+        let graph_backlog_count = tables.current.count_graph_backlog(&current) as u64;
+        let has_searched_graph =
+            current.has_complete_cells && current.calibrations.allows_graph_search();
+        let graph_lag_count = u64::from(has_searched_graph) * current.count_uncovered_rows() as u64;
         self.has_parallel_backlog = count > 0 || current.get_unlinked_count() > 0;
         drop(current);
         if let Some(previous) = &tables.previous {
@@ -70,55 +68,28 @@ impl TenantState {
                 .div_ceil(state.get_live_count().max(1) as u64);
             count += uncopied_count.min(backlog_share);
         }
-        if self.is_removed {
-            (
-                count,
-                overdue_count,
-                uncalibrated_count,
-                graph_backlog_count,
-            ) = (0, 0, 0, 0);
-        }
         let context = &tables.current.context;
-        update_total(
-            &context.unlinked_count,
-            &mut self.published_unlinked_count,
-            count,
-        );
-        update_total(
-            &context.overdue_count,
-            &mut self.published_overdue_count,
-            overdue_count,
-        );
-        update_total(
-            &context.uncalibrated_count,
-            &mut self.published_uncalibrated_count,
-            uncalibrated_count,
-        );
-        update_total(
-            &context.graph_backlog_count,
-            &mut self.published_graph_backlog_count,
-            graph_backlog_count,
-        );
+        let counts = [
+            (&context.unlinked_count, count),
+            (&context.overdue_count, overdue_count),
+            (&context.uncalibrated_count, uncalibrated_count),
+            (&context.graph_backlog_count, graph_backlog_count),
+            (&context.graph_lag_count, graph_lag_count),
+        ];
+        for ((total, count), published) in counts.into_iter().zip(&mut self.published_counts) {
+            let count = u64::from(!self.is_removed) * count;
+            let difference = count.wrapping_sub(std::mem::replace(published, count));
+            total.fetch_add(difference, Ordering::Relaxed);
+        }
     }
-}
-
-/// Sets `summand`, which is a part of `total`, to `value`.
-fn update_total(total: &AtomicU64, summand: &mut u64, value: u64) {
-    let difference = value.wrapping_sub(std::mem::replace(summand, value));
-    total.fetch_add(difference, Ordering::Relaxed);
 }
 
 impl Tenant {
     pub fn new(tables: Tables, row_count: u64) -> Self {
         let mut state = TenantState {
             row_count,
-            published_unlinked_count: 0,
-            published_overdue_count: 0,
-            published_uncalibrated_count: 0,
-            published_graph_backlog_count: 0,
-            has_parallel_backlog: false,
             has_removed_rows: row_count > 0,
-            is_removed: false,
+            ..TenantState::default()
         };
         state.publish_backlog(&tables);
         Self {

@@ -45,6 +45,7 @@ fn large_table_builds_a_graph_during_writes_that_only_its_own_counter_waits_for(
         fixture.append_vectors(generator.sample_clustered(30));
         fixture.index.run_maintenance(&old_rows);
         assert!(fixture.index.get_graph_backlog_count() > 0);
+        assert_eq!(fixture.index.get_graph_lag_count(), 0);
         assert!(fixture.index.get_unindexed_count() + fixture.index.get_backlog_count() < 2000);
     }
     fixture.assert_recall(&generator.sample_clustered(50), 10, None);
@@ -85,6 +86,7 @@ fn graph_search_finds_unlinked_rows_of_old_and_new_topics_through_the_cells() {
         .run_maintenance(&fixture.rows, find_row)
     {}
     assert_eq!(fixture.index.get_graph_backlog_count(), 6000);
+    assert_eq!(fixture.index.get_graph_lag_count(), 6000);
     let old_queries = generator.sample_clustered(200);
     let new_queries = generator.sample_around(&center, 200, 0.2);
     for queries in [old_queries, new_queries] {

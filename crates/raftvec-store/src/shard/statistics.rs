@@ -110,13 +110,14 @@ impl Shard {
             .sum()
     }
 
-    /// Returns the number of vector values that queries may scan until maintenance has run, or that
+    /// Returns the number of vector values that make queries dearer until maintenance has run, or that
     /// wait for a sweep, in constant time.
     pub fn count_unmaintained_values(&self) -> u64 {
         let view = self.published_view.load();
         let value_counts = view.generations.iter().map(|generation| {
             let index = &generation.index;
-            let row_count = index.get_unindexed_count().max(index.get_backlog_count());
+            let row_count = index.get_unindexed_count().max(index.get_backlog_count())
+                + index.get_graph_lag_count();
             row_count * u64::from(generation.metadata.spec.dimension)
         });
         value_counts.sum()

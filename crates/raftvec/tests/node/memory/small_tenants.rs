@@ -14,7 +14,7 @@ use crate::{assert_command_fails, run_command};
 
 /// The index of each tenant takes 32 KiB.
 const DIMENSION: usize = 4_096;
-const TENANT_COUNT: usize = 4_500;
+const TENANT_COUNT: usize = 6_200;
 /// The growth limit is 448 MiB. That suffices for the restore of [`create_backup`], or to cache the
 /// vectors of [`upsert_large_vectors`], but not for both.
 const CACHE_LIMIT_ARGUMENT: &str = "--memory-limit-mib=640";
@@ -63,7 +63,7 @@ fn format_arguments(directory: &Path, cluster: &LocalCluster) -> String {
     format!("{} --url=http://{address}", directory.display())
 }
 
-/// Returns a backup of about 60 MiB, whose restore takes 190 MiB.
+/// Returns a backup of about 75 MiB, whose restore takes 190 MiB.
 async fn create_backup() -> Result<tempfile::TempDir> {
     let (cluster, _) = start_nodes(1, &[]).await?;
     create_tenants(&cluster, TENANT_COUNT, Datatype::Float16).await?;
