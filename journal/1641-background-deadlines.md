@@ -2,7 +2,7 @@
 
 ## Problem
 
-Index threads had an urgency that rose with the backlog and with time ([1472](1472-index-share.md) found no gain), and extra steps for throttled
+Index threads had an urgency that rose with the backlog and with time ([1472](1472-index-urgency.md) found no gain), and extra steps for throttled
 replicas. Saves had their own 5%, however long they took.
 
 ## Decision

@@ -274,8 +274,7 @@ mod tests {
 
     use super::{ShardMachine, StateMachine};
 
-    #[test]
-    fn resident_bytes_include_the_first_chunks_of_an_index() {
+    fn measure_shard_with_one_vector(format_version: u32) -> u64 {
         let spec = CollectionSpec {
             generations: vec![GenerationSpec {
                 dimension: 768,
@@ -294,7 +293,7 @@ mod tests {
             ..Item::default()
         }];
         let command = ShardCommand {
-            format_version: MAX_CLUSTER_VERSION,
+            format_version,
             kind: Some(shard_command::Kind::Write(WriteRequest {
                 target: Some(Target::default()),
                 operation: Some(write_request::Operation::Upsert(Upsert { items })),
@@ -303,8 +302,16 @@ mod tests {
         };
         let entry = (1, Some(command.encode_to_vec().into()));
         machine.apply(&[entry]).unwrap();
+        machine.measure_resident_bytes()
+    }
+
+    #[test]
+    fn resident_bytes_include_the_first_chunks_of_an_index() {
         // 16 records of 768 bytes, and 256 sketches of 96 bytes.
-        let resident_bytes = machine.measure_resident_bytes();
+        let resident_bytes = measure_shard_with_one_vector(CLUSTER_VERSION_3);
         assert!(resident_bytes > 36 << 10, "{resident_bytes}");
+        // A cell's centroid, and the codes of a batch of 16 rows.
+        let resident_bytes = measure_shard_with_one_vector(CLUSTER_VERSION_4);
+        assert!(resident_bytes > 4 * 768 + 16 * 192, "{resident_bytes}");
     }
 }
