@@ -2,21 +2,28 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 
 use crate::collector::{RowSelector, ScoredRow};
 use crate::error::{InputError, SearchCancelled, ensure_input};
 use crate::live_segment::LiveSegment;
+use crate::rewrite::{PurgeProgress, ReservedRows};
 use crate::search::{score_offset, search_segments};
 use crate::statistics::TermStatistics;
 use crate::tenant::TenantIndex;
 use crate::vector::SparseVector;
+
+/// Merges copy a posting about five times until its segment is too large for a write, and
+/// compactions copy up to five postings for each replaced one.
+const REWRITTEN_POSTINGS_PER_INSERTED_POSTING: usize = 16;
 
 /// Sizes that affect speed, and never a result.
 #[derive(Clone, Copy, Debug)]
 pub struct IndexConfig {
     /// No segment has more postings, unless one row has. It bounds the duration of a merge.
     pub max_segment_posting_count: u32,
+    /// A write rewrites at most this many postings, and leaves the rest to [`crate::Rewrite`].
+    pub max_inline_posting_count: usize,
     /// A save starts another file once the current one has this size.
     pub file_bytes: usize,
 }
@@ -25,6 +32,7 @@ impl Default for IndexConfig {
     fn default() -> Self {
         Self {
             max_segment_posting_count: 1 << 20,
+            max_inline_posting_count: 1 << 16,
             file_bytes: 8 << 20,
         }
     }
@@ -41,6 +49,8 @@ pub struct IndexUsage {
     pub live_posting_count: usize,
     /// The postings of removed rows that no compaction or purge has dropped yet.
     pub dead_posting_count: usize,
+    /// The live and dead postings of the segments that are due for a merge or a compaction.
+    pub due_posting_count: usize,
     /// The size of the segments, without the allocator's overhead and the map of tenants. Segments
     /// that only an earlier clone retains are not included.
     pub memory_bytes: usize,
@@ -48,6 +58,7 @@ pub struct IndexUsage {
 
 impl IndexUsage {
     fn update_counts(&mut self, tenant: &TenantIndex, combine: impl Fn(usize, usize) -> usize) {
+        self.due_posting_count = combine(self.due_posting_count, tenant.due_posting_count);
         for segment in &tenant.segments {
             self.segment_count = combine(self.segment_count, 1);
             self.live_row_count = combine(self.live_row_count, segment.live_row_count);
@@ -67,15 +78,6 @@ impl IndexUsage {
     }
 }
 
-/// The progress of a purge. The default is its start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PurgeCursor {
-    tenant_id: u32,
-    row: u64,
-    /// The live postings of the segment that the last call rewrote.
-    pub rewritten_posting_count: usize,
-}
-
 /// Posting lists over row numbers, separate for each tenant.
 ///
 /// A clone takes constant time and is unaffected by later changes. The writer publishes one for
@@ -85,6 +87,13 @@ pub struct SparseIndex {
     pub(crate) config: IndexConfig,
     /// Has no tenant without segments.
     pub(crate) tenants: OrdMap<u32, Arc<TenantIndex>>,
+    /// The tenants whose `due_posting_count` is positive.
+    pub(crate) due_tenant_ids: OrdSet<u32>,
+    pub(crate) reserved_rows: Option<ReservedRows>,
+    pub(crate) purge: Option<PurgeProgress>,
+    /// The postings that writes may rewrite. Only insertions raise it, so the segments that a clone
+    /// retains are proportional to the insertions since then.
+    inline_budget: usize,
     usage: IndexUsage,
 }
 
@@ -121,26 +130,22 @@ impl SparseIndex {
         }
         let mut rows = rows.to_vec();
         rows.retain(|(_, vector)| !vector.is_empty());
+        let posting_count: usize = rows.iter().map(|(_, vector)| vector.len()).sum();
+        self.inline_budget = (self.config.max_inline_posting_count)
+            .min(self.inline_budget + REWRITTEN_POSTINGS_PER_INSERTED_POSTING * posting_count);
         let max_posting_count = self.config.max_segment_posting_count as usize;
-        self.update_tenant(tenant_id, |tenant| {
-            tenant.append_rows(&rows, max_posting_count);
-            tenant.compact_segments(max_posting_count);
+        self.write_tenant(tenant_id, |tenant| {
+            tenant.append_rows(&rows, max_posting_count)
         });
         Ok(())
     }
 
     /// Removes those of `rows` that the tenant has, and returns their number.
     pub fn remove_rows(&mut self, tenant_id: u32, rows: &[u64]) -> usize {
-        let max_posting_count = self.config.max_segment_posting_count as usize;
         let mut removed_count = 0;
-        self.update_tenant(tenant_id, |tenant| {
-            for &row in rows {
-                if let Some((segment_index, offset)) = tenant.find_live_row(row) {
-                    tenant.segments[segment_index].mark_dead_row(offset);
-                    removed_count += 1;
-                }
-            }
-            tenant.compact_segments(max_posting_count);
+        self.write_tenant(tenant_id, |tenant| {
+            removed_count = tenant.remove_rows(rows);
+            tenant.segments.retain(|segment| segment.live_row_count > 0);
         });
         removed_count
     }
@@ -148,33 +153,6 @@ impl SparseIndex {
     /// Removes all rows of a tenant.
     pub fn remove_tenant(&mut self, tenant_id: u32) {
         self.update_tenant(tenant_id, |tenant| tenant.segments.clear());
-    }
-
-    /// Rewrites the first segment at or after `cursor` that has removed rows, and returns the cursor
-    /// for the next call. After `None`, the index holds no term or value of the rows that were
-    /// removed before the first call. Other changes may occur between the calls.
-    pub fn purge_next_segment(&mut self, cursor: PurgeCursor) -> Option<PurgeCursor> {
-        let (tenant_id, segment_index) =
-            (self.tenants.range(cursor.tenant_id..)).find_map(|(&tenant_id, tenant)| {
-                let first_row = if tenant_id == cursor.tenant_id {
-                    cursor.row
-                } else {
-                    0
-                };
-                (tenant.find_segment_index(first_row)..tenant.segments.len())
-                    .find(|&segment_index| tenant.segments[segment_index].has_dead_rows())
-                    .map(|segment_index| (tenant_id, segment_index))
-            })?;
-        let segment = &self.get_segments(tenant_id)[segment_index];
-        let next_cursor = PurgeCursor {
-            tenant_id,
-            row: segment.get_last_row().saturating_add(1),
-            rewritten_posting_count: segment.live_posting_count,
-        };
-        self.update_tenant(tenant_id, |tenant| {
-            tenant.rewrite_segments(segment_index..segment_index + 1);
-        });
-        Some(next_cursor)
     }
 
     /// Counts the tenant's live rows, and those that have each term of `query`.
@@ -211,20 +189,41 @@ impl SparseIndex {
     /// Returns the score that a search gives to `row`, if it is live and has a term of `query`. Use
     /// it for rescoring, and instead of a search if a filter lists few rows.
     pub fn score_row(&self, tenant_id: u32, query: &SparseVector, row: u64) -> Option<f32> {
-        let tenant = self.tenants.get(&tenant_id)?;
-        let (segment_index, offset) = tenant.find_live_row(row)?;
-        score_offset(&tenant.segments[segment_index].segment, query, offset)
+        let (segment, offset) = self.tenants.get(&tenant_id)?.find_live_row(row)?;
+        score_offset(&segment.segment, query, offset)
     }
 
     pub(crate) fn get_segments(&self, tenant_id: u32) -> &[LiveSegment] {
         (self.tenants.get(&tenant_id)).map_or(&[], |tenant| &tenant.segments)
     }
 
+    /// Runs `write`, and then the small rewrites that the budget allows.
+    fn write_tenant(&mut self, tenant_id: u32, write: impl FnOnce(&mut TenantIndex)) {
+        let reserved_rows = (self
+            .reserved_rows
+            .filter(|rows| rows.tenant_id == tenant_id))
+        .map(|rows| rows.first_row..=rows.last_row);
+        let (config, mut budget) = (self.config, self.inline_budget);
+        self.update_tenant(tenant_id, |tenant| {
+            write(tenant);
+            tenant.rewrite_small_segments(config, reserved_rows, &mut budget);
+        });
+        self.inline_budget = budget;
+    }
+
     pub(crate) fn update_tenant(&mut self, tenant_id: u32, update: impl FnOnce(&mut TenantIndex)) {
         let tenant = Arc::make_mut(self.tenants.entry(tenant_id).or_default());
         self.usage.subtract_tenant(tenant);
+        let was_due = tenant.due_posting_count > 0;
         update(tenant);
+        let due_rewrites = tenant.list_due_rewrites(self.config);
+        tenant.due_posting_count = due_rewrites.map(|rewrite| rewrite.posting_count).sum();
         self.usage.add_tenant(tenant);
+        match (was_due, tenant.due_posting_count > 0) {
+            (false, true) => self.due_tenant_ids.insert(tenant_id),
+            (true, false) => self.due_tenant_ids.remove(&tenant_id),
+            _ => None,
+        };
         if tenant.segments.is_empty() {
             self.tenants.remove(&tenant_id);
         }

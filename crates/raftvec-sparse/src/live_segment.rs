@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::bitmap::{WORD_BITS, is_bit_set, set_bit};
+use crate::bitmap::{WORD_BITS, is_bit_set, list_set_bits, set_bit};
 use crate::postings::Postings;
 use crate::segment::Segment;
 
@@ -25,13 +25,12 @@ impl LiveSegment {
         }
     }
 
-    /// Returns one segment with the live rows of `sources`, or `None` if they have none.
-    pub fn merge_segments(sources: &[Self]) -> Option<Self> {
+    /// Returns one segment with the live rows of `sources`, of which there must be at least one.
+    pub fn merge_segments(sources: &[Self]) -> Self {
         let sources: Vec<_> = (sources.iter())
-            .filter(|source| source.live_row_count > 0)
             .map(|source| (&source.segment.postings, source.get_dead_words()))
             .collect();
-        (!sources.is_empty()).then(|| Self::new(Postings::merge_sources(&sources)))
+        Self::new(Postings::merge_sources(&sources))
     }
 
     /// Returns the live and dead rows, of which there is at least one.
@@ -57,6 +56,26 @@ impl LiveSegment {
 
     pub fn is_live(&self, offset: usize) -> bool {
         !is_bit_set(self.get_dead_words(), offset)
+    }
+
+    /// Returns the offset of `row`, if it is live.
+    pub fn find_live_row(&self, row: u64) -> Option<usize> {
+        (self.get_rows().binary_search(&row).ok()).filter(|&offset| self.is_live(offset))
+    }
+
+    /// Returns whether `row` was live.
+    pub fn remove_row(&mut self, row: u64) -> bool {
+        (self
+            .find_live_row(row)
+            .map(|offset| self.mark_dead_row(offset)))
+        .is_some()
+    }
+
+    /// Yields the dead rows that are live in `earlier`, which has the same postings.
+    pub fn list_rows_removed_since(&self, earlier: &Self) -> impl Iterator<Item = u64> {
+        list_set_bits(self.get_dead_words())
+            .filter(|&offset| earlier.is_live(offset))
+            .map(|offset| self.get_rows()[offset])
     }
 
     /// The row at `offset` must be live.

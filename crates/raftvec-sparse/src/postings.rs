@@ -9,6 +9,26 @@ use crate::vector::{SparseVector, is_valid_value};
 /// An offset fits a `u16`, and a search's accumulators fit the L2 cache.
 pub(crate) const MAX_SEGMENT_ROW_COUNT: usize = 1 << 14;
 
+/// Copying this many postings takes about 100 µs.
+const POSTINGS_PER_YIELD: usize = 4_096;
+
+/// Lets queries run during a long pass on a background thread.
+#[derive(Default)]
+pub(crate) struct Yielder {
+    posting_count: usize,
+}
+
+impl Yielder {
+    #[inline]
+    pub fn add_postings(&mut self, posting_count: usize) {
+        self.posting_count += posting_count;
+        if self.posting_count >= POSTINGS_PER_YIELD {
+            self.posting_count = 0;
+            raftvec_priority::yield_if_due();
+        }
+    }
+}
+
 /// The posting lists of some rows of one tenant. A *posting* is the offset of a row in `rows`, and
 /// the value that this row has for the list's term.
 #[derive(Default)]
@@ -47,7 +67,8 @@ impl Postings {
         let posting_count = sources.iter().map(|(source, _)| source.offsets.len()).sum();
         let mut merged = Self::with_capacity(posting_count);
         let mut offset_maps = Vec::with_capacity(sources.len());
-        let mut lists = Vec::new();
+        let list_count = sources.iter().map(|(source, _)| source.terms.len()).sum();
+        let mut lists = Vec::with_capacity(list_count);
         for (source_index, (source, dead_words)) in (0u32..).zip(sources) {
             let offset_map = source.rows.iter().enumerate().map(|(offset, &row)| {
                 (!is_bit_set(dead_words, offset)).then(|| {
@@ -61,10 +82,12 @@ impl Postings {
         }
         // The stable sort merges the sorted runs, and keeps the sources of a term in order.
         lists.sort_by_key(|&(term, ..)| term);
+        let mut yielder = Yielder::default();
         for (term, source_index, list_index) in lists {
             let (offsets, values) = sources[source_index as usize]
                 .0
                 .get_list(list_index as usize);
+            yielder.add_postings(offsets.len());
             let offset_map = &offset_maps[source_index as usize];
             let previous_count = merged.offsets.len();
             for (&offset, &value) in offsets.iter().zip(values) {

@@ -1,9 +1,10 @@
 //! Immutable posting lists, with the data that is derived from them for searches.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use crate::bitmap::{WORD_BITS, is_bit_set, set_bit};
-use crate::postings::Postings;
+use crate::postings::{Postings, Yielder};
 
 /// A list also has a bitmap if at least one in this many rows is in it.
 const MAX_ROWS_PER_BITMAP_POSTING: usize = 32;
@@ -13,6 +14,14 @@ const MIN_BITMAP_POSTING_COUNT: usize = 32;
 const TERMS_PER_SAMPLE: usize = 32;
 
 static NEXT_SEGMENT_ID: AtomicU64 = AtomicU64::new(0);
+
+/// Is dropped when the memory of the segments that a rewrite has replaced is freed.
+pub type RetentionGuard = Arc<dyn Send + Sync>;
+
+/// Returns a number above the ids of all existing segments.
+pub(crate) fn get_next_segment_id() -> u64 {
+    NEXT_SEGMENT_ID.load(Ordering::Relaxed)
+}
 
 pub(crate) struct Segment {
     /// Unique in the process. It tells a save which segments the previous save has written.
@@ -26,6 +35,8 @@ pub(crate) struct Segment {
     max_magnitudes: Box<[f32]>,
     /// In ascending order of `list_index`.
     bitmaps: Box<[ListBitmap]>,
+    /// The last field, so that it is dropped after the arrays.
+    guard: OnceLock<RetentionGuard>,
 }
 
 /// The offsets of a long list, for lookups in constant time and for counting by words.
@@ -71,8 +82,10 @@ impl Segment {
         }
         let mut max_magnitudes = Vec::with_capacity(postings.terms.len());
         let mut bitmaps = Vec::new();
+        let mut yielder = Yielder::default();
         for list_index in 0..postings.terms.len() {
             let (offsets, values) = postings.get_list(list_index);
+            yielder.add_postings(offsets.len());
             max_magnitudes.push(values.iter().map(|value| value.abs()).fold(0.0, f32::max));
             if needs_bitmap(offsets.len(), row_count) {
                 bitmaps.push(ListBitmap::new(list_index, offsets, row_count));
@@ -87,7 +100,12 @@ impl Segment {
             row_term_counts: row_term_counts.into(),
             max_magnitudes: max_magnitudes.into(),
             bitmaps: bitmaps.into(),
+            guard: OnceLock::new(),
         }
+    }
+
+    pub fn hold_guard(&self, guard: RetentionGuard) {
+        self.guard.get_or_init(|| guard);
     }
 
     pub fn find_list(&self, term: u32) -> Option<PostingList<'_>> {

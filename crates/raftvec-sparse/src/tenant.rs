@@ -1,7 +1,8 @@
 //! The segments of one tenant, and the policy that merges and compacts them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
+use crate::index::IndexConfig;
 use crate::live_segment::LiveSegment;
 use crate::postings::{MAX_SEGMENT_ROW_COUNT, Postings};
 use crate::vector::SparseVector;
@@ -13,8 +14,17 @@ const MERGE_RATIO: usize = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct TenantIndex {
-    /// The rows of a segment precede those of the next one.
+    /// Each has a live row, and its rows precede those of the next one.
     pub segments: Vec<LiveSegment>,
+    /// The sum over [`Self::list_due_rewrites`].
+    pub due_posting_count: usize,
+}
+
+/// Adjacent segments that should be replaced with one.
+pub(crate) struct DueRewrite {
+    pub segment_indexes: Range<usize>,
+    /// The live and dead postings of the segments.
+    pub posting_count: usize,
 }
 
 impl TenantIndex {
@@ -38,36 +48,75 @@ impl TenantIndex {
         (self.segments).partition_point(|segment| segment.get_last_row() < row)
     }
 
-    /// Returns the segment index and the offset of `row`, if it is live.
-    pub fn find_live_row(&self, row: u64) -> Option<(usize, usize)> {
-        let segment_index = self.find_segment_index(row);
-        let segment = self.segments.get(segment_index)?;
-        let offset = segment.get_rows().binary_search(&row).ok()?;
-        segment.is_live(offset).then_some((segment_index, offset))
+    /// Returns the segment and the offset of `row`, if it is live.
+    pub fn find_live_row(&self, row: u64) -> Option<(&LiveSegment, usize)> {
+        let segment = self.segments.get(self.find_segment_index(row))?;
+        Some((segment, segment.find_live_row(row)?))
     }
 
-    /// Performs the merges and rewrites that are due. Each copies at most `max_posting_count`
-    /// postings, unless one row has more.
-    pub fn compact_segments(&mut self, max_posting_count: usize) {
-        self.segments.retain(|segment| segment.live_row_count > 0);
+    /// Removes those of `rows` that are live, and returns their number.
+    pub fn remove_rows(&mut self, rows: &[u64]) -> usize {
+        let removed_rows = rows.iter().filter(|&&row| {
+            let segment_index = self.find_segment_index(row);
+            (self.segments.get_mut(segment_index)).is_some_and(|segment| segment.remove_row(row))
+        });
+        removed_rows.count()
+    }
+
+    /// Yields the due rewrites that no earlier one overlaps.
+    pub fn list_due_rewrites(&self, config: IndexConfig) -> impl Iterator<Item = DueRewrite> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let rewrite = (start..self.segments.len())
+                .find_map(|segment_index| self.find_due_rewrite(segment_index, config))?;
+            start = rewrite.segment_indexes.end;
+            Some(rewrite)
+        })
+    }
+
+    /// Performs the due rewrites that have none of `reserved_rows`, and whose postings it can
+    /// subtract from `budget`.
+    pub fn rewrite_small_segments(
+        &mut self,
+        config: IndexConfig,
+        reserved_rows: Option<RangeInclusive<u64>>,
+        budget: &mut usize,
+    ) {
         let mut start = 0;
         while start < self.segments.len() {
-            if let Some(segment_count) = plan_rewrite(&self.segments[start..], max_posting_count) {
-                self.rewrite_segments(start..start + segment_count);
+            if self.segments[start].live_posting_count <= *budget
+                && let Some(rewrite) = self.find_due_rewrite(start, config)
+                && rewrite.posting_count <= *budget
+            {
+                let sources = &self.segments[rewrite.segment_indexes.clone()];
+                let is_reserved = |source: &LiveSegment| {
+                    (reserved_rows.as_ref())
+                        .is_some_and(|rows| rows.contains(&source.get_last_row()))
+                };
+                if !sources.iter().any(is_reserved) {
+                    *budget -= rewrite.posting_count;
+                    let merged = LiveSegment::merge_segments(sources);
+                    self.segments.splice(rewrite.segment_indexes, [merged]);
+                }
             }
             start += 1;
         }
     }
 
-    /// Replaces the segments in `range` with one that holds their live rows.
-    pub fn rewrite_segments(&mut self, range: Range<usize>) {
-        let merged = LiveSegment::merge_segments(&self.segments[range.clone()]);
-        self.segments.splice(range, merged);
+    fn find_due_rewrite(&self, start: usize, config: IndexConfig) -> Option<DueRewrite> {
+        let max_posting_count = config.max_segment_posting_count as usize;
+        let segment_indexes =
+            start..start + count_due_segments(&self.segments[start..], max_posting_count)?;
+        let sources = self.segments[segment_indexes.clone()].iter();
+        Some(DueRewrite {
+            posting_count: (sources.map(|source| source.segment.postings.offsets.len())).sum(),
+            segment_indexes,
+        })
     }
 }
 
 /// Returns how many of the first `segments` to rewrite as one, if the first is due for that.
-fn plan_rewrite(segments: &[LiveSegment], max_posting_count: usize) -> Option<usize> {
+fn count_due_segments(segments: &[LiveSegment], max_posting_count: usize) -> Option<usize> {
     let first = &segments[0];
     let (mut row_count, mut posting_count) = (first.live_row_count, first.live_posting_count);
     let mut segment_count = 1;

@@ -70,7 +70,8 @@ fn create_upserts<'a>(
     upserts
 }
 
-/// Applies each command by itself, and prints the greatest CPU time of one.
+/// Applies each command by itself, and prints the greatest CPU time of one. The sparse index is
+/// maintained between them.
 fn apply_commands(shard: &Shard, commands: impl IntoIterator<Item = shard_command::Kind>) {
     let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let durations = Vec::from_iter(commands.into_iter().map(|kind| {
@@ -84,7 +85,9 @@ fn apply_commands(shard: &Shard, commands: impl IntoIterator<Item = shard_comman
         );
         let start_time = read_clock();
         shard.apply(&[entry]).unwrap();
-        read_clock() - start_time
+        let duration = read_clock() - start_time;
+        while shard.maintain_sparse_indexes() {}
+        duration
     }));
     let max_duration = durations.iter().max().unwrap_or(&Duration::ZERO);
     print!(

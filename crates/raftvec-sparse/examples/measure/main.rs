@@ -10,6 +10,7 @@ mod workload;
 
 use std::error::Error;
 use std::hint::black_box;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use memory_store::MemoryStore;
@@ -44,6 +45,9 @@ impl Writer {
                 self.next_row += 1;
             }
             self.longest_batch = self.longest_batch.max(start.elapsed());
+            while let Some(rewrite) = self.index.plan_rewrite() {
+                self.index.install_rewrite(&rewrite.execute(), Arc::new(()));
+            }
         }
         Ok(())
     }

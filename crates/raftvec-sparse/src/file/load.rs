@@ -97,5 +97,10 @@ fn decode_segment(stored: &StoredSegment, section: &[u8]) -> Result<LiveSegment,
         );
         segment.mark_dead_row(offset);
     }
+    ensure_stored!(
+        segment.live_row_count > 0,
+        "a segment of tenant_id={} has no live row",
+        stored.tenant_id
+    );
     Ok(segment)
 }

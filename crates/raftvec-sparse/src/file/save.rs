@@ -18,8 +18,8 @@ const MAX_SMALL_FILE_COUNT: usize = 16;
 pub enum SaveMode {
     /// Those of which at least half is in use.
     Incremental,
-    /// Those that are wholly in use. After [`SparseIndex::purge_next_segment`] has returned `None`,
-    /// no file then holds a term of the purged rows.
+    /// Those that are wholly in use. After a [purge](SparseIndex::start_purge) has ended, no file then
+    /// holds a term of the purged rows.
     Purge,
 }
 

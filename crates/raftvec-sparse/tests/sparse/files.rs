@@ -1,17 +1,18 @@
 //! Saves, loads and purges.
 
 use raftvec_sparse::{
-    AllRows, IndexConfig, LoadError, PurgeCursor, SaveMode, SavedIndex, SparseIndex, SparseVector,
+    AllRows, IndexConfig, LoadError, SaveMode, SavedIndex, SparseIndex, SparseVector,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::memory_store::MemoryStore;
-use crate::model::{Model, TENANT_COUNT, generate_vector};
+use crate::model::{Model, TENANT_COUNT, finish_rewrites, generate_vector};
 
 const CONFIG: IndexConfig = IndexConfig {
     max_segment_posting_count: 600,
+    max_inline_posting_count: 200,
     file_bytes: 16 << 10,
 };
 
@@ -153,6 +154,7 @@ fn purge_removes_terms_from_files_despite_concurrent_writes() {
         for tenant_id in (0..TENANT_COUNT).cycle().take(12) {
             secret_rows.push((tenant_id, model.insert_vectors(tenant_id, &secret)));
             model.insert_random_rows(rng, tenant_id, 200);
+            finish_rewrites(&mut model.index);
         }
         let mut saved = save_model(
             &model,
@@ -167,12 +169,9 @@ fn purge_removes_terms_from_files_despite_concurrent_writes() {
         saved = save_model(&model, &saved, SaveMode::Purge, &store);
         assert!(has_secret(&store));
         let has_concurrent_writes = seed % 2 == 0;
-        let mut cursor = PurgeCursor::default();
-        while let Some(next_cursor) = model.index.purge_next_segment(cursor) {
-            cursor = next_cursor;
-            if has_concurrent_writes {
-                model.apply_random_write(rng);
-            }
+        model.index.start_purge();
+        while model.index.is_purging() {
+            model.rewrite_during_writes(rng, has_concurrent_writes.into());
         }
         if !has_concurrent_writes {
             assert_eq!(model.index.get_usage().dead_posting_count, 0);

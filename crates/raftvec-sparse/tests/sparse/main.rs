@@ -4,5 +4,6 @@ mod embedding;
 mod files;
 mod memory_store;
 mod model;
+mod rewrites;
 mod search;
 mod validation;

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use raftvec_sparse::{
     IndexConfig, RowSelector, ScoredRow, SparseIndex, SparseVector, TermStatistics,
@@ -42,6 +43,13 @@ pub fn generate_vector(rng: &mut StdRng, style: u64) -> SparseVector {
         .collect();
     let (indices, values) = entries.into_iter().unzip();
     SparseVector::new(indices, values).unwrap()
+}
+
+/// Performs every due rewrite.
+pub fn finish_rewrites(index: &mut SparseIndex) {
+    while let Some(rewrite) = index.plan_rewrite() {
+        index.install_rewrite(&rewrite.execute(), Arc::new(()));
+    }
 }
 
 #[derive(Clone)]
@@ -113,6 +121,17 @@ impl Model {
         }
     }
 
+    /// Applies writes between the plan and the installation of a rewrite, if one is due.
+    pub fn rewrite_during_writes(&mut self, rng: &mut StdRng, write_count: usize) {
+        let rewrite = self.index.plan_rewrite();
+        for _ in 0..write_count {
+            self.apply_random_write(rng);
+        }
+        if let Some(rewrite) = rewrite {
+            (self.index).install_rewrite(&rewrite.execute(), Arc::new(()));
+        }
+    }
+
     pub fn list_rows(&self, tenant_id: u32) -> impl Iterator<Item = (u64, &SparseVector)> {
         (self.rows.range((tenant_id, 0)..=(tenant_id, u64::MAX)))
             .map(|(&(_, row), vector)| (row, vector))
@@ -157,8 +176,12 @@ impl Model {
             usage.live_posting_count,
             self.rows.values().map(SparseVector::len).sum::<usize>()
         );
+        let mut compacted = self.index.clone();
+        finish_rewrites(&mut compacted);
+        let usage = compacted.get_usage();
         assert!(
-            usage.dead_posting_count * 4 <= usage.live_posting_count,
+            usage.dead_posting_count * 4 <= usage.live_posting_count
+                && usage.due_posting_count == 0,
             "{usage:?}"
         );
         for tenant_id in 0..TENANT_COUNT {

@@ -17,9 +17,6 @@ use crate::view::View;
 /// delay that, so it waits at most for the time that writing the shard's rows takes at this rate.
 const WAIT_BYTES_PER_SECOND: usize = 16 << 20;
 
-/// As [`Cursor::generation_id`], the sparse indexes. `row_number` then counts their steps.
-const SPARSE_INDEXES_ID: u64 = u64::MAX;
-
 /// The progress of a shard's purges. Times are Unix times in seconds, from the leader's clock.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct PurgeState {
@@ -37,8 +34,7 @@ pub(crate) struct PurgeState {
     pub swept_index: u64,
 }
 
-/// The first row that the sweep has not visited. It visits the items, the generations, and then the
-/// sparse indexes.
+/// The first row that the sweep has not visited. It visits the items, and then the generations.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Cursor {
     pub generation_id: Option<u64>,
@@ -66,6 +62,7 @@ impl View {
     pub fn get_purgeable_index(&self) -> u64 {
         let indexes =
             (self.generations.iter()).map(|generation| generation.index.get_purged_index());
+        let indexes = indexes.chain([self.sparse_indexes.get_purged_index()]);
         indexes.fold(self.purge.swept_index, u64::min)
     }
 
@@ -122,7 +119,6 @@ impl View {
                 ..self.purge
             };
             self.expire_absence_markers(time_s);
-            self.sparse_indexes.restart_purge();
         }
         let mut budget_bytes = self.config.segment_bytes / 2;
         while let Some(cursor) = self.purge.cursor {
@@ -136,10 +132,6 @@ impl View {
 
     /// Returns the next cursor, or `None` after the last table.
     fn sweep_segment(&mut self, cursor: Cursor, budget_bytes: &mut usize) -> Option<Cursor> {
-        if cursor.generation_id == Some(SPARSE_INDEXES_ID) {
-            *budget_bytes = 0;
-            return self.sweep_sparse_indexes(cursor);
-        }
         let generations = &mut self.generations;
         let row_number = match cursor.generation_id {
             None => (self.items).purge_segment(cursor.row_number, budget_bytes, |rewrite| {
@@ -160,24 +152,10 @@ impl View {
             });
         }
         let ids = generations.iter().map(|generation| generation.metadata.id);
-        let ids = ids.chain((!self.sparse_indexes.is_empty()).then_some(SPARSE_INDEXES_ID));
         let next_id = ids.filter(|&id| Some(id) > cursor.generation_id).min()?;
         Some(Cursor {
             generation_id: Some(next_id),
             row_number: 0,
-        })
-    }
-
-    /// The indexes' segments differ between replicas, and the cursor must not. So the number of steps
-    /// follows from the size of the live vectors, and the last one does whatever remains.
-    fn sweep_sparse_indexes(&mut self, cursor: Cursor) -> Option<Cursor> {
-        let step_bytes = self.config.segment_bytes / 2;
-        let is_last_step =
-            cursor.row_number >= (self.sparse_indexes.count_section_bytes() / step_bytes) as u64;
-        (self.sparse_indexes).purge_segments(if is_last_step { usize::MAX } else { step_bytes });
-        (!is_last_step).then_some(Cursor {
-            row_number: cursor.row_number + 1,
-            ..cursor
         })
     }
 

@@ -9,6 +9,7 @@ mod planning;
 mod purge;
 mod recorded_writes;
 mod retained_views;
+mod sparse_maintenance;
 mod statistics;
 
 use std::collections::VecDeque;
@@ -53,6 +54,7 @@ const MAX_LOOKUP_PART_COUNT: usize = 8;
 pub struct Shard {
     config: Arc<ShardConfig>,
     // Locks are taken in the order of these fields.
+    sparse_maintenance_lock: Mutex<()>,
     state: RwLock<State>,
     removal_queue: Mutex<RemovalQueue>,
     digests: Mutex<VecDeque<(u64, u64)>>,
@@ -72,6 +74,7 @@ impl Shard {
         Self {
             config,
             published_view: ArcSwap::from_pointee(state.view.clone()),
+            sparse_maintenance_lock: Mutex::default(),
             state: RwLock::new(state),
             removal_queue: Mutex::default(),
             digests: Mutex::default(),
@@ -241,7 +244,8 @@ impl Shard {
         let outcomes = generations
             .iter()
             .map(|generation| generation.index.run_maintenance(generation));
-        let did_vector_work = outcomes.fold(self.purge_indexes(), |did_any_work, did_work| {
+        let did_other_work = self.purge_indexes() | self.maintain_sparse_indexes();
+        let did_vector_work = outcomes.fold(did_other_work, |did_any_work, did_work| {
             did_any_work | did_work
         });
 

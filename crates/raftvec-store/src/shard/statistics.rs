@@ -111,7 +111,7 @@ impl Shard {
     }
 
     /// Returns the number of vector values that make queries dearer until maintenance has run, or that
-    /// wait for a sweep, in constant time.
+    /// wait for a sweep or a merge, in constant time.
     pub fn count_unmaintained_values(&self) -> u64 {
         let view = self.published_view.load();
         let value_counts = view.generations.iter().map(|generation| {
@@ -120,7 +120,7 @@ impl Shard {
                 + index.get_graph_lag_count();
             row_count * u64::from(generation.metadata.spec.dimension)
         });
-        value_counts.sum()
+        value_counts.sum::<u64>() + view.sparse_indexes.count_due_postings()
     }
 
     /// Returns the size of the dead rows and that of all rows, in constant time.

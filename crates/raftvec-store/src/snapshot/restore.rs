@@ -78,6 +78,7 @@ pub(crate) fn restore_state(
         }
     }
     payload_indexes.add_to_view(&view);
+    sparse_indexes.mark_purged(root.purged_index);
     view.sparse_indexes = sparse_indexes;
     Ok(State {
         view,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use raftvec_sparse::{PurgeCursor, SavedIndex, SparseIndex, SparseVector};
+use raftvec_sparse::{Rewrite, SavedIndex, SparseIndex, SparseVector};
 
 use super::section::{count_vector_bytes, iter_section};
 use crate::item::ItemTable;
@@ -16,20 +16,24 @@ pub(crate) struct FieldIndex {
     pub index: SparseIndex,
     /// What the last save or load has stored. All views share it.
     pub saved: Arc<Mutex<SavedIndex>>,
-    /// The progress of the current sweep. It is not saved, so a restored index starts again.
-    purge_cursor: PurgeCursor,
 }
 
 /// One index for each sparse field of the collection's spec, in the same order.
 #[derive(Clone)]
 pub(crate) struct SparseIndexes {
     pub fields: Vec<FieldIndex>,
+    /// No index has a row that was dead at this log index.
+    purged_index: u64,
+    /// The value of `purged_index` once no field is purging.
+    purge_target_index: u64,
 }
 
 impl SparseIndexes {
     pub fn new(field_count: usize) -> Self {
         Self {
             fields: Vec::from_iter((0..field_count).map(|_| FieldIndex::default())),
+            purged_index: 0,
+            purge_target_index: 0,
         }
     }
 
@@ -91,23 +95,48 @@ impl SparseIndexes {
         }
     }
 
-    /// Makes the next [`Self::purge_segments`] start at the first segment.
-    pub fn restart_purge(&mut self) {
-        for field in &mut self.fields {
-            field.purge_cursor = PurgeCursor::default();
+    /// Returns a log index such that no index has a row that was dead at it.
+    pub fn get_purged_index(&self) -> u64 {
+        match self.is_empty() {
+            true => u64::MAX,
+            false => self.purged_index,
         }
     }
 
-    /// Rewrites each field's next segments with dead rows, until they fill `budget_bytes` of sections.
-    pub fn purge_segments(&mut self, budget_bytes: usize) {
-        for field in &mut self.fields {
-            let mut posting_count = 0;
-            while count_vector_bytes(0, posting_count) < budget_bytes
-                && let Some(cursor) = field.index.purge_next_segment(field.purge_cursor)
-            {
-                posting_count += cursor.rewritten_posting_count;
-                field.purge_cursor = cursor;
+    /// Sets [`Self::get_purged_index`] of indexes that were loaded from purged files.
+    pub fn mark_purged(&mut self, log_index: u64) {
+        (self.purged_index, self.purge_target_index) = (log_index, log_index);
+    }
+
+    /// Counts the postings that wait for a merge or a compaction.
+    pub fn count_due_postings(&self) -> u64 {
+        let usages = self.fields.iter().map(|field| field.index.get_usage());
+        usages.map(|usage| usage.due_posting_count as u64).sum()
+    }
+
+    /// Returns whether [`Self::plan_rewrite`] has anything to do.
+    pub fn needs_maintenance(&self, swept_index: u64) -> bool {
+        self.get_purged_index() < swept_index || self.count_due_postings() > 0
+    }
+
+    /// Returns a field's index in `fields` and its next rewrite. Those of a purge through
+    /// `swept_index` come first. A purge ends before the next starts, so that sweeps cannot starve it.
+    pub fn plan_rewrite(&mut self, swept_index: u64) -> Option<(usize, Rewrite)> {
+        if self.purged_index == self.purge_target_index && self.purged_index < swept_index {
+            self.purge_target_index = swept_index;
+            for field in &mut self.fields {
+                field.index.start_purge();
             }
         }
+        let priorities = self.fields.iter().map(|field| {
+            let index = &field.index;
+            (index.is_purging(), index.get_usage().due_posting_count)
+        });
+        let (_, field_index) = priorities.zip(0..).max()?;
+        let rewrite = self.fields[field_index].index.plan_rewrite();
+        if !self.fields.iter().any(|field| field.index.is_purging()) {
+            self.purged_index = self.purge_target_index;
+        }
+        Some((field_index, rewrite?))
     }
 }

@@ -212,3 +212,50 @@ fn memory_estimates_include_the_postings() {
         assert!((14..17).contains(&bytes_per_posting), "{bytes_per_posting}");
     }
 }
+
+/// The old and the new segments of a whole index do not fit into the memory of a full node.
+#[test]
+fn delete_from_all_segments_leaves_their_compaction_to_maintenance() {
+    let mut replica = create_replica(0);
+    replica.write(upsert_items((0..1_200).map(|id| Item {
+        sparse_vectors: vec![create_terms(TEXT_FIELD, (0..2_000).map(|term| (term, 1.0)))],
+        ..create_item(id, id, &["a"])
+    })));
+    let full_bytes = replica.shard.estimate_index_bytes();
+    let get_percent = |replica: &Replica| replica.shard.estimate_index_bytes() * 100 / full_bytes;
+    replica.write(delete_ids((0..1_200).step_by(4)));
+    let mut percents = vec![get_percent(&replica)];
+    while replica.shard.maintain_sparse_indexes() {
+        percents.push(get_percent(&replica));
+    }
+    // Each step compacts one of three segments.
+    assert!(
+        matches!(percents[..], [98..=100, 85..95, 75..85, 70..78]),
+        "{percents:?}"
+    );
+}
+
+#[test]
+fn snapshot_is_not_purged_before_the_index_is() {
+    let (mut replica, repository) = (create_replica(100), create_repository());
+    replica.write(upsert_secret(5_000));
+    replica.write(upsert_sparse_ids(100..200));
+    replica.write(delete_ids([5_000]));
+    let deletion_index = replica.shard.get_applied_index();
+    schedule_purge(&mut replica);
+    while apply_purge_step(&mut replica) {}
+    for is_maintained in [false, true] {
+        if is_maintained {
+            replica.write(delete_ids([]));
+            replica.finish_maintenance();
+        }
+        let snapshot = replica.try_save(&repository).unwrap();
+        let is_purged = read_purged_index(snapshot.manifest()) >= deletion_index;
+        let files = list_files_with_secret(&repository, &snapshot, true);
+        assert_eq!(
+            (is_purged, files.is_empty()),
+            (is_maintained, is_maintained)
+        );
+        replica = (replica.try_restore(&repository, snapshot.manifest())).unwrap();
+    }
+}

@@ -1,0 +1,112 @@
+//! Merges, compacts and purges the sparse indexes outside `apply`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use raftvec_resources::get_memory_budget;
+
+use super::Shard;
+
+/// The output and the buffers of the largest rewrite, if all its terms are distinct.
+const MAX_REWRITE_BYTES: u64 = 48 << 20;
+/// A rewrite may start without available memory while the charges are at most this large.
+const MAX_EXEMPT_CHARGE_BYTES: u64 = 8 << 20;
+
+/// The sum of all [`RewriteCharge`]s of the process.
+static CHARGED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// The memory of a rewrite in progress, and then that of the segments that it has replaced, for as
+/// long as a query, a snapshot or a bulk write has a view with them.
+struct RewriteCharge {
+    byte_count: u64,
+    total_bytes: &'static AtomicU64,
+}
+
+impl RewriteCharge {
+    /// Rewrites free memory, so a full node runs them too, but one at a time.
+    fn acquire(total_bytes: &'static AtomicU64, available_bytes: u64) -> Option<Self> {
+        let add_charge = |charged_bytes| {
+            let sum = charged_bytes + MAX_REWRITE_BYTES;
+            (charged_bytes <= MAX_EXEMPT_CHARGE_BYTES || sum <= available_bytes).then_some(sum)
+        };
+        total_bytes
+            .fetch_update(Relaxed, Relaxed, add_charge)
+            .ok()?;
+        Some(Self {
+            byte_count: MAX_REWRITE_BYTES,
+            total_bytes,
+        })
+    }
+
+    fn resize(&mut self, byte_count: u64) {
+        self.total_bytes.fetch_add(byte_count, Relaxed);
+        let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
+        self.total_bytes.fetch_sub(previous_count, Relaxed);
+    }
+}
+
+impl Drop for RewriteCharge {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
+impl Shard {
+    /// Rewrites one segment if that is due and fits into memory. Returns whether there was any work.
+    /// [`Self::run_index_maintenance`] includes it.
+    pub fn maintain_sparse_indexes(&self) -> bool {
+        let view = self.published_view.load();
+        if !view
+            .sparse_indexes
+            .needs_maintenance(view.purge.swept_index)
+        {
+            return false;
+        }
+        drop(view);
+        let Some(_guard) = self.sparse_maintenance_lock.try_lock() else {
+            return false;
+        };
+        let available_bytes = get_memory_budget().get_status().get_available_bytes();
+        let Some(mut charge) = RewriteCharge::acquire(&CHARGED_BYTES, available_bytes) else {
+            return false;
+        };
+        let mut state = self.state.write();
+        let swept_index = state.view.purge.swept_index;
+        let Some((field_index, rewrite)) = state.view.sparse_indexes.plan_rewrite(swept_index)
+        else {
+            // A purge may have ended.
+            self.publish_and_retire_view(&mut state);
+            return true;
+        };
+        drop(state);
+        let source_bytes = rewrite.count_source_bytes();
+        let executed = rewrite.execute();
+        charge.resize(source_bytes as u64);
+        let mut state = self.state.write();
+        let index = &mut state.view.sparse_indexes.fields[field_index].index;
+        index.install_rewrite(&executed, Arc::new(charge));
+        self.publish_and_retire_view(&mut state);
+        // The replaced segments are freed with `executed`, which must not happen under the lock.
+        drop(state);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rewrite_on_a_full_node_waits_until_replaced_segments_are_freed() {
+        static TOTAL_BYTES: AtomicU64 = AtomicU64::new(0);
+        let acquire = |available_bytes| RewriteCharge::acquire(&TOTAL_BYTES, available_bytes);
+        let mut charge = acquire(0).unwrap();
+        assert!(acquire(0).is_none());
+        assert!(acquire(2 * MAX_REWRITE_BYTES).is_some());
+        charge.resize(MAX_EXEMPT_CHARGE_BYTES + 1);
+        assert!(acquire(0).is_none());
+        drop(charge);
+        assert!(acquire(0).is_some());
+        assert_eq!(TOTAL_BYTES.load(Relaxed), 0);
+    }
+}
