@@ -19,6 +19,8 @@ use crate::table_state::SearchState;
 const MAX_SCANNED_UNLINKED_COUNT: u32 = 4096;
 /// A graph that lacks a greater share of the rows saves too little.
 const MAX_UNLINKED_SHARE: f32 = 0.25;
+/// Among a greater share of unlinked or unchecked rows, a new topic would not stand out.
+const MAX_UNCHECKED_SHARE: f32 = 0.4;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -132,10 +134,14 @@ impl<R: RowSource> TableSearch<'_, R> {
         let unlinked =
             (counters.uncovered_count > MAX_SCANNED_UNLINKED_COUNT).then_some(UnlinkedRows {
                 share: counters.uncovered_count as f32 / counters.slot_count as f32,
+                edgeless_share: counters.slot_count.saturating_sub(counters.linked_count) as f32
+                    / counters.slot_count as f32,
                 contains_slot,
             });
-        let uses_graph =
-            self.may_search_graph() && unlinked.is_none_or(|rows| rows.share <= MAX_UNLINKED_SHARE);
+        let uses_graph = self.may_search_graph()
+            && unlinked.is_none_or(|rows| {
+                rows.edgeless_share <= MAX_UNLINKED_SHARE && rows.share <= MAX_UNCHECKED_SHARE
+            });
         let scanned_slots = match uses_graph && unlinked.is_none() {
             true => table.unlinked.list_slots(),
             false => Vec::new(),

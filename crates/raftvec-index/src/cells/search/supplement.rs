@@ -29,13 +29,16 @@ pub struct GraphResults<'a> {
 pub struct UnlinkedRows<'a> {
     /// Their share of the table.
     pub share: f32,
+    /// The part of `share` that has no edges. The others only await a check, and the graph finds them
+    /// unless they form a new topic.
+    pub edgeless_share: f32,
     /// Returns whether a slot has one of them.
     pub contains_slot: &'a dyn Fn(u32) -> bool,
 }
 
 impl UnlinkedRows<'_> {
     /// Estimates their share of a query's `k` results. A new topic shows in the cells of the first round,
-    /// or in `best_slots`. What chance could explain is discounted, because an overestimate is expensive.
+    /// or in `best_slots`. What their overall share and chance explain is discounted, because an overestimate is expensive.
     pub(super) fn estimate_local_share(
         self,
         layout: Layout,
@@ -54,11 +57,17 @@ impl UnlinkedRows<'_> {
                 unlinked_count += f32::from((self.contains_slot)(*cell.get_slot(layout, position)));
             }
         }
-        let cell_share = (unlinked_count - 2.0 * unlinked_count.sqrt()) / sampled_count.max(1.0);
+        let compute_excess = |count: f32, total: f32| {
+            let expected_count = self.share * total;
+            (count - expected_count - 2.0 * expected_count.sqrt())
+                / (total - expected_count).max(1.0)
+        };
         let best_count = best_slots
             .filter(|&slot| (self.contains_slot)(slot))
             .count();
-        let best_share = f32::from(best_count >= k.min(2)) * best_count as f32 / k as f32;
-        self.share.max(cell_share).max(best_share).min(1.0)
+        let best_share =
+            f32::from(best_count >= k.min(2)) * compute_excess(best_count as f32, k as f32);
+        let excess = compute_excess(unlinked_count, sampled_count).max(best_share);
+        (self.edgeless_share + excess.max(0.0)).min(1.0)
     }
 }
