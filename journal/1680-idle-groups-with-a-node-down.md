@@ -35,7 +35,9 @@ logged only 948 and 960 demotions. A timeout can end the attempt between its com
 - Elections are not limited, so failover is as fast as before. The 333 of them still saturate the cores for about 5 s, which is when one read failed.
 - On a node that leads over 64 idle groups with the failed node, some demotions are later: up to 20 s here. A reboot of another voter in that time waits as it
   does in any group before its demotion.
-- A node with over 128 replicas for each core takes at least 1 s longer to serve for each further 128. If its replicas wait for missing peers, that is 10 s.
+- A node with over 128 replicas for each core takes at least 1 s longer to serve for each further 128.
+  A replica that waits for missing peers returns its permit at once. It first kept it for 10 s, and a tester found that `cluster recover` then
+  left 323 of 400 shards down: the command ends only the waits of replicas that have started.
 - A quiescent group polls its demoted voter every 0.5 to 4.8 s. The voter's first request resumes it.
 
 No message changed. A follower of 0.3.0 refuses to quiesce during a demotion, and its group stays active as before.

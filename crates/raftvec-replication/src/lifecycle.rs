@@ -17,7 +17,7 @@ use crate::instance::Instance;
 use crate::recovery::{LocalState, RecoveryDriver, RecoveryMachine, wait_for_rejoin_start};
 
 const RESTART_DELAY: Duration = Duration::from_millis(200);
-/// A replica that waits for its peers or for a transfer stops counting as starting after this time.
+/// A replica that waits for a leader or for a transfer stops counting as starting after this time.
 const START_PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An idle group quiesces this soon after its replica serves, if many are active.
 const SETTLING_DELAY: Duration = Duration::from_secs(1);
@@ -127,6 +127,10 @@ impl Supervisor {
         tokio::spawn(async move {
             let start = async {
                 while !group.gate.is_serving() {
+                    // An operator's command ends only the waits of replicas that have started.
+                    if group.diagnostics.lock().overridable_wait.is_some() {
+                        return;
+                    }
                     sleep(group.host.config.heartbeat_interval).await;
                 }
                 sleep(SETTLING_DELAY).await;

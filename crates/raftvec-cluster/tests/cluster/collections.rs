@@ -413,6 +413,22 @@ async fn node_starts_few_replicas_at_a_time_also_if_they_cannot_serve() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replicas_that_wait_for_an_operator_delay_the_start_of_no_other() {
+    let (mut cluster, _) = TestCluster::start_with_collection(3, 6).await;
+    for node in &mut cluster.nodes {
+        node.lose_power().await;
+    }
+    for node in &mut cluster.nodes[..2] {
+        node.config.replication.max_starting_count = 2;
+        node.start();
+    }
+    sleep(Duration::from_secs(7)).await;
+    let mut shards = cluster.get_process(0).list_replicas();
+    shards.retain(|shard| shard.replica.get_status().is_blocked_by_rejoin_rule);
+    assert_eq!(shards.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletion_leaves_the_groups_of_other_collections_quiescent() {
     let (mut cluster, _) = TestCluster::start_with_collection(3, 4).await;
     cluster.create_collection("deleted", 2, 3).await;
