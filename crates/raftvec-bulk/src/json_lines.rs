@@ -10,8 +10,9 @@ use rayon::prelude::*;
 use crate::line_decoder::LineDecoder;
 use crate::row::Row;
 
-/// Holds the largest payload and eight vectors of the largest dimension.
-const MAX_LINE_BYTES: usize = 8 << 20;
+/// Holds the largest payload, and eight dense and eight sparse vectors of the largest sizes, also with
+/// values that are written as doubles.
+const MAX_LINE_BYTES: usize = 32 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct JsonLinesReader {
@@ -75,4 +76,41 @@ fn parse_line(line_number: u64, bytes: &[u8]) -> Result<Row> {
     let text = str::from_utf8(bytes.trim_ascii_end())
         .context("expected uncompressed JSON Lines in UTF-8, or a file name that ends in .npy")?;
     Row::parse(line_number, text)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Seek, Write};
+
+    use raftvec_api::limits::*;
+    use raftvec_api::{Item, SparseVector, Vector};
+
+    use super::*;
+    use crate::row::format_marked_row;
+
+    #[test]
+    fn exported_line_of_the_largest_item_is_read() -> Result<()> {
+        let value = -f32::MIN_POSITIVE;
+        let indices = Vec::from_iter(u32::MAX - MAX_SPARSE_TERM_COUNT as u32..u32::MAX);
+        let item = Item {
+            id: Some(1.into()),
+            payload: format!(r#"{{"a":"{}"}}"#, "x".repeat(MAX_PAYLOAD_BYTES - 8)).into(),
+            vectors: (0..MAX_GENERATION_COUNT)
+                .map(|index| Vector::new(format!("v{index}"), &[value; MAX_DIMENSION]))
+                .collect(),
+            sparse_vectors: (0..MAX_SPARSE_FIELD_COUNT)
+                .map(|index| {
+                    let values = vec![value; indices.len()];
+                    SparseVector::new(format!("s{index}"), indices.clone(), values)
+                })
+                .collect(),
+            ..Item::default()
+        };
+        let mut file = tempfile::tempfile()?;
+        file.write_all(&format_marked_row("", &item, 0)?)?;
+        file.rewind()?;
+        let rows = JsonLinesReader::new(file, &ProgressBar::hidden())?.read_rows(1, 1)?;
+        assert!(rows[0].item == item);
+        Ok(())
+    }
 }
