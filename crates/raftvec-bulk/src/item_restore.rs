@@ -107,9 +107,11 @@ pub async fn restore_items(
     let source_generations = source.describe(Describe::default()).await?.generations;
     let topology = client.refresh_topology().await?;
     let can_mark = topology.get_cluster_version() >= CLUSTER_VERSION_4;
-    let mut specs = topology.collections.iter().flat_map(|known| &known.spec);
-    let target_spec = (specs.find(|spec| spec.name == collection))
-        .with_context(|| format!("collection {collection:?} does not exist"))?;
+    let find_spec = |name: &str| {
+        let mut specs = topology.collections.iter().flat_map(|known| &known.spec);
+        (specs.find(|spec| spec.name == name))
+            .with_context(|| format!("collection {name:?} does not exist"))
+    };
     let selection = options.only.as_deref().map(|path| {
         ItemSelection::read(path, &tenant, options.undelete)
             .with_context(|| format!("--only {path:?}"))
@@ -118,7 +120,8 @@ pub async fn restore_items(
         source,
         generation_names: map_generation_names(&source_generations, &generations)?,
         target,
-        target_spec,
+        source_spec: find_spec(&options.from)?,
+        target_spec: find_spec(collection)?,
         selection: selection.transpose()?,
         new_marker_id: can_mark.then(|| rand::random_range(1..MARKER_ID_LIMIT)),
         tenant,
@@ -167,6 +170,7 @@ fn map_generation_names(
 struct ItemRestore<'a> {
     source: Session,
     target: Session,
+    source_spec: &'a CollectionSpec,
     target_spec: &'a CollectionSpec,
     tenant: String,
     /// The result of [`map_generation_names`].
@@ -294,7 +298,7 @@ impl ItemRestore<'_> {
             let omitted = item.sparse_vectors.extract_if(.., is_omitted);
             (report.omitted_generations).extend(omitted.map(|vector| vector.field));
             let selection = self.selection.as_ref();
-            if live_item.is_some_and(|live_item| has_content(live_item, &item)) {
+            if live_item.is_some_and(|live_item| has_content(live_item, &item, self.source_spec)) {
                 report.equal_count += 1;
             } else if selection.is_some_and(|selection| !selection.contains_item(&item)) {
                 report.excluded_count += 1;
@@ -333,10 +337,13 @@ fn is_deleted(row: &Row) -> bool {
     row.item.version == 0
 }
 
-/// A vector that was added since the backup is no difference.
-fn has_content(live_item: &Item, item: &Item) -> bool {
+/// A dense vector that was added since the backup is no difference, because a backfill adds them.
+/// Neither is a sparse vector of a field that `source_spec` lacks.
+fn has_content(live_item: &Item, item: &Item, source_spec: &CollectionSpec) -> bool {
     let mut vectors = item.vectors.iter();
     live_item.payload == item.payload
-        && (item.sparse_vectors.iter()).all(|vector| live_item.sparse_vectors.contains(vector))
+        && (source_spec.sparse_fields.iter()).all(|field| {
+            live_item.find_sparse_vector(&field.name) == item.find_sparse_vector(&field.name)
+        })
         && vectors.all(|vector| live_item.vectors.contains(vector))
 }

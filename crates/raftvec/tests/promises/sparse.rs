@@ -191,7 +191,7 @@ async fn backups_exports_and_imports_keep_sparse_vectors() -> anyhow::Result<()>
     }
 
     // These items differ from the backup only in their sparse vectors.
-    let updates = [(6, vec![]), (8, vec![1])].map(|(id, indices)| {
+    let updates = [(1, vec![1]), (6, vec![]), (8, vec![1])].map(|(id, indices)| {
         let values = vec![1.0; indices.len()];
         ItemVectors {
             id: Some(id.into()),
@@ -208,7 +208,7 @@ async fn backups_exports_and_imports_keep_sparse_vectors() -> anyhow::Result<()>
     let options = format!("--from=restored --tenant={TENANT} --undelete --overwrite");
     let output = run_command(&fixture, &format!("restore-items {COLLECTION} {options}")).await?;
     assert!(
-        output.contains("597 unchanged, 1 deleted, 2 changed"),
+        output.contains("596 unchanged, 1 deleted, 3 changed"),
         "{output}"
     );
     check_tenant(&session.with_linearizable_reads(), &expected).await;
