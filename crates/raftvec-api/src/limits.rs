@@ -36,6 +36,8 @@ pub const MAX_SPARSE_FIELD_COUNT: usize = 8;
 pub const MAX_SPARSE_TERM_COUNT: usize = 1 << 16;
 /// Magnitude of a value in a sparse vector. Below it, no score overflows a float32.
 pub const MAX_SPARSE_VALUE: f32 = 1e15;
+/// The same in a query with `has_idf_weights`. No IDF exceeds 64.
+pub const MAX_WEIGHTED_SPARSE_VALUE: f32 = 64.0 * MAX_SPARSE_VALUE;
 /// Size of the options of a text.
 pub const MAX_BM25_OPTIONS_BYTES: usize = 64 << 10;
 /// Prefetches of a query, at all depths together.

@@ -35,7 +35,7 @@ impl TermStatistics {
                 let frequency = count as f32;
                 value * ((row_count - frequency + 0.5) / (frequency + 0.5) + 1.0).ln()
             });
-        SparseVector::new(query.indices().to_vec(), values.collect())
+        SparseVector::from_weighted_query(query.indices().to_vec(), values.collect())
     }
 
     fn validate_counts(&self, term_count: usize) -> Result<(), InputError> {

@@ -8,6 +8,9 @@ pub const MAX_TERM_COUNT: usize = 1 << 16;
 /// The greatest absolute value in a vector. It keeps every dot product finite as an `f32`.
 pub const MAX_VALUE_MAGNITUDE: f32 = 1e15;
 
+/// No IDF of 64-bit counts is greater.
+const MAX_IDF: f32 = 64.0;
+
 /// Strictly ascending indices, called *terms*, each with a finite value.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SparseVector {
@@ -18,7 +21,20 @@ pub struct SparseVector {
 impl SparseVector {
     /// Validates a vector whose `indices` must be strictly ascending.
     pub fn new(indices: Vec<u32>, values: Vec<f32>) -> Result<Self, InputError> {
-        validate_values(indices.len(), &values)?;
+        Self::with_max_magnitude(indices, values, MAX_VALUE_MAGNITUDE)
+    }
+
+    /// Like [`Self::new`], for a query whose values have been multiplied by their IDF.
+    pub fn from_weighted_query(indices: Vec<u32>, values: Vec<f32>) -> Result<Self, InputError> {
+        Self::with_max_magnitude(indices, values, MAX_VALUE_MAGNITUDE * MAX_IDF)
+    }
+
+    fn with_max_magnitude(
+        indices: Vec<u32>,
+        values: Vec<f32>,
+        max_magnitude: f32,
+    ) -> Result<Self, InputError> {
+        validate_values(indices.len(), &values, max_magnitude)?;
         for (position, &[previous, index]) in (1..).zip(indices.array_windows()) {
             ensure_input!(
                 previous < index,
@@ -32,7 +48,7 @@ impl SparseVector {
     /// Validates and sorts a vector whose `indices` are distinct and in any order, which is what
     /// Qdrant accepts. An error names a position in the arguments.
     pub fn from_unsorted(indices: &[u32], values: &[f32]) -> Result<Self, InputError> {
-        validate_values(indices.len(), values)?;
+        validate_values(indices.len(), values, MAX_VALUE_MAGNITUDE)?;
         let mut positions: Vec<usize> = (0..indices.len()).collect();
         positions.sort_by_key(|&position| indices[position]);
         for &[first, second] in positions.array_windows() {
@@ -79,7 +95,11 @@ pub(crate) fn is_valid_value(value: f32) -> bool {
     value.abs() <= MAX_VALUE_MAGNITUDE
 }
 
-fn validate_values(index_count: usize, values: &[f32]) -> Result<(), InputError> {
+fn validate_values(
+    index_count: usize,
+    values: &[f32],
+    max_magnitude: f32,
+) -> Result<(), InputError> {
     ensure_input!(
         index_count <= MAX_TERM_COUNT,
         "indices",
@@ -93,9 +113,9 @@ fn validate_values(index_count: usize, values: &[f32]) -> Result<(), InputError>
     );
     for (position, &value) in values.iter().enumerate() {
         ensure_input!(
-            is_valid_value(value),
+            value.abs() <= max_magnitude,
             format!("values[{position}]"),
-            "is {value:e}, but must be a number of magnitude at most {MAX_VALUE_MAGNITUDE:e}"
+            "is {value:e}, but must be a number of magnitude at most {max_magnitude:e}"
         );
     }
     Ok(())

@@ -5,6 +5,7 @@ use prost::Message;
 use super::field_checks::{check_distinct, check_enum, check_name, check_range};
 use crate::limits::{
     MAX_BM25_OPTIONS_BYTES, MAX_SPARSE_FIELD_COUNT, MAX_SPARSE_TERM_COUNT, MAX_SPARSE_VALUE,
+    MAX_WEIGHTED_SPARSE_VALUE,
 };
 use crate::{CollectionSpec, Error, Query, Result, SparseModifier, SparseVector, Target};
 
@@ -28,12 +29,16 @@ impl CollectionSpec {
 impl SparseVector {
     /// Checks everything that does not depend on the collection.
     pub fn validate(&self) -> Result<()> {
+        self.validate_with_max_value(MAX_SPARSE_VALUE)
+    }
+
+    fn validate_with_max_value(&self, max_value: f32) -> Result<()> {
         check_name("sparse field", &self.field, 1)?;
-        (self.check_terms())
+        (self.check_terms(max_value))
             .map_err(|error| error.add_context(format_args!("sparse vector {:?}", self.field)))
     }
 
-    fn check_terms(&self) -> Result<()> {
+    fn check_terms(&self, max_value: f32) -> Result<()> {
         let term_count = self.indices.len();
         if let Some(document) = &self.document {
             check_range("number of indices beside a document", term_count, 0..=0)?;
@@ -58,10 +63,10 @@ impl SparseVector {
                 )));
             }
         }
-        let is_invalid = |value: &f32| value.is_nan() || value.abs() > MAX_SPARSE_VALUE;
+        let is_invalid = |value: &f32| value.is_nan() || value.abs() > max_value;
         self.values.iter().position(is_invalid).map_or(Ok(()), |position| {
             Err(Error::invalid_argument(format!(
-                "values[{position}] is {:e}; it must be a number with a magnitude of at most {MAX_SPARSE_VALUE:e}",
+                "values[{position}] is {:e}; it must be a number with a magnitude of at most {max_value:e}",
                 self.values[position]
             )))
         })
@@ -100,6 +105,9 @@ impl Query {
                 "the query has both vector and sparse_vector; set one of them",
             ));
         }
-        vector.validate()
+        vector.validate_with_max_value(match self.has_idf_weights {
+            true => MAX_WEIGHTED_SPARSE_VALUE,
+            false => MAX_SPARSE_VALUE,
+        })
     }
 }

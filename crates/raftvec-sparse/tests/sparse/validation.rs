@@ -60,8 +60,13 @@ fn largest_vector_has_a_finite_score() {
     let vector = SparseVector::new(indices, vec![MAX_VALUE_MAGNITUDE; MAX_TERM_COUNT]).unwrap();
     let mut index = SparseIndex::default();
     index.insert_rows(u32::MAX, &[(u64::MAX, &vector)]).unwrap();
+    let statistics = TermStatistics {
+        row_count: u64::MAX,
+        document_frequencies: vec![0; MAX_TERM_COUNT],
+    };
+    let query = statistics.apply_idf(&vector).unwrap();
     assert!(
-        index.search(u32::MAX, &vector, 1, &AllRows).unwrap()[0]
+        index.search(u32::MAX, &query, 1, &AllRows).unwrap()[0]
             .score
             .is_finite()
     );

@@ -89,9 +89,12 @@ impl View {
             has_id_order: true,
             ..QueryResult::default()
         };
-        let mut vector =
-            raftvec_sparse::SparseVector::new(vector.indices.clone(), vector.values.clone())
-                .map_err(convert_input_error)?;
+        let create_vector = match query.has_idf_weights {
+            true => raftvec_sparse::SparseVector::from_weighted_query,
+            false => raftvec_sparse::SparseVector::new,
+        };
+        let mut vector = create_vector(vector.indices.clone(), vector.values.clone())
+            .map_err(convert_input_error)?;
         if self.config.spec.sparse_fields[field_index].modifier() == SparseModifier::Idf {
             let mut statistics = index.count_terms(tenant.id, &vector);
             if !query.has_idf_weights && !query.only_statistics {
