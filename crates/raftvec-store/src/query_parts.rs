@@ -20,16 +20,17 @@ fn get_id(hit: &Hit) -> Option<&ItemId> {
     hit.item.as_ref()?.id.as_ref()
 }
 
-/// Returns the search of `part` alone, for hits that also match `filters`.
-fn extract_search(part: &Query, filters: &[&Filter]) -> Query {
+/// Returns the search of `part` alone, with the `filter` and `exact` of all parts in `path`.
+fn extract_search(part: &Query, path: &[&Query]) -> Query {
+    let filters = Vec::from_iter(path.iter().flat_map(|part| &part.filter));
     Query {
         vector: part.vector.clone(),
         sparse_vector: part.sparse_vector.clone(),
         has_idf_weights: part.has_idf_weights,
         k: part.k,
         effective_k: part.effective_k,
-        exact: part.exact,
-        filter: match *filters {
+        exact: path.iter().any(|part| part.exact),
+        filter: match filters[..] {
             [] => None,
             [filter] => Some(filter.clone()),
             _ => Some(Filter::and(filters.iter().copied().cloned())),
@@ -41,13 +42,13 @@ fn extract_search(part: &Query, filters: &[&Filter]) -> Query {
 /// Returns whether `predicate` holds for the search of a part of `query` that has no prefetch.
 pub(crate) fn has_search(
     query: &Query,
-    filters: &[&Filter],
+    ancestors: &[&Query],
     predicate: &impl Fn(&Query) -> bool,
 ) -> bool {
-    let filters = Vec::from_iter(filters.iter().copied().chain(&query.filter));
+    let path = [ancestors, &[query]].concat();
     match query.prefetch.is_empty() {
-        true => predicate(&extract_search(query, &filters)),
-        false => (query.prefetch.iter()).any(|part| has_search(part, &filters, predicate)),
+        true => predicate(&extract_search(query, &path)),
+        false => (query.prefetch.iter()).any(|part| has_search(part, &path, predicate)),
     }
 }
 
@@ -95,20 +96,20 @@ impl View {
         Ok(result)
     }
 
-    /// Returns the result of `part` as with `defers_ranking`. `filters` are those of the parts above it.
+    /// Returns the result of `part` as with `defers_ranking`. `ancestors` are the parts above it.
     fn evaluate_part(
         &self,
         tenant: &str,
         part: &Query,
-        filters: &[&Filter],
+        ancestors: &[&Query],
         locations: &mut Locations,
         deadline: &Deadline,
     ) -> Result<QueryResult> {
         check_deadline(deadline, 0)?;
-        let filters = Vec::from_iter(filters.iter().copied().chain(&part.filter));
+        let path = [ancestors, &[part]].concat();
         if part.prefetch.is_empty() {
             let (result, hit_locations) =
-                self.query_items(tenant, &extract_search(part, &filters), deadline)?;
+                self.query_items(tenant, &extract_search(part, &path), deadline)?;
             locations.extend(
                 result
                     .hits
@@ -120,7 +121,7 @@ impl View {
             return Ok(result);
         }
         let prefetch = part.prefetch.iter().enumerate().map(|(index, part)| {
-            (self.evaluate_part(tenant, part, &filters, locations, deadline))
+            (self.evaluate_part(tenant, part, &path, locations, deadline))
                 .map_err(|error| error.add_context(format_args!("prefetch[{index}]")))
         });
         let prefetch = prefetch.collect::<Result<Vec<_>>>()?;

@@ -5,11 +5,14 @@
 //! `apply` therefore tests only the latter, and defers the write if they are too many.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
+use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, Filter, ItemId, PayloadEditor, Predicate, Result, WritePlan, require_field,
+    Error, Filter, ItemId, PayloadEditor, Predicate, Result, UpdateVectors, WritePlan,
+    require_field,
 };
 use raftvec_resources::Deadline;
 use roaring::RoaringTreemap;
@@ -52,7 +55,8 @@ pub(crate) fn decode_rows(bytes: &[u8]) -> Result<RoaringTreemap> {
 pub struct PreparedWrite {
     /// Goes into the log entry.
     pub plan: WritePlan,
-    /// The size of the rows that a payload edit appends.
+    /// The size of the rows that a payload edit or a vector update copies. A sparse section counts
+    /// twice, because its postings can be larger than it.
     pub copied_bytes: u64,
 }
 
@@ -79,7 +83,7 @@ impl<'a> Dependencies<'a> {
             }
             Operation::UpdateVectors(update) => {
                 let ids = update.items.iter().flat_map(|item| &item.id);
-                (Some(update.condition.as_ref()?), Some(ids.collect()))
+                (update.condition.as_ref(), Some(ids.collect()))
             }
             _ => return None,
         };
@@ -222,13 +226,47 @@ impl View {
                 if let Err(error) = self.compute_payloads(&editor, &matches, check_item) {
                     prepared.plan.refusal = Some(error);
                     prepared.copied_bytes = 0;
+                } else if !edit.is_dry_run {
+                    let sizes = matches.iter().map(|&item| self.get_section_bytes(item));
+                    prepared.copied_bytes += sizes.sum::<usize>() as u64;
                 }
+            }
+            Operation::UpdateVectors(update) if !update.is_dry_run => {
+                prepared.copied_bytes = self.estimate_copied_bytes(update, &matches) as u64;
             }
             _ => {}
         }
         // Work that was stopped has had arbitrary results.
         check_deadline(deadline, 0)?;
         Ok(prepared)
+    }
+
+    fn get_section_bytes(&self, item: Location) -> usize {
+        self.items.get_record(item).get_section_bytes()
+    }
+
+    /// Returns an upper bound of [`PreparedWrite::copied_bytes`]. An update that only attaches missing
+    /// dense vectors copies nothing.
+    fn estimate_copied_bytes(&self, update: &UpdateVectors, matches: &[Location]) -> usize {
+        let has_sparse_vector = (update.items.iter()).any(|entry| !entry.sparse_vectors.is_empty());
+        let vectors = update.items.iter().flat_map(|entry| &entry.vectors);
+        let generation_indexes = BTreeSet::from_iter(
+            vectors.filter_map(|vector| self.resolve_generation(&vector.generation).ok()),
+        );
+        let is_copied = |item: &&Location| {
+            let mut generations = generation_indexes
+                .iter()
+                .map(|&index| &self.generations[index]);
+            has_sparse_vector
+                || generations.any(|known| known.find_vector(&self.items, **item).is_some())
+        };
+        let (mut row_bytes, mut section_bytes) = (0, 0);
+        for &item in matches.iter().filter(is_copied) {
+            row_bytes += self.items.get_content_length(item) + self.get_item_vector_bytes();
+            section_bytes += self.get_section_bytes(item);
+        }
+        // `apply` refuses an update that copies more.
+        row_bytes.min(MAX_REQUEST_BYTES) + section_bytes.min(MAX_REQUEST_BYTES)
     }
 
     fn create_plan(&self, tenant: &Tenant, matches: &[Location]) -> WritePlan {

@@ -9,7 +9,7 @@ use raftvec_api::sharding::get_tenant;
 use raftvec_api::{Error, ErrorCode, PlannedWrite, Result, WritePlan, WriteRequest, WriteResponse};
 use raftvec_cluster::ReplicaScan;
 use raftvec_resources::Deadline;
-use raftvec_store::{PreparedWrite, Shard};
+use raftvec_store::PreparedWrite;
 use tokio::time::{sleep, timeout};
 
 use crate::memory::edit_pressure::wait_for_step_memory;
@@ -34,7 +34,9 @@ pub async fn propose_write(
     mut request: WriteRequest,
 ) -> Result<WriteResponse> {
     shard.machine.shard.clear_stale_write(&mut request);
-    if request.operation.as_ref().is_some_and(Shard::needs_plan) {
+    if (request.operation.as_ref())
+        .is_some_and(|operation| shard.machine.shard.needs_plan(operation))
+    {
         return Box::pin(propose_planned_write(shard, scheduler, request.into())).await;
     }
     wait_for_tenant(shard, get_tenant(&request.target)).await?;

@@ -151,7 +151,7 @@ impl View {
         Ok(edited)
     }
 
-    pub(super) fn get_item_vector_bytes(&self) -> usize {
+    pub fn get_item_vector_bytes(&self) -> usize {
         let specs = self
             .generations
             .iter()

@@ -10,9 +10,15 @@ use crate::view::View;
 use crate::write_plan::{Dependencies, PreparedWrite};
 
 impl Shard {
-    /// Returns whether the log entry of `operation` needs a [`WritePlan`] to take bounded time.
-    pub fn needs_plan(operation: &Operation) -> bool {
-        Dependencies::find(operation).is_some()
+    /// Returns whether the log entry of `operation` needs a [`WritePlan`] to take bounded time, or its
+    /// admission needs the size of the sparse vectors that it copies.
+    pub fn needs_plan(&self, operation: &Operation) -> bool {
+        match operation {
+            Operation::UpdateVectors(update) if update.condition.is_none() => {
+                !self.config.spec.sparse_fields.is_empty()
+            }
+            _ => Dependencies::find(operation).is_some(),
+        }
     }
 
     /// Returns the filter that each replica compiles when it applies `operation`.

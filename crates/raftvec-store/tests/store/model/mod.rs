@@ -65,7 +65,7 @@ impl CheckedReplica {
             return self.apply_planned_write(write, write_id);
         }
         let (tenant, operation) = draw_write(&mut self.random, &self.model);
-        if self.planned_write.is_none() && Shard::needs_plan(&operation) {
+        if self.planned_write.is_none() && self.replica.shard.needs_plan(&operation) {
             let request = self
                 .replica
                 .select_tenant(tenant)

@@ -234,3 +234,71 @@ fn sparse_vectors_need_cluster_version_4() {
     // The backup command of release 0.3.0 is refused for this version.
     assert_eq!(Shard::new(config).get_format_version(), CLUSTER_VERSION_4);
 }
+
+#[test]
+fn plan_has_the_size_of_the_sparse_vectors_that_a_write_copies() {
+    const SECTION_BYTES: u64 = 8 * 10_000;
+    let mut replica = create_replica(0);
+    replica.write(upsert_items([Item {
+        sparse_vectors: vec![create_terms(
+            TEXT_FIELD,
+            (0..10_000).map(|term| (term, 1.0)),
+        )],
+        ..create_item(1, 1, &["a"])
+    }]));
+    let raw_vectors = vec![create_terms(RAW_FIELD, [(1, 1.0)])];
+    let dense_vectors = create_item(1, 2, &["a"]).vectors;
+    for (operation, expected_count) in [
+        (
+            update_vectors([(1.into(), Vec::new(), raw_vectors.clone())]),
+            2,
+        ),
+        (update_vectors([(2.into(), Vec::new(), raw_vectors)]), 0),
+        (update_vectors([(1.into(), dense_vectors, Vec::new())]), 2),
+        (set_field(Filter::and([]), r#"{"group":9}"#.into()), 2),
+    ] {
+        assert!(replica.shard.needs_plan(&operation));
+        let request = replica.create_request(operation, None);
+        let prepared = (replica
+            .shard
+            .prepare_write(&request, None, &Default::default()))
+        .unwrap();
+        assert_eq!(prepared.copied_bytes / SECTION_BYTES, expected_count);
+        let response = replica.apply_plan(&request, &prepared.plan).unwrap();
+        assert_eq!(response.affected_count, expected_count.min(1));
+    }
+}
+
+/// Only an exact search is scheduled as a scan, and `may_scan` builds the searches as a read does.
+#[test]
+fn exact_applies_to_all_prefetches_below() {
+    let replica = create_replica(10);
+    let fuse = |part, exact| Query {
+        prefetch: vec![part],
+        ranking: Some(Box::new(Ranking {
+            kind: Some(ranking::Kind::ScoreFusion(ScoreFusion::default())),
+        })),
+        k: 5,
+        exact,
+        ..Query::default()
+    };
+    for (is_root_exact, is_child_exact) in [(false, false), (true, false), (false, true)] {
+        let dense = Query {
+            vector: create_item(0, 0, &["a"]).vectors.pop(),
+            k: 5,
+            ..Query::default()
+        };
+        let request = ReadRequest {
+            target: replica.create_request(delete_ids([]), None).target,
+            operation: Some(Read::Query(fuse(
+                fuse(dense, is_child_exact),
+                is_root_exact,
+            ))),
+            ..ReadRequest::default()
+        };
+        assert_eq!(
+            replica.shard.may_scan(&request),
+            is_root_exact || is_child_exact
+        );
+    }
+}
