@@ -262,3 +262,54 @@ def test_bad_sparse_vector_refuses_the_whole_write(http: httpx.Client, path: str
     body = {"points": [*valid_points, point]}
     assert 'sparse field "other"' in get_error(http.put(f"{path}/points", json=body))
     assert get_result(http.post(f"{path}/points/count"))["count"] == len(TEXTS)
+
+
+def test_query_with_the_greatest_value_is_weighted(http: httpx.Client, path: str) -> None:
+    vector = {"indices": [7], "values": [1e15]}
+    get_result(http.put(f"{path}/points", json={"points": [build_point(9, vector)]}))
+    body = {"query": vector, "using": "text"}
+    (hit,) = get_result(http.post(f"{path}/points/query", json=body))["points"]
+    assert hit["score"] == pytest.approx(1e30 * compute_idf(5, 1))
+
+
+def test_groups_are_filled_after_a_round_without_hits(http: httpx.Client, path: str) -> None:
+    points = [
+        {
+            "id": number,
+            "vector": {"dense": [-number], "text": build_document("a" if number < 40 else "EIO")},
+            "payload": {"page": number % 5},
+        }
+        for number in range(100)
+    ]
+    get_result(http.put(f"{path}/points", json={"points": points}))
+    body = {"prefetch": DENSE, "query": build_document("EIO"), "using": "text", "limit": 5}
+    result = get_result(http.post(f"{path}/points/query/groups", json=body | {"group_by": "page"}))
+    assert [len(group["hits"]) for group in result["groups"]] == [3] * 5
+
+
+def test_candidates_may_exceed_the_size_of_a_response(http: httpx.Client, collection: str) -> None:
+    path, text = f"/collections/{collection}", "x" * 1_000_000
+    schema = SCHEMA | {"sharding_method": "custom", "shard_number": 1}
+    get_result(http.put(path, json=schema))
+    for number in range(70):
+        point = build_point(number, build_document("disk"))
+        point["payload"] = {"pages": [number, number + 1], "text": text}
+        get_result(http.put(f"{path}/points", json={"points": [point], "shard_key": "a"}))
+    sparse = {"query": build_document("disk"), "using": "text"}
+    for part in [DENSE, sparse]:
+        query = {"prefetch": part | {"limit": 70}, "query": RRF, "shard_key": "a", "limit": 1}
+        for route, arguments in [
+            ("query", {"shard_key": ["a", "b"]}),
+            ("query", {"offset": 69}),
+            ("query/groups", {"group_by": "pages", "group_size": 2, "limit": 2}),
+        ]:
+            actual, expected = (
+                get_result(http.post(f"{path}/points/{route}", json=query | arguments | selection))
+                for selection in [{"with_payload": True}, {"with_payload": ["pages"]}]
+            )
+            hits = actual.get("points") or [
+                hit for group in actual["groups"] for hit in group["hits"]
+            ]
+            assert {hit["payload"].pop("text") for hit in hits} == {text}
+            assert actual == expected
+    get_result(http.delete(path))

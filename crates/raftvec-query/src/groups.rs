@@ -33,6 +33,7 @@ pub enum GroupId {
 }
 
 /// The best hits with one payload value.
+#[derive(Clone)]
 pub struct Group {
     /// That value.
     pub id: GroupId,
@@ -41,6 +42,7 @@ pub struct Group {
 }
 
 /// How a search groups its hits.
+#[derive(Clone)]
 pub struct Grouping {
     key: String,
     path: PayloadPath,
@@ -117,7 +119,8 @@ impl Grouping {
     }
 
     /// A narrower filter would change the scores of a fusion. Each round therefore raises the limits
-    /// of the prefetches instead, and the groups are those of the last round alone.
+    /// of the prefetches instead, and the groups are those of the last round alone. A round that adds
+    /// no hit is not the last, because a rescoring or a threshold may have dropped its new candidates.
     async fn collect_ranked_groups(
         mut self,
         caller: &Caller,
@@ -125,19 +128,17 @@ impl Grouping {
         deadline: Instant,
     ) -> Result<Vec<Group>> {
         source.raise_prefetch_limits(self.group_size);
-        let mut previous_count = 0;
         loop {
             let RankedHits { hits, metric } = source.find_hits(MAX_K as u32, None).await?;
             for hit in &hits {
                 self.add_hit(hit);
             }
             if self.build_next_condition().is_none()
-                || [previous_count, MAX_K].contains(&hits.len())
+                || hits.len() == MAX_K
                 || !source.raise_prefetch_limits(PREFETCH_GROWTH_FACTOR)
             {
                 return Ok(self.into_sorted_groups(metric));
             }
-            previous_count = hits.len();
             self.groups.clear();
             self.indexes_by_id.clear();
             wait_for_queries(caller, source.tenants.len(), deadline).await?;

@@ -182,38 +182,58 @@ impl HitSource {
         })
     }
 
-    /// Reads `hits` again with the current `projection`. Returns `None` if one of them no longer
-    /// matches, or has another version or score.
-    pub async fn reload_hits(&self, mut hits: Vec<TenantHit>) -> Result<Option<Vec<TenantHit>>> {
+    /// Reads the items of `hits` again with the current `projection`. Returns false if one of them no
+    /// longer matches, or has another version or score.
+    pub async fn reload_hits(&self, hits: Vec<&mut TenantHit>) -> Result<bool> {
         let get_key = |hit: &Hit| {
             let item = hit.item.as_ref()?;
-            Some((item.id.clone(), item.version, hit.score.to_bits()))
+            let score_bits = (!self.has_prefetch()).then_some(hit.score.to_bits());
+            Some((item.id.clone(), item.version, score_bits))
         };
         let mut hits_by_tenant = BTreeMap::<_, Vec<_>>::new();
-        for hit in &mut hits {
+        for hit in hits {
             hits_by_tenant
                 .entry(hit.tenant_index)
                 .or_default()
                 .push(hit);
         }
         for (tenant_index, old_hits) in hits_by_tenant {
-            let condition = Filter::has_id(old_hits.iter().filter_map(|hit| hit.get_id().cloned()));
-            let new_hits = self
-                .find_tenant_hits(tenant_index, old_hits.len() as u32, Some(&condition))
-                .await?
-                .hits;
-            let mut new_hits: HashMap<_, _> = new_hits
-                .into_iter()
-                .map(|hit| (get_key(&hit.hit), hit))
+            let ids = Vec::from_iter(old_hits.iter().filter_map(|hit| hit.get_id().cloned()));
+            let new_hits = self.read_hits_by_ids(tenant_index, ids).await?;
+            let new_items: HashMap<_, _> = (new_hits.into_iter())
+                .map(|hit| (get_key(&hit), hit.item))
                 .collect();
-            for old_hit in old_hits {
-                let Some(new_hit) = new_hits.remove(&get_key(&old_hit.hit)) else {
-                    return Ok(None);
+            for TenantHit { hit, .. } in old_hits {
+                let Some(item) = new_items.get(&get_key(hit)) else {
+                    return Ok(false);
                 };
-                *old_hit = new_hit;
+                hit.item.clone_from(item);
             }
         }
-        Ok(Some(hits))
+        Ok(true)
+    }
+
+    /// With prefetches, a filter on `ids` would change the scores, so the hits have arbitrary ones.
+    async fn read_hits_by_ids(&self, tenant_index: usize, ids: Vec<ItemId>) -> Result<Vec<Hit>> {
+        let (count, condition) = (ids.len() as u32, Filter::has_id(ids));
+        if !self.has_prefetch() {
+            let ranked = (self.find_tenant_hits(tenant_index, count, Some(&condition))).await?;
+            return Ok(Vec::from_iter(ranked.hits.into_iter().map(|hit| hit.hit)));
+        }
+        let session = self.get_session(tenant_index)?;
+        // The name of the query's generation decides under which name a hit has its vector.
+        let Some(vector) = self.query.as_ref().and_then(Query::find_dense_vector) else {
+            return (self.list_in_id_order(&session, count, Some(condition))).await;
+        };
+        let query = Query {
+            vector: Some(vector.clone()),
+            k: count,
+            filter: Some(condition),
+            projection: Some(self.projection.clone()),
+            exact: true,
+            ..Query::default()
+        };
+        Ok(session.query(query).await?.hits)
     }
 
     /// Returns the session of a tenant, with the time that remains until the deadline.

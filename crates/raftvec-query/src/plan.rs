@@ -21,7 +21,7 @@ pub struct QueryPlan {
     pub mmr: Option<Mmr>,
     /// The condition on every hit, also of the prefetches.
     pub filter: Option<Filter>,
-    /// Compares with every vector instead of using the index.
+    /// Compares with every vector instead of using the index, also in the prefetches.
     pub is_exact: bool,
     /// Omits the hits whose score is not better than this.
     pub score_threshold: Option<f32>,

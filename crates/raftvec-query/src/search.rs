@@ -27,7 +27,7 @@ pub struct SearchResult {
 
 /// The result of [`Search::execute_grouped`].
 pub struct GroupsResult {
-    /// In the order of their best hits. The payloads also have the key of the grouping, which
+    /// In the order of their best hits. The payloads may also have the key of the grouping, which
     /// [`Projection::select_payload`] removes unless it was requested.
     pub groups: Vec<Group>,
     /// Absent if the plan has no dense vector.
@@ -135,10 +135,10 @@ impl Search {
     /// Returns whether `find_page` reads payloads or vectors of candidates outside the page.
     fn reads_unused_data(&self) -> bool {
         let projection = &self.projection;
-        // Reading the page again by its ids would change the scores of a fusion.
         (projection.payload || projection.vectors)
-            && !self.source.has_prefetch()
-            && (self.offset > 0 || self.get_candidate_count() > self.hit_count)
+            && (self.offset > 0
+                || self.get_candidate_count() > self.hit_count
+                || self.source.has_prefetch())
     }
 
     /// Like `find_page`, but reads the selected data only for the hits of the page. It starts again
@@ -146,9 +146,9 @@ impl Search {
     async fn find_page_by_ids(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
         loop {
             self.source.projection = Projection::default();
-            let hits = self.find_page(generation).await?;
+            let mut hits = self.find_page(generation).await?;
             self.source.projection = self.projection.clone();
-            if let Some(hits) = self.source.reload_hits(hits).await? {
+            if self.source.reload_hits(hits.iter_mut().collect()).await? {
                 return Ok(hits);
             }
         }
@@ -168,8 +168,37 @@ impl Search {
         }
         self.source.projection = self.projection.clone();
         let generation = self.prepare_source().await?;
-        let groups = grouping.collect_groups(caller, &mut self.source).await?;
+        // Rounds raise the limits of the prefetches.
+        let query = (self.source.has_prefetch() && self.reads_unused_data())
+            .then(|| self.source.query.clone())
+            .flatten();
+        let result = (grouping.clone().collect_groups(caller, &mut self.source)).await;
+        let groups = match (result, query) {
+            (Err(error), Some(query)) if error.code() == ErrorCode::InvalidArgument => {
+                Box::pin(self.find_groups_by_ids(caller, grouping, query)).await?
+            }
+            (result, _) => result?,
+        };
         Ok(GroupsResult { groups, generation })
+    }
+
+    /// Like `find_page_by_ids`, for the groups of `query`.
+    async fn find_groups_by_ids(
+        &mut self,
+        caller: &Caller,
+        grouping: Grouping,
+        query: Query,
+    ) -> Result<Vec<Group>> {
+        loop {
+            self.source.query = Some(query.clone());
+            self.source.projection = Projection::default();
+            let mut groups = (grouping.clone().collect_groups(caller, &mut self.source)).await?;
+            self.source.projection = self.projection.clone();
+            let hits = Vec::from_iter(groups.iter_mut().flat_map(|group| &mut group.hits));
+            if self.source.reload_hits(hits).await? {
+                return Ok(groups);
+            }
+        }
     }
 
     /// Gives the source the stored vectors, and returns the generation of its dense vectors.
