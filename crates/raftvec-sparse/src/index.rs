@@ -5,9 +5,9 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 
 use crate::collector::{RowSelector, ScoredRow};
+use crate::config::IndexConfig;
 use crate::error::{InputError, SearchCancelled, ensure_input};
 use crate::live_segment::LiveSegment;
-use crate::rewrite::{PurgeProgress, ReservedRows};
 use crate::search::{score_offset, search_segments};
 use crate::statistics::TermStatistics;
 use crate::tenant::TenantIndex;
@@ -17,25 +17,20 @@ use crate::vector::SparseVector;
 /// compactions copy up to five postings for each replaced one.
 const REWRITTEN_POSTINGS_PER_INSERTED_POSTING: usize = 16;
 
-/// Sizes that affect speed, and never a result.
-#[derive(Clone, Copy, Debug)]
-pub struct IndexConfig {
-    /// No segment has more postings, unless one row has. It bounds the duration of a merge.
-    pub max_segment_posting_count: u32,
-    /// A write rewrites at most this many postings, and leaves the rest to [`crate::Rewrite`].
-    pub max_inline_posting_count: usize,
-    /// A save starts another file once the current one has this size.
-    pub file_bytes: usize,
+/// The rows of the segments that a [`crate::Rewrite`] reads. Writes do not merge these segments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ReservedRows {
+    pub tenant_id: u32,
+    pub first_row: u64,
+    pub last_row: u64,
 }
 
-impl Default for IndexConfig {
-    fn default() -> Self {
-        Self {
-            max_segment_posting_count: 1 << 20,
-            max_inline_posting_count: 1 << 16,
-            file_bytes: 8 << 20,
-        }
-    }
+#[derive(Clone, Copy)]
+pub(crate) struct PurgeProgress {
+    /// A segment with this id or a greater one has no row that was dead at the start.
+    pub first_clean_segment_id: u64,
+    /// The tenants before this one are finished.
+    pub tenant_id: u32,
 }
 
 /// What an index holds.

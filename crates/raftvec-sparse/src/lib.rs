@@ -22,6 +22,7 @@
 mod bitmap;
 mod bm25;
 mod collector;
+mod config;
 mod error;
 mod file;
 mod index;
@@ -38,9 +39,10 @@ mod vector;
 
 pub use bm25::{Bm25Embedder, Bm25Options, MAX_TEXT_BYTES, compute_term_id};
 pub use collector::{AllRows, RowSelector, ScoredRow};
+pub use config::IndexConfig;
 pub use error::{InputError, LoadError, SearchCancelled};
 pub use file::{FileId, FileStore, SaveMode, SavedIndex};
-pub use index::{IndexConfig, IndexUsage, SparseIndex};
+pub use index::{IndexUsage, SparseIndex};
 pub use language::Language;
 pub use rewrite::{ExecutedRewrite, Rewrite};
 pub use segment::RetentionGuard;

@@ -6,25 +6,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::index::SparseIndex;
+use crate::index::{PurgeProgress, ReservedRows, SparseIndex};
 use crate::live_segment::LiveSegment;
 use crate::segment::{RetentionGuard, get_next_segment_id};
-
-/// The rows of the segments that a [`Rewrite`] reads. Writes do not merge these segments.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ReservedRows {
-    pub tenant_id: u32,
-    pub first_row: u64,
-    pub last_row: u64,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct PurgeProgress {
-    /// A segment with this id or a greater one has no row that was dead at the start.
-    first_clean_segment_id: u64,
-    /// The tenants before this one are finished.
-    tenant_id: u32,
-}
 
 /// Segments to be replaced with one.
 pub struct Rewrite {

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crate::index::IndexConfig;
+use crate::config::IndexConfig;
 use crate::live_segment::LiveSegment;
 use crate::postings::{MAX_SEGMENT_ROW_COUNT, Postings};
 use crate::vector::SparseVector;

@@ -6,8 +6,9 @@ use super::root::{Root, StoredSegment};
 use super::section::{count_section_bytes, decode_section};
 use super::{FileStore, SavedIndex};
 use crate::bitmap::list_set_bits;
+use crate::config::IndexConfig;
 use crate::error::{LoadError, ensure_stored};
-use crate::index::{IndexConfig, SparseIndex};
+use crate::index::SparseIndex;
 use crate::live_segment::LiveSegment;
 
 impl SparseIndex {
