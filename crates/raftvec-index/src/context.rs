@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use raftvec_resources::get_memory_budget;
 
 use crate::calibration::EARLY_START_AGES;
 use crate::config::{FileSizes, IndexConfig};
@@ -26,6 +27,8 @@ pub(crate) struct Context {
     /// The age at which a repeated calibration starts. It is random, so that it differs between replicas.
     pub calibration_start_age: f32,
     pub are_queries_late: fn() -> bool,
+    /// Returns how much memory a graph or a second copy of a table's cells could get.
+    pub get_spare_bytes: fn() -> u64,
     pub next_table_id: AtomicU64,
     /// Sum of the tenants' [backlogs](crate::table::Table::count_backlog).
     pub unlinked_count: AtomicU64,
@@ -60,6 +63,7 @@ impl Context {
             write_pacer: Mutex::default(),
             calibration_start_age: rand::random_range(EARLY_START_AGES),
             are_queries_late: raftvec_priority::are_queries_late,
+            get_spare_bytes: || get_memory_budget().get_status().get_loadable_bytes(),
             next_table_id: AtomicU64::new(0),
             unlinked_count: AtomicU64::new(0),
             uncalibrated_count: AtomicU64::new(0),

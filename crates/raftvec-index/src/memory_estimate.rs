@@ -25,13 +25,20 @@ pub fn estimate_table_bytes(dimension: usize, row_count: u64, has_cells: bool) -
         true => GraphSizes::default().requires_graph(row_count as usize),
         false => row_count >= CostModel::new(dimension).get_graph_threshold() as u64,
     };
-    let has_records = has_graph || !has_cells;
-    let code_bytes = u64::from(has_records) * dimension.next_multiple_of(GROUP_LENGTH) as u64;
-    let slot_bytes = code_bytes + SLOT_OVERHEAD_BYTES + u64::from(has_graph) * NODE_BYTES;
-    let element_slot_count = u64::from(SLOTS_PER_ELEMENT);
-    let sketch_element_bytes = element_slot_count * code_bytes / u64::from(u8::BITS);
+    let [record_bytes, node_bytes] = estimate_graph_bytes(dimension, row_count);
     TABLE_OVERHEAD_BYTES
+        + round_to_chunk_end(row_count) * SLOT_OVERHEAD_BYTES
         + u64::from(has_cells) * estimate_cell_bytes(dimension, row_count as usize) as u64
-        + round_to_chunk_end(row_count) * slot_bytes
-        + round_to_chunk_end(row_count.div_ceil(element_slot_count)) * sketch_element_bytes
+        + u64::from(has_graph || !has_cells) * record_bytes
+        + u64::from(has_graph) * node_bytes
+}
+
+/// Estimates the memory of the records with their sketches, and that of the nodes.
+pub(crate) fn estimate_graph_bytes(dimension: usize, slot_count: u64) -> [u64; 2] {
+    let code_bytes = dimension.next_multiple_of(GROUP_LENGTH) as u64;
+    let element_slot_count = u64::from(SLOTS_PER_ELEMENT);
+    let sketch_bytes = round_to_chunk_end(slot_count.div_ceil(element_slot_count))
+        * (element_slot_count * code_bytes / u64::from(u8::BITS));
+    let capacity = round_to_chunk_end(slot_count);
+    [capacity * code_bytes + sketch_bytes, capacity * NODE_BYTES]
 }

@@ -4,8 +4,11 @@
 
 use std::ops::Range;
 
+use raftvec_resources::{Reservation, get_memory_budget};
+
 use super::centering::CenterSample;
 use super::{Progress, split_prefix};
+use crate::memory_estimate::estimate_graph_bytes;
 use crate::metric::Metric;
 use crate::record::Record;
 use crate::row_source::RowSource;
@@ -26,6 +29,9 @@ pub(super) struct GraphPolicy {
     /// The slots whose records may be missing.
     unencoded_slots: Range<u32>,
     deferred_slots: Vec<u32>,
+    /// The memory that a build has yet to touch.
+    record_reservation: Option<Reservation<'static>>,
+    node_reservation: Option<Reservation<'static>>,
     /// Set while the graph has cost a whole build more than it has saved.
     pub should_drop_graph: bool,
 }
@@ -34,7 +40,7 @@ impl GraphPolicy {
     pub fn run_step(&mut self, table: &Table, rows: &impl RowSource) -> Progress {
         let (state, context) = (table.state.lock(), &table.context);
         let (live_count, append_count) = (state.get_live_count(), state.append_count);
-        let records = state.records;
+        let (records, unlinked_count) = (state.records, state.get_unlinked_count());
         if !state.has_complete_cells {
             return Progress::Idle;
         }
@@ -48,6 +54,8 @@ impl GraphPolicy {
         match records {
             RecordCoverage::Partial => self.encode_next_slots(table, rows),
             RecordCoverage::All => {
+                self.node_reservation
+                    .take_if(|_| unlinked_count <= live_count / 2);
                 self.should_drop_graph =
                     charge(-build_cost, build_cost) == -build_cost && !is_large;
                 match self.should_drop_graph {
@@ -67,6 +75,10 @@ impl GraphPolicy {
     }
 
     fn start_build(&mut self, table: &Table, rows: &impl RowSource, append_count: u64) -> Progress {
+        // Without the memory, the cells answer, and each later write or repaying query tries again.
+        let Some([record_reservation, node_reservation]) = reserve_graph_memory(table) else {
+            return Progress::Idle;
+        };
         let Some(sample) = CenterSample::new(table, rows, append_count) else {
             return Progress::Blocked;
         };
@@ -79,6 +91,8 @@ impl GraphPolicy {
             self.next_norm_check_count = append_count + interval.max(1);
             return Progress::Idle;
         }
+        self.record_reservation = Some(record_reservation);
+        self.node_reservation = Some(node_reservation);
         table.slots.reserve_records(state.slot_count);
         state.records = RecordCoverage::Partial;
         self.unencoded_slots = 0..state.slot_count;
@@ -114,6 +128,18 @@ impl GraphPolicy {
         let mut state = table.state.lock();
         state.records = RecordCoverage::All;
         table.enable_graph(&mut state);
+        self.record_reservation = None;
         Progress::Finished
     }
+}
+
+fn reserve_graph_memory(table: &Table) -> Option<[Reservation<'static>; 2]> {
+    let slot_count = table.state.lock().slot_count;
+    let [record_bytes, node_bytes] =
+        estimate_graph_bytes(table.context.config.dimension, slot_count.into());
+    if record_bytes + node_bytes > (table.context.get_spare_bytes)() {
+        return None;
+    }
+    let reserve_bytes = |byte_count| get_memory_budget().reserve_derived_data(byte_count).ok();
+    Some([reserve_bytes(record_bytes)?, reserve_bytes(node_bytes)?])
 }

@@ -35,6 +35,13 @@ pub(super) struct Migration {
 }
 
 impl Migration {
+    /// Returns whether a purge, or the conversion to cells, waits for a migration of `table`.
+    pub fn is_awaited(table: &Table) -> bool {
+        let lacks_cells =
+            table.context.uses_cells.load(Ordering::Relaxed) && table.cells.get().is_none();
+        lacks_cells || table.state.lock().has_outdated_center
+    }
+
     /// Returns whether the tenant's current table was replaced.
     pub fn start_if_due(
         &mut self,
@@ -58,10 +65,7 @@ impl Migration {
         let has_outdated_center = state.has_outdated_center;
         drop(state);
 
-        let is_due = should_shrink
-            || should_drop_graph
-            || has_outdated_center
-            || (uses_cells && table.cells.get().is_none());
+        let is_due = should_shrink || should_drop_graph || Self::is_awaited(table);
         let check_interval = MIN_APPENDS_PER_CENTER_CHECK.max(live_count / 8) as u64;
         if !is_due && append_count - self.checked_append_count < check_interval {
             return false;

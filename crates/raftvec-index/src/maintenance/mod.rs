@@ -179,11 +179,16 @@ impl MaintainedTenant {
         };
         let should_drop_graph = jobs.graph_policy.should_drop_graph;
         // A sweep holds removed rows that a migration would otherwise wait for indefinitely.
-        if let Some(sweep) = self.sweep.try_lock()
-            && sweep.is_none()
-            && jobs.migration.start_if_due(tenant, rows, should_drop_graph)
-        {
-            *jobs = SerialJobs::default();
+        match self.sweep.try_lock().as_deref_mut() {
+            Some(None) if jobs.migration.start_if_due(tenant, rows, should_drop_graph) => {
+                *jobs = SerialJobs::default();
+            }
+            Some(Some(sweep))
+                if should_drop_graph || Migration::is_awaited(&tenant.get_tables().current) =>
+            {
+                sweep.stop_pacing();
+            }
+            _ => {}
         }
         let table = &*tenant.get_tables().current;
         let (progress, task) = jobs.run_steps(tenant, table, rows);

@@ -7,11 +7,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use raftvec_resources::{Reservation, get_memory_budget};
+
 use super::centering::CenterSample;
 use super::{MaintainedTenant, Progress};
-use crate::cells::{Frame, ReplacementStep};
+use crate::cells::{CellIndex, Frame, ReplacementStep};
 use crate::row_source::RowSource;
 use crate::table::Table;
+use crate::table_state::RecordCoverage;
 
 /// The tenants that a purge has yet to rewrite.
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub(crate) struct Purge {
 struct PendingTenant {
     tenant_id: u32,
     is_center_checked: bool,
+    /// For the second copy of its cells.
+    reservation: Option<Reservation<'static>>,
 }
 
 impl Purge {
@@ -35,6 +40,7 @@ impl Purge {
             .extend(tenant_ids.map(|tenant_id| PendingTenant {
                 tenant_id,
                 is_center_checked: false,
+                reservation: None,
             }));
     }
 
@@ -71,34 +77,41 @@ impl PendingTenant {
         rows: &impl RowSource,
     ) -> Progress {
         let tables = tenant.get_tables();
+        let previous_reservation = self.reservation.take();
         let (table, state) = (&*tables.current, tables.current.state.lock());
         let is_settled =
             tables.previous.is_none() && state.has_complete_cells && !state.has_outdated_center;
+        let has_records = state.records != RecordCoverage::None;
         drop(state);
         // A conversion or a migration comes first.
         let Some(cells) = table.cells.get().filter(|_| is_settled) else {
             *replaced_table_id = None;
             return Progress::Blocked;
         };
-        if *replaced_table_id != Some(table.id) {
+        if *replaced_table_id == Some(table.id) {
+            self.reservation = previous_reservation;
+        } else {
+            drop(previous_reservation);
+            *replaced_table_id = None;
+            let Some(reservation) = reserve_copy(table, cells) else {
+                return Progress::Blocked;
+            };
             let has_fitted_frame = !cells.get_frame().get_center().is_empty();
             let checks_center = !std::mem::replace(&mut self.is_center_checked, true)
                 && !table.quantizer.get_center().is_empty();
             let sample = (has_fitted_frame || checks_center)
                 .then(|| CenterSample::new(table, rows, table.id))
                 .flatten();
-            if checks_center
-                && !sample
-                    .as_ref()
-                    .is_some_and(|sample| sample.confirms_center(table))
-            {
+            // A new center would cost a table with records its graph.
+            let confirms_center = |sample: &CenterSample| sample.confirms_center(table);
+            if checks_center && !(has_records && sample.as_ref().is_some_and(confirms_center)) {
                 table.state.lock().has_outdated_center = true;
-                *replaced_table_id = None;
                 return Progress::Advanced;
             }
             let frame = sample.map_or_else(Frame::default, |sample| sample.frame);
             cells.start_replacement(table.context.config, frame);
             *replaced_table_id = Some(table.id);
+            self.reservation = Some(reservation);
         }
         match cells.advance_replacement(rows, |slot| find_needed_row(table, slot, rows)) {
             ReplacementStep::Advanced => Progress::Advanced,
@@ -110,6 +123,14 @@ impl PendingTenant {
             ReplacementStep::Finished => Progress::Finished,
         }
     }
+}
+
+fn reserve_copy(table: &Table, cells: &CellIndex) -> Option<Reservation<'static>> {
+    let byte_count = cells.get_statistics().memory_bytes as u64;
+    if byte_count > (table.context.get_spare_bytes)() {
+        return None;
+    }
+    get_memory_budget().reserve_load(byte_count).ok()
 }
 
 /// Returns the row of `slot`, unless it is removed.

@@ -85,6 +85,11 @@ impl Sweep {
         })
     }
 
+    /// A paced sweep of a tenant without writes never ends.
+    pub fn stop_pacing(&mut self) {
+        self.paced_append_count = None;
+    }
+
     pub fn run_step(&mut self, table: &Table) -> Step<SweepTask> {
         if !self.grace_periods.iter().all(GracePeriod::has_ended) {
             return Step::Done(Progress::Blocked);

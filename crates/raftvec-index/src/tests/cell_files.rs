@@ -195,15 +195,20 @@ fn purge_replaces_the_centroids_of_tenants_that_lost_a_row_and_of_no_other() {
 
 #[test]
 fn purge_removes_a_frame_and_a_center_that_equal_deleted_rows() {
-    for kept_count in [0, 3, 500] {
+    for (kept_count, kept_offset) in [(0, 0.0), (3, 1.0), (500, 1.0), (500, 0.0)] {
         let mut generator = Generator::new(DIMENSION, 7);
         let offset = |vectors| map_components(vectors, |_, value| value + 50.0);
         let deleted = offset(generator.sample_gaussian(1)).remove(0);
         let mut fixture = build_with_cells(vec![deleted.clone(); 600]);
-        fixture.append_vectors(map_components(
-            generator.sample_clustered(kept_count),
-            |_, x| x + 51.0,
-        ));
+        // Without an offset, the deleted vector is as good a center as the kept rows' own.
+        fixture.append_vectors(match kept_offset {
+            0.0 => map_components(generator.sample_gaussian(kept_count), |index, x| {
+                x + deleted[index]
+            }),
+            _ => map_components(generator.sample_clustered(kept_count), |_, x| {
+                x + 50.0 + kept_offset
+            }),
+        });
         fixture.remove_rows(0..600);
         let has_deleted_vector = |fixture: &Fixture| {
             let (root, bytes) = (
@@ -217,4 +222,16 @@ fn purge_removes_a_frame_and_a_center_that_equal_deleted_rows() {
         assert!(!has_deleted_vector(&fixture), "kept_count={kept_count}");
         assert_all_rows_are_found(&fixture.reload());
     }
+}
+
+#[test]
+fn paced_sweep_of_an_idle_tenant_delays_neither_its_conversion_nor_a_purge() {
+    let mut generator = Generator::new(8, 8);
+    let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_gaussian(50_000));
+    fixture.remove_rows(0..2500);
+    while fixture.run_maintenance() {}
+    assert!(fixture.get_current_table().state.lock().deleted_count > 0);
+    fixture.index.enable_cells();
+    finish_purge(&fixture, 1);
+    assert!(fixture.get_current_table().state.lock().has_complete_cells);
 }

@@ -23,6 +23,7 @@ mod rare_topics;
 mod recall;
 mod scan;
 mod small_clusters;
+mod spare_memory;
 pub(crate) mod store;
 mod ties;
 mod with_cells;
