@@ -31,7 +31,7 @@ A filter that selects 10% or 50% costs 0.8 to 1.6 times as much as none, because
 
 | Change | CPU against the unchanged search | |
 |---|---|---|
-| **Blocks in huge pages** | 0.84 to 0.92 from 50,000 rows; 0.89 to 0.94 at 5,000; 0.92 to 1.0 below | Kept |
+| **Blocks in huge pages** | 0.84 to 0.92 from 50,000 rows; 0.89 to 0.94 at 5,000; 0.92 to 1.0 below | Kept at first, and then removed (journal 1801) |
 | Prefetch a candidate's slot with its code | 0.94 to 1.02 | Not kept |
 | Prefetch sketches twice or half as far ahead, or while the batches are listed | 0.96 to 1.07 | Not kept |
 | Prefetch a code when its row becomes a candidate | 0.98 to 1.09 | Not kept |

@@ -13,3 +13,17 @@ A full node can now delay a purge until it has room for the copy, which the purg
 that equals a deleted vector, if most of its 64 samples were copies of that vector, and the live rows surround it.
 
 A migration also holds two tables, as it did in 0.3.0, and still relies on the headroom.
+
+## Cells return to the heap
+
+The same tester wrote two collections alternately and deleted one. The node's usage fell from 204 to 169 MiB with the cells' arena of huge pages
+(journal 1621), and from 198 to 115 without it; one run each. A full node whose vectors are on disk would therefore still refuse writes after a delete.
+
+| Option | Why not |
+|---|---|
+| Return the pages of free ranges with `MADV_DONTNEED` | It splits the huge pages, the kernel may fill them again, and `RLIMIT_DATA` still counts them. |
+| Count free ranges as available | Only cells can use them, so payloads could exceed the limit. |
+| An arena for each table | Most tables are far smaller than a huge page. It could suit those above 50,000 rows, and was not tried. |
+
+The arena saved 8 to 16% of a search, which is a third to a half of a node's CPU in `peak`. That is under 10% of the node, so it moved to
+`experiments/cell-arena`.

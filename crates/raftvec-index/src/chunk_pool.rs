@@ -55,7 +55,7 @@ impl Pool {
 }
 
 /// The pages of a region are not resident until they are written.
-pub(crate) fn map_region(byte_count: usize) -> MmapRaw {
+fn map_region(byte_count: usize) -> MmapRaw {
     let region = MmapMut::map_anon(byte_count).unwrap_or_else(|_| {
         handle_alloc_error(Layout::array::<u8>(byte_count).expect("a chunk is under isize::MAX"))
     });

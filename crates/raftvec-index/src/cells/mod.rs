@@ -12,7 +12,6 @@
 //! A *score* is higher for nearer rows. It is the inner product with `Dot`, and otherwise minus half the
 //! squared distance.
 
-mod arena;
 mod blob;
 mod block;
 mod cell;

@@ -222,7 +222,7 @@ impl Partition {
             let copies = cell
                 .blocks
                 .each_ref()
-                .map(|block| block.blob.copy_from_file());
+                .map(|block| block.blob.copy_to_heap());
             let mut writer = self.writer.lock();
             if writer.directory.find_cell(index).is_some() {
                 writer.edit_cell(index, |cell| {

@@ -190,7 +190,7 @@ impl CellDecoder<'_> {
                 return Ok(None);
             };
             // Later cells may share it, and would keep its file in memory.
-            let components = components.copy_from_file();
+            let components = components.copy_to_heap();
             centroid = Centroid { components, scale };
         }
         let mut cell = Cell::new(header, centroid);

@@ -6,17 +6,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ptr::NonNull;
 
-use memmap2::MmapRaw;
+use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
-
-use crate::chunk_pool::map_region;
 
 /// A region is unmapped once it and another one are unused.
 const REGION_BYTES: usize = 4 << 20;
 /// Greater allocations would leave much of a region unused.
-pub(super) const MAX_ALLOCATION_BYTES: usize = REGION_BYTES / 8;
+pub const MAX_ALLOCATION_BYTES: usize = REGION_BYTES / 8;
 
 static ARENA: Mutex<Arena> = Mutex::new(Arena::new());
+
+fn map_region(byte_count: usize) -> MmapRaw {
+    let region = MmapMut::map_anon(byte_count).expect("the address space has room for a region");
+    _ = region.advise(Advice::HugePage);
+    region.into()
+}
 
 /// Ranges are addresses. A free range does not span regions.
 struct Arena {
@@ -90,7 +94,7 @@ impl Arena {
 }
 
 /// Initialized bytes of arbitrary content that nothing else refers to.
-pub(super) struct Allocation(NonNull<[u8]>);
+pub struct Allocation(NonNull<[u8]>);
 
 // SAFETY: It owns its bytes, like a `Box<[u8]>`.
 unsafe impl Send for Allocation {}
