@@ -8,6 +8,7 @@ mod apply_error;
 mod candidates;
 mod coverage;
 mod datetime;
+mod embedded_fields;
 mod error;
 mod exact_number;
 mod filter_builder;

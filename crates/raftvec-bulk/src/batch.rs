@@ -124,5 +124,6 @@ fn list_backfill_vectors(item: Item) -> impl Iterator<Item = BackfillVector> {
         id: item.id.clone(),
         version: item.version,
         vector: Some(vector),
+        ..Default::default()
     })
 }

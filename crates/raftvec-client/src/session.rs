@@ -215,7 +215,8 @@ impl Session {
             .await
     }
 
-    /// Attaches each vector if its item is still live at the given version.
+    /// Attaches each vector if its item is still live at the given version, or still has its
+    /// [embedded fields](BackfillVector::with_embedded_fields).
     pub async fn backfill(&self, vectors: Vec<BackfillVector>) -> Result<WriteResponse> {
         self.write(WriteOperation::Backfill(Backfill { vectors }), None)
             .await

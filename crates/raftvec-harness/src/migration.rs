@@ -168,6 +168,7 @@ impl Migration {
                 &dataset.generations[NEW_GENERATION_INDEX].name,
                 &values,
             )),
+            ..Default::default()
         })
     }
 }

@@ -1041,6 +1041,9 @@ components:
       required: [version]
       properties:
         version: {type: integer}
+        embedded_fields:
+          type: [object, "null"]
+          description: Each top-level payload field that was embedded, with its value. Edits of other fields then do not skip the point.
     VectorList: {type: array, items: {$ref: "#/components/schemas/AnyVector"}}
     Batch:
       type: object

@@ -52,6 +52,8 @@ pub enum Mutation {
     SkipDeduplication,
     /// A backfill vector is attached although the item's version has changed.
     AcceptStaleBackfill,
+    /// A backfill vector is attached although a field that it names as embedded has changed.
+    AcceptChangedEmbeddedFields,
     /// A backup captures its shards at different times.
     CaptureShardsSeparately,
     /// A router sends a retried write straight to its tenant's newest layout.

@@ -137,7 +137,7 @@ pub enum Change {
     DeleteTenant,
     /// Changes no item. Once it is acknowledged, no earlier write of the client can apply.
     Fence,
-    /// Attaches vectors to items that still have the version that was read.
+    /// Attaches vectors to items that still have the version, or the embedded field, that was read.
     Backfill {
         /// The generation of the vectors.
         generation: Generation,
@@ -163,6 +163,9 @@ pub struct BackfillSource {
     pub version: u64,
     /// The upsert whose content was embedded.
     pub write_id: WriteId,
+    /// Whether the backfill names [`crate::Payload::write_id`] as the embedded field.
+    #[serde(default)]
+    pub names_embedded_field: bool,
 }
 
 /// What a client learned about its write.

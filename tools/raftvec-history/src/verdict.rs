@@ -37,7 +37,7 @@ pub enum Rule {
     SingleGeneration,
     /// A generation is activated only at full coverage, and upserts carry all active generations.
     GenerationCoverage,
-    /// A backfill attaches a vector exactly if the item is live at the version that was embedded.
+    /// A backfill attaches a vector exactly if the item is live with the version or the fields that were embedded.
     BackfillVersion,
     /// No read returns another tenant's item.
     TenantIsolation,

@@ -341,6 +341,7 @@ impl crate::QueryCursor {
 impl BackfillVector {
     fn validate(&self) -> Result<()> {
         check_item(&self.id, || {
+            self.check_embedded_fields()?;
             require_field("vector", self.vector.as_ref())?.validate()
         })
     }

@@ -30,6 +30,11 @@ impl Operation {
                     cluster_version,
                 )
             }
+            Self::Backfill(backfill)
+                if (backfill.vectors.iter()).any(|entry| !entry.embedded_fields.is_empty()) =>
+            {
+                check_cluster_version("embedded_fields", CLUSTER_VERSION_4, cluster_version)
+            }
             _ => self.check_model_version(cluster_version),
         }
     }

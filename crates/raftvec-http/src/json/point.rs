@@ -141,6 +141,7 @@ pub struct BackfillPoint<'a> {
     version: Option<u64>,
     #[serde(borrow)]
     vector: &'a RawValue,
+    embedded_fields: Option<&'a RawValue>,
 }
 
 impl BackfillPoint<'_> {
@@ -161,7 +162,12 @@ impl BackfillPoint<'_> {
                 vector.field
             )));
         }
+        let embedded_fields = (self.embedded_fields.map(|json| copy_payload(body, json)))
+            .transpose()
+            .map_err(|error| error.add_context(format_args!("id {id}: embedded_fields")))?
+            .unwrap_or_default();
         Ok(vectors.into_iter().map(move |vector| BackfillVector {
+            embedded_fields: embedded_fields.clone(),
             id: Some(id.clone()),
             version,
             vector: Some(vector),

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::{
-    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, Error, Result, SparseVector,
-    UpdateVectors, Vector, WritePlan, require_field,
+    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, Error, Result,
+    SparseVector, UpdateVectors, Vector, WritePlan, require_field,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 
@@ -20,6 +20,10 @@ use crate::rows::Location;
 use crate::sparse::{check_sparse_vectors, merge_section};
 use crate::stored_vector::StoredVector;
 use crate::write_plan::PlannedFilter;
+
+/// The payloads that one backfill compares with embedded fields. It skips further edited items.
+/// All replicas must use equal values.
+const MAX_COMPARED_BYTES: usize = 8 << 20;
 
 /// The vectors that a request has for one item, by generation index.
 type NewVectors<'v> = BTreeMap<usize, &'v Vector>;
@@ -112,6 +116,7 @@ impl ItemWriter<'_> {
 
     pub fn backfill_vectors(&mut self, entries: &[BackfillVector]) -> Result<usize> {
         let mut current_entries = Vec::with_capacity(entries.len());
+        let mut compared_bytes = 0;
         for entry in entries {
             let id = Id::from_message(entry.id.as_ref())?;
             let vector = require_field("vector", entry.vector.as_ref())?;
@@ -120,8 +125,11 @@ impl ItemWriter<'_> {
                 .check_alias_active(&self.tenant, std::slice::from_ref(vector))
                 .and_then(|()| self.view.check_written_vector(vector))
                 .map_err(|error| add_id_context(error, id))?;
-            let is_current = |item: &Location| {
-                self.view.items.get_record(*item).version == entry.version
+            let is_current = |&item: &Location| {
+                self.view.items.get_record(item).version == entry.version
+                    // Only a job that has read the current version may replace a vector.
+                    || self.has_embedded_fields(item, entry, &mut compared_bytes)
+                        && !self.has_different_vector(item, &[(generation_index, vector)].into())
                     || is_enabled(Mutation::AcceptStaleBackfill)
             };
             let item = self.find_item(id).filter(is_current);
@@ -164,6 +172,25 @@ impl ItemWriter<'_> {
             attached_count += entry_count;
         }
         Ok(attached_count)
+    }
+
+    /// Returns whether `entry` names embedded fields and the item has their values. Adds the size of
+    /// the payload that it reads to `compared_bytes`.
+    fn has_embedded_fields(
+        &self,
+        item: Location,
+        entry: &BackfillVector,
+        compared_bytes: &mut usize,
+    ) -> bool {
+        if entry.embedded_fields.is_empty()
+            || self.view.format_version < CLUSTER_VERSION_4
+            || *compared_bytes >= MAX_COMPARED_BYTES
+        {
+            return false;
+        }
+        *compared_bytes += self.view.items.get_content_length(item);
+        entry.matches_embedded_fields(&self.view.items.get_payload(item))
+            || is_enabled(Mutation::AcceptChangedEmbeddedFields)
     }
 
     /// Returns the item's sparse section with `vectors`, unless that equals the stored one.

@@ -66,6 +66,7 @@ fn repeated_id_in_a_backfill_leaves_no_stale_generation() {
         id: Some(1.into()),
         version: expected_items[0].version,
         vector: Some(vector),
+        ..Default::default()
     }));
     assert_eq!(shard.write(Write::Backfill(Backfill { vectors })), 0);
     assert_eq!(shard.list_items(), expected_items);

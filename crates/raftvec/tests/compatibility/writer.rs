@@ -217,6 +217,7 @@ async fn send_every_operation(session: &Session, revision: u64) -> Result<()> {
                 id: item.id,
                 version: item.version,
                 vector: Some(build_vector("v2", seed)),
+                ..Default::default()
             });
         session.backfill(vectors.collect()).await?;
     }

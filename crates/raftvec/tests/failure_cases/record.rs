@@ -61,6 +61,7 @@ pub fn build_backfill(items: &[Item]) -> Vec<BackfillVector> {
             "v2",
             &generate_vector(1, get_id(item), item.version as u32),
         )),
+        ..Default::default()
     };
     items.iter().map(build_vector).collect()
 }

@@ -86,6 +86,16 @@ async fn accepted_stale_backfill_is_caught() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn accepted_change_of_an_embedded_field_is_caught() {
+    let options = WorkloadOptions {
+        has_edits: true,
+        ..1.into()
+    };
+    let mutation = "AcceptChangedEmbeddedFields";
+    assert_workload_catches(options, mutation, Rule::BackfillVersion, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backup_of_shards_at_different_times_is_caught() {
     let options = WorkloadOptions {
         has_backups: true,

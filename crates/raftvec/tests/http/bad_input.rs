@@ -116,6 +116,11 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
         r#"{"points": [{"id": 1, "vector": [1, 1]}]}"#,
         "version is missing",
     ),
+    (
+        "POST /raftvec/collections/c/backfill",
+        r#"{"points": [{"id": 1, "version": 1, "vector": [1, 1], "embedded_fields": ["text"]}]}"#,
+        "embedded_fields",
+    ),
     (DELETE, "", "points or filter"),
     (DELETE, r#"{"filter": {"mustt": []}}"#, "mustt"),
     (

@@ -106,3 +106,33 @@ async fn refused_replacement_applies_on_no_shard_although_another_vector_is_iden
     }
     assert_eq!(api.call(UPDATE, update).await["affected_count"], 20);
 }
+
+#[tokio::test]
+async fn backfill_with_embedded_fields_ignores_edits_of_other_fields() {
+    let vectors = json!({"v1": {"size": 2, "distance": "Dot"}});
+    let spec = json!({"vectors": vectors, "shard_number": 2});
+    let api = Api::start_with_collection(spec).await;
+    let payload = json!({"text": "é", "tags": [1, 2.5]});
+    let points = (0..10).map(|id| json!({"id": id, "vector": {"v1": [1, 0]}, "payload": payload}));
+    let points = json!({"points": Vec::from_iter(points)});
+    api.call("PUT /collections/c/points", points).await;
+    api.call(&format!("PUT {R}/generations/v2"), vectors["v1"].clone())
+        .await;
+    let list_missing = format!("POST {R}/generations/v2/missing");
+    let missing = api.call(&list_missing, "").await;
+    for edit in [
+        json!({"filter": {}, "payload": {"view_count": 1}}),
+        json!({"points": [4], "payload": {"text": "new"}}),
+    ] {
+        api.call("POST /collections/c/points/payload", edit).await;
+    }
+
+    let points = missing["points"].as_array().unwrap().iter().map(|point| {
+        json!({"id": point["id"], "version": point["version"], "vector": {"v2": [0, 1]}, "embedded_fields": payload})
+    });
+    let body = json!({"points": Vec::from_iter(points)});
+    let result = api.call(&format!("POST {R}/backfill"), body).await;
+    assert_eq!(result["affected_count"], 9);
+    let missing = api.call(&list_missing, "").await;
+    assert_eq!(missing["points"][0]["id"], 4);
+}

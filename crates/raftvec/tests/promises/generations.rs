@@ -12,6 +12,7 @@ fn embed_items(items: &[Item]) -> Vec<BackfillVector> {
         id: item.id.clone(),
         version: item.version,
         vector: Some(Vector::new("v2", &[1_000.0 - get_id(item) as f32, 0.0])),
+        ..Default::default()
     };
     items.iter().map(embed_item).collect()
 }

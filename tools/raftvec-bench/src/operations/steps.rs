@@ -231,6 +231,7 @@ async fn backfill_items(tenant: &Tenant, timer: &mut Timer, items: &[Item]) -> R
             id: item.id.clone(),
             version: item.version,
             vector: Some(tenant.create_vector(id, 1)),
+            ..Default::default()
         })
     });
     let request = tenant.session.backfill(vectors.collect::<Result<_>>()?);

@@ -167,6 +167,7 @@ impl Migrator {
         };
         let page = self.reader.read_until_answered(tenant, lookup).await;
         let keys = tenant.build_keys(page.items.iter().map(|item| item.id));
+        let has_edits = self.writer.context.options.has_edits;
         let sources =
             Vec::from_iter(
                 page.items
@@ -176,6 +177,7 @@ impl Migrator {
                         key,
                         version: item.version,
                         write_id: item.payload.write_id,
+                        names_embedded_field: has_edits && key.id % 2 == 1,
                     }),
             );
         (

@@ -214,6 +214,7 @@ fn stale_backfill_is_rejected() {
         key: Key { id: 1, shard: 0 },
         version: 10,
         write_id: 10,
+        names_embedded_field: false,
     };
     let backfill = Change::Backfill {
         generation: 1,
@@ -395,4 +396,24 @@ fn history_round_trips_through_a_file() {
         .unwrap();
     let error = read_history(file.path()).unwrap_err();
     assert!(error.to_string().starts_with("line 3: "), "{error}");
+}
+
+#[test]
+fn backfill_with_an_embedded_field_must_follow_that_field() {
+    for (write_id, unexpected_count) in [(10, 1), (11, 0)] {
+        let mut history = build_overwritten_history();
+        history.add_acknowledged(12, Change::AddGeneration(1), 0);
+        let sources = vec![BackfillSource {
+            key: Key { id: 1, shard: 0 },
+            version: 10,
+            write_id,
+            names_embedded_field: true,
+        }];
+        let backfill = Change::Backfill {
+            generation: 1,
+            sources,
+        };
+        history.add_acknowledged(13, backfill, unexpected_count);
+        history.assert_last_event_breaks(Rule::BackfillVersion);
+    }
 }

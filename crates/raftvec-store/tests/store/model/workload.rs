@@ -115,6 +115,7 @@ fn draw_backfill(random: &mut Random, model: &Model, tenant: &str) -> Write {
             - u64::from(random.random_bool(0.05)),
         id: Some(id),
         vector: Some(create_vector(generation, random.random())),
+        ..Default::default()
     });
     Write::Backfill(Backfill {
         vectors: vectors.collect(),

@@ -26,6 +26,7 @@ async fn recreated_collection_skips_a_backfill_with_any_earlier_version() -> Res
             id: Some(0.into()),
             version,
             vector: create_items(1..2)[0].vectors.pop(),
+            ..Default::default()
         }));
         for _ in 0..20 {
             let response = tenant.upsert(create_items(0..1)).await?;

@@ -114,6 +114,10 @@ pub fn encode_change(tenant: &Tenant, write_id: WriteId, change: &Change) -> Wri
                 id: Some(tenant.encode_id(source.key.id)),
                 version: source.version,
                 vector: Some(build_vector(generation, source.write_id, source.key)),
+                embedded_fields: match source.names_embedded_field {
+                    true => format!(r#"{{"write_id": {}}}"#, source.write_id).into(),
+                    false => Default::default(),
+                },
             };
             WriteOperation::Backfill(api::Backfill {
                 vectors: sources.iter().map(build_entry).collect(),

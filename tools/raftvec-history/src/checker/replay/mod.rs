@@ -208,16 +208,19 @@ impl<'a> ShardReplay<'a> {
             .filter(|source| source.key.shard == self.shard)
         {
             let state = self.model.get_state(tenant, source.key, self.position);
-            let Some(mut state) = state
-                .filter(|state| state.version == source.version)
-                .cloned()
-            else {
+            let vector = embed_item(generation, source.write_id, source.key.id);
+            let is_current = |state: &&ItemState| {
+                state.version == source.version
+                    || source.names_embedded_field
+                        && state.payload.write_id == source.write_id
+                        && (state.find_vector(generation)).is_none_or(|stored| *stored == vector)
+            };
+            let Some(mut state) = state.filter(is_current).cloned() else {
                 self.model
                     .stale_backfills
                     .insert((tenant, source.key.id, generation));
                 continue;
             };
-            let vector = embed_item(generation, source.write_id, source.key.id);
             if state
                 .find_vector(generation)
                 .is_some_and(|stored| *stored != vector)

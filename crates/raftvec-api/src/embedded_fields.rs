@@ -1,0 +1,133 @@
+//! The payload fields from which a backfill's vector was computed.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::validation::check_payload;
+use crate::{BackfillVector, Error, Result};
+
+type Fields<'a> = BTreeMap<String, &'a RawValue>;
+
+fn parse_fields(payload: &[u8]) -> serde_json::Result<Fields<'_>> {
+    serde_json::from_slice(if payload.is_empty() { b"{}" } else { payload })
+}
+
+impl BackfillVector {
+    /// Sets `embedded_fields` to the top-level fields `names` of `payload`, which is the one that was
+    /// embedded. Edits of other fields then do not make the backfill skip the item.
+    pub fn with_embedded_fields(mut self, payload: &[u8], names: &[&str]) -> Result<Self> {
+        let fields = parse_fields(payload).map_err(|error| {
+            Error::invalid_argument(format!("payload is not a JSON object: {error}"))
+        })?;
+        let selected = BTreeMap::from_iter(names.iter().map(|&name| (name, fields.get(name))));
+        self.embedded_fields = serde_json::to_vec(&selected)
+            .expect("the keys are strings")
+            .into();
+        self.check_embedded_fields()?;
+        Ok(self)
+    }
+
+    /// Returns whether there are `embedded_fields`, and each has its value in `payload`.
+    ///
+    /// Replicas evaluate this, so its result for given arguments must never change.
+    pub fn matches_embedded_fields(&self, payload: &[u8]) -> bool {
+        let (Ok(embedded), Ok(stored)) =
+            (parse_fields(&self.embedded_fields), parse_fields(payload))
+        else {
+            return false;
+        };
+        let is_unchanged = |(name, embedded): (&String, &&RawValue)| {
+            let texts = [
+                embedded.get(),
+                stored.get(name).map_or("null", |raw| raw.get()),
+            ];
+            texts[0] == texts[1]
+                || matches!(
+                    texts.map(serde_json::from_str::<Value>),
+                    [Ok(left), Ok(right)] if left == right && !has_rounded_integer(&left)
+                )
+        };
+        !embedded.is_empty() && embedded.iter().all(is_unchanged)
+    }
+
+    pub(crate) fn check_embedded_fields(&self) -> Result<()> {
+        if self.embedded_fields.is_empty() {
+            return Ok(());
+        }
+        check_payload(&self.embedded_fields)
+            .map_err(|error| error.add_context("embedded_fields"))?;
+        match parse_fields(&self.embedded_fields) {
+            Ok(fields) if !fields.is_empty() => Ok(()),
+            _ => Err(Error::invalid_argument(
+                "embedded_fields is {}; name each field that was embedded, with its value",
+            )),
+        }
+    }
+}
+
+/// Different integers of over 64 bits can parse as one float.
+fn has_rounded_integer(value: &Value) -> bool {
+    match value {
+        Value::Number(number) if number.is_f64() => {
+            (number.as_f64()).is_some_and(|float| float.abs() >= i64::MAX as f64)
+        }
+        Value::Array(values) => values.iter().any(has_rounded_integer),
+        Value::Object(fields) => fields.values().any(has_rounded_integer),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_entry(embedded_fields: &'static str) -> BackfillVector {
+        BackfillVector {
+            embedded_fields: embedded_fields.into(),
+            ..BackfillVector::default()
+        }
+    }
+
+    #[test]
+    fn values_are_compared_without_their_formatting() {
+        let payload = r#"{"a":"é","b":{"x":1.5,"y":[1,2]},"c":100000000000000000001,"n":null}"#;
+        for (embedded_fields, expected) in [
+            (r#"{"a": "\u00e9"}"#, true),
+            (r#"{"b": {"y": [1, 2], "x": 1.50}, "a": "é"}"#, true),
+            (r#"{"c": 100000000000000000001}"#, true),
+            (r#"{"n": null, "absent": null}"#, true),
+            (r#"{"a": "e"}"#, false),
+            (r#"{"a": null}"#, false),
+            (r#"{"a": "é", "absent": ""}"#, false),
+            (r#"{"b": {"x": 1.5}}"#, false),
+            (r#"{"b": {"x": 1.5, "y": [2, 1]}}"#, false),
+            (r#"{"b.x": 1.5}"#, false),
+            (r#"{"c": 100000000000000000002}"#, false),
+            ("{}", false),
+            ("[", false),
+            ("", false),
+        ] {
+            let is_match =
+                create_entry(embedded_fields).matches_embedded_fields(payload.as_bytes());
+            assert_eq!(is_match, expected, "{embedded_fields}");
+        }
+    }
+
+    #[test]
+    fn selection_keeps_values_and_marks_absent_fields() {
+        let select = |names| create_entry("").with_embedded_fields(br#"{"a":1e2,"b":2}"#, names);
+        let entry = select(&["a", "c"]).unwrap();
+        assert_eq!(entry.embedded_fields, r#"{"a":1e2,"c":null}"#);
+        assert!(select(&[]).is_err());
+    }
+
+    #[test]
+    fn anything_but_an_object_with_fields_is_refused() {
+        for embedded_fields in ["{}", r#"["text"]"#, "null", "{"] {
+            let error = create_entry(embedded_fields).check_embedded_fields();
+            assert!(error.unwrap_err().message.contains("embedded_fields"));
+        }
+    }
+}
