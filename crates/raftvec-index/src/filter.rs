@@ -88,6 +88,13 @@ impl SlotBlock {
             .then(|| slots.get_row(slot))
     }
 
+    /// Like [`Self::get_row`], but also returns a removed row until its slot is free. That is not
+    /// before the end of every capture in which the row is live.
+    pub fn get_assigned_row(&self, offset: u16) -> Option<u64> {
+        let (slots, slot) = (&self.table.slots, self.slots.start + u32::from(offset));
+        (slots.get_state(slot) != crate::slots::SlotState::Free).then(|| slots.get_row(slot))
+    }
+
     /// Returns how often a slot had received another row when the block was listed.
     pub fn get_reuse_count(&self) -> u64 {
         self.reuse_count

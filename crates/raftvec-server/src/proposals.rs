@@ -42,9 +42,11 @@ pub async fn propose_annotated_command(
     kind: shard_command::Kind,
     growth_announcement: Option<raftvec_api::GrowthAnnouncement>,
 ) -> Result<WriteResponse> {
+    let format_version = get_format_version(shard);
     let mut command = ShardCommand {
-        format_version: get_format_version(shard),
+        format_version,
         kind: Some(kind),
+        keeps_vector_rows: format_version >= raftvec_api::CLUSTER_VERSION_4,
     }
     .encode_to_vec();
     command.extend(

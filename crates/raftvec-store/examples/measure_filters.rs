@@ -149,6 +149,7 @@ impl Testbed {
                     operation: Some(write_request::Operation::Upsert(Upsert { items })),
                     timeout_ms: None,
                 })),
+                keeps_vector_rows: true,
             };
             let log_index = self.shard.get_applied_index() + 1;
             self.shard

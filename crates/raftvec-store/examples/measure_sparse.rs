@@ -78,6 +78,7 @@ fn apply_commands(shard: &Shard, commands: impl IntoIterator<Item = shard_comman
         let command = ShardCommand {
             format_version: MAX_CLUSTER_VERSION,
             kind: Some(kind),
+            keeps_vector_rows: true,
         };
         let entry = (
             shard.get_applied_index() + 1,

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use imbl::OrdMap;
 use raftvec_api::{Error, GenerationSpec, Metric, Result, Vector};
 use raftvec_index::{GenerationIndex, IndexConfig, RowSource, VectorReadError, normalize_vector};
 use rayon::prelude::*;
 
+use crate::edit_log::EditLog;
 use crate::item::{ItemRecord, ItemTable};
 use crate::prefetch::prefetch_value;
 use crate::rows::{Location, ParseResult, Record, Rewrite, Segment, Table, ensure};
@@ -20,6 +22,7 @@ const PREFETCHED_ITEM_BYTES: usize = 256;
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct VectorRecord {
+    /// The item's row, or its [origin](ItemRecord::get_origin).
     pub item_row_number: u64,
 }
 
@@ -95,6 +98,10 @@ pub(crate) struct Generation {
     /// Views share the cells without copying. A cell is set at most once, and a view from before
     /// that finds no such row in its own `vectors`.
     vector_row_numbers: Vec<Arc<VectorRowMap>>,
+    /// The row number of each live item by its origin, at least for those that have a vector.
+    edited_items: OrdMap<u64, u64>,
+    /// By tenant id.
+    pub edit_logs: OrdMap<u32, EditLog>,
     /// Shared by all views. It refers to rows of `vectors` by number.
     pub index: Arc<GenerationIndex>,
 }
@@ -111,6 +118,8 @@ impl Generation {
             metadata,
             vectors,
             vector_row_numbers: Vec::new(),
+            edited_items: OrdMap::new(),
+            edit_logs: OrdMap::new(),
         };
         generation.track_new_segments(items);
         generation
@@ -120,16 +129,23 @@ impl Generation {
         &self.metadata.spec.name
     }
 
-    /// Maps the item of every live vector to that vector.
-    pub fn map_loaded_vectors(&self, items: &ItemTable) -> ParseResult<()> {
+    /// Maps the item of every live vector to that vector. `edited_items` is the result of
+    /// [`ItemTable::map_origins`].
+    pub fn map_loaded_vectors(
+        &mut self,
+        items: &ItemTable,
+        edited_items: OrdMap<u64, u64>,
+    ) -> ParseResult<()> {
+        self.edited_items = edited_items;
         self.vectors.segments.par_iter().try_for_each(|segment| {
             for offset in segment.iter_live_offsets() {
                 let item_row_number = segment.rows.get_record(offset).item_row_number;
-                let item = items.find_live_row(item_row_number).ok_or_else(|| {
-                    format!(
-                        "a live vector has item_row_number={item_row_number}, which is not live"
-                    )
-                })?;
+                let item = find_referenced_item(items, &self.edited_items, item_row_number)
+                    .ok_or_else(|| {
+                        format!(
+                            "a live vector has item_row_number={item_row_number}, which is not live"
+                        )
+                    })?;
                 self.map_vector(items, item, segment.rows.row_numbers.get(offset));
             }
             Ok(())
@@ -169,7 +185,11 @@ impl Generation {
         let item_row_number = items.get_row_number(item);
         self.vectors
             .find_live_row(self.get_candidate_row_number(item, item_row_number))
-            .filter(|&vector| self.vectors.get_record(vector).item_row_number == item_row_number)
+            .filter(|&vector| {
+                let referenced_row = self.vectors.get_record(vector).item_row_number;
+                referenced_row == item_row_number
+                    || items.get_record(item).get_origin() == Some(referenced_row)
+            })
     }
 
     /// Returns the number of the only vector row that can belong to an item, without reading a row.
@@ -184,14 +204,17 @@ impl Generation {
         let record = self
             .vectors
             .get_record(self.vectors.find_live_row(row_number)?);
-        items.find_live_row(record.item_row_number)
+        find_referenced_item(items, &self.edited_items, record.item_row_number)
     }
 
     /// Starts loading the items that have the vector rows `row_numbers`, and the start of their data.
     pub fn prefetch_items(&self, items: &ItemTable, row_numbers: impl Iterator<Item = u64>) {
         let vectors = self.vectors.prefetch_rows(row_numbers).into_iter();
         let records = vectors.map(|(_, vector)| self.vectors.get_record(vector));
-        for (_, item) in items.prefetch_rows(records.map(|record| record.item_row_number)) {
+        let item_rows = records.map(|VectorRecord { item_row_number }| {
+            *(self.edited_items.get(&item_row_number)).unwrap_or(&item_row_number)
+        });
+        for (_, item) in items.prefetch_rows(item_rows) {
             let data = items.get_segment(item).get_resident_data(item.offset);
             prefetch_value(&data[..data.len().min(PREFETCHED_ITEM_BYTES)]);
         }
@@ -206,12 +229,42 @@ impl Generation {
     ) -> u64 {
         let row_number = self.vectors.next_row_number;
         let record = VectorRecord {
-            item_row_number: items.get_row_number(item),
+            item_row_number: items.get_referenced_row_number(item),
         };
         self.vectors
             .append_row(record, &[vector.as_bytes()], Some(vector.hash));
-        self.map_vector(items, item, row_number);
+        self.assign_vector(items, item, row_number);
         row_number
+    }
+
+    /// Gives the item at `item` the vector row `row_number`, whose record must refer to it.
+    pub fn assign_vector(&mut self, items: &ItemTable, item: Location, row_number: u64) {
+        self.map_vector(items, item, row_number);
+        if let Some(origin) = items.get_record(item).get_origin() {
+            self.edited_items.insert(origin, items.get_row_number(item));
+        }
+    }
+
+    /// Must accompany the deletion of the items at `locations`.
+    pub fn remove_origins(
+        &mut self,
+        items: &ItemTable,
+        locations: impl IntoIterator<Item = Location>,
+    ) {
+        if !self.edited_items.is_empty() {
+            for item in locations {
+                if let Some(origin) = items.get_record(item).get_origin() {
+                    self.edited_items.remove(&origin);
+                }
+            }
+        }
+    }
+
+    /// Deletes the vectors whose items are dead, on all cores.
+    pub fn delete_vectors_of_dead_items(&mut self, items: &ItemTable) {
+        self.vectors.delete_rows_where(|record| {
+            find_referenced_item(items, &self.edited_items, record.item_row_number).is_none()
+        });
     }
 
     /// Refuses a vector of another model or dimension.
@@ -241,6 +294,17 @@ impl Generation {
         let map = &self.vector_row_numbers[item.segment_index];
         map.set_row_number(item.offset, row_number, max_row_count);
     }
+}
+
+/// Returns the live item to which a [`VectorRecord`] with `item_row_number` refers.
+#[inline]
+fn find_referenced_item(
+    items: &ItemTable,
+    edited_items: &OrdMap<u64, u64>,
+    item_row_number: u64,
+) -> Option<Location> {
+    (items.find_live_row(item_row_number))
+        .or_else(|| items.find_live_row(*edited_items.get(&item_row_number)?))
 }
 
 impl RowSource for Generation {

@@ -5,14 +5,18 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use bytemuck::{Pod, Zeroable};
+use imbl::OrdMap;
 use raftvec_api::limits::MAX_ID_BYTES;
 use raftvec_api::{Error, ItemId, Result, item_id};
+use rayon::prelude::*;
 
 use crate::rows::{Location, ParseResult, Record, Segment, Table, TableSegment, ensure};
 
 /// The low bits of [`ItemRecord::lengths`].
 const ID_LENGTH_BIT_COUNT: u32 = 11;
-const _: () = assert!(MAX_ID_BYTES < 1 << ID_LENGTH_BIT_COUNT);
+/// As the length of the id: the id is a number, which is the first 8 bytes of the row's data.
+const NUMBER_IN_DATA: usize = (1 << ID_LENGTH_BIT_COUNT) - 1;
+const _: () = assert!(MAX_ID_BYTES < NUMBER_IN_DATA);
 /// The greatest size of an item's sparse section, which consists of 32-bit words.
 pub(crate) const MAX_SECTION_BYTES: usize =
     (u32::MAX >> ID_LENGTH_BIT_COUNT) as usize * size_of::<u32>();
@@ -62,13 +66,26 @@ pub(crate) struct Key<'a> {
 #[repr(C)]
 pub(crate) struct ItemRecord {
     pub version: u64,
+    /// The id, if the id's length is zero. Otherwise one more than the [origin](Self::get_origin), or zero.
     id_number: u64,
     pub tenant_id: u32,
-    /// The bytes of the text id, or zero if the id is a number. Above them, the words of the section.
+    /// The bytes of a text id, or zero or [`NUMBER_IN_DATA`] for a number. Above them, the words of
+    /// the section.
     lengths: u32,
 }
 
 impl ItemRecord {
+    /// For an edited item that has kept its vector rows, returns the number of the dead item row to
+    /// which they refer.
+    #[inline]
+    pub fn get_origin(&self) -> Option<u64> {
+        (self.id_number.checked_sub(1)).filter(|_| self.get_id_length() > 0)
+    }
+
+    fn get_id_length(&self) -> usize {
+        (self.lengths % (1 << ID_LENGTH_BIT_COUNT)) as usize
+    }
+
     /// Returns the size of the item's sparse section.
     #[inline]
     pub fn get_section_bytes(&self) -> usize {
@@ -82,7 +99,10 @@ impl Record for ItemRecord {
     const MAX_SEGMENT_ROW_COUNT: usize = 1 << 15;
 
     fn get_key_bytes(&self) -> usize {
-        (self.lengths % (1 << ID_LENGTH_BIT_COUNT)) as usize
+        match self.get_id_length() {
+            NUMBER_IN_DATA => size_of::<u64>(),
+            length => length,
+        }
     }
 
     fn compute_key_order(segment: &Segment<Self>) -> Vec<u16> {
@@ -109,8 +129,11 @@ impl Record for ItemRecord {
 impl Segment<ItemRecord> {
     pub fn get_key(&self, offset: usize) -> Key<'_> {
         let record = self.get_record(offset);
-        let id = match record.get_key_bytes() {
+        let id = match record.get_id_length() {
             0 => Id::Number(record.id_number),
+            NUMBER_IN_DATA => Id::Number(bytemuck::pod_read_unaligned(
+                &self.get_resident_data(offset)[..size_of::<u64>()],
+            )),
             length => Id::Text(&self.get_resident_data(offset)[..length]),
         };
         Key {
@@ -176,19 +199,40 @@ impl ItemTable {
         version: u64,
         payload: &[u8],
         section: &[u8],
+        origin: Option<u64>,
     ) -> Location {
-        let (id_number, id_text) = match key.id {
-            Id::Number(number) => (number, &[][..]),
-            Id::Text(text) => (0, text),
+        let stored_origin = origin.map_or(0, |row_number| row_number + 1);
+        let (id_number, id_length, id_bytes) = match &key.id {
+            &Id::Number(number) if origin.is_none() => (number, 0, &[][..]),
+            Id::Number(number) => (stored_origin, NUMBER_IN_DATA, bytemuck::bytes_of(number)),
+            Id::Text(text) => (stored_origin, text.len(), *text),
         };
         let record = ItemRecord {
             version,
             id_number,
             tenant_id: key.tenant_id,
-            lengths: (id_text.len() | (section.len() / size_of::<u32>()) << ID_LENGTH_BIT_COUNT)
-                as u32,
+            lengths: (id_length | (section.len() / size_of::<u32>()) << ID_LENGTH_BIT_COUNT) as u32,
         };
-        self.append_row(record, &[id_text, payload, section], None)
+        self.append_row(record, &[id_bytes, payload, section], None)
+    }
+
+    /// Returns the item row number in the records of the item's vectors.
+    #[inline]
+    pub fn get_referenced_row_number(&self, location: Location) -> u64 {
+        (self.get_record(location).get_origin()).unwrap_or_else(|| self.get_row_number(location))
+    }
+
+    /// Maps the [origin](ItemRecord::get_origin) of each live item that has one to its row number.
+    pub fn map_origins(&self) -> OrdMap<u64, u64> {
+        let pairs = self.segments.par_iter().flat_map_iter(|segment| {
+            segment.iter_live_offsets().filter_map(|offset| {
+                let origin = segment.rows.get_record(offset).get_origin()?;
+                Some((origin, segment.rows.row_numbers.get(offset)))
+            })
+        });
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.par_sort_unstable();
+        OrdMap::from_iter(pairs)
     }
 
     pub fn get_key(&self, location: Location) -> Key<'_> {

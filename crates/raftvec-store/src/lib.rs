@@ -10,6 +10,7 @@ mod backup_restore;
 mod config;
 mod deduplication;
 mod describe;
+mod edit_log;
 mod exact_ranking;
 mod export;
 mod filter;

@@ -73,7 +73,8 @@ timeout_ms: None,
         let command = ShardCommand {
             format_version: SHARD_COMMAND_FORMAT_VERSION,
             kind: Some(shard_command::Kind::Write(request)),
-        };
+        keeps_vector_rows: true,
+};
         (index, Some(command.encode_to_vec().into()))
     }
 

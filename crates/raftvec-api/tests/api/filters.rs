@@ -122,6 +122,7 @@ fn deepest_valid_filter_can_be_decoded_from_the_log() {
             operation: Some(write_request::Operation::DeleteByFilter(filter)),
             ..WriteRequest::default()
         })),
+        keeps_vector_rows: false,
     };
     assert_eq!(ShardCommand::decode(&*command.encode_to_vec()), Ok(command));
 }

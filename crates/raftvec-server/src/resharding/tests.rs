@@ -66,6 +66,7 @@ impl TestCollection {
                 operation: Some(operation),
                 ..WriteRequest::default()
             })),
+            keeps_vector_rows: true,
         };
         self.apply_command(shard_index, &command)
     }

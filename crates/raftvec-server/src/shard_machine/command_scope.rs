@@ -103,6 +103,7 @@ mod tests {
                     operation: Some(operation),
                     timeout_ms: None,
                 })),
+                keeps_vector_rows: true,
             };
             assert_eq!(
                 get_command_scope(&command.encode_to_vec().into()),

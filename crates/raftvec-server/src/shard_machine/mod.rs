@@ -299,6 +299,7 @@ mod tests {
                 operation: Some(write_request::Operation::Upsert(Upsert { items })),
                 ..WriteRequest::default()
             })),
+            keeps_vector_rows: true,
         };
         let entry = (1, Some(command.encode_to_vec().into()));
         machine.apply(&[entry]).unwrap();

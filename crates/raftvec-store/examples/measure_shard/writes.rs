@@ -118,6 +118,7 @@ impl WriteGenerator {
         let command = ShardCommand {
             format_version: MAX_CLUSTER_VERSION,
             kind: Some(shard_command::Kind::Write(request)),
+            keeps_vector_rows: true,
         };
         (self.last_index, Some(command.encode_to_vec().into()))
     }

@@ -81,6 +81,9 @@ impl ItemWriter<'_> {
             .push(IndexRemoval::Tenant { tenant_id });
         self.view.sparse_indexes.remove_tenant(tenant_id);
         self.dead_sparse_rows.clear();
+        for generation in &mut self.view.generations {
+            generation.edit_logs.remove(&tenant_id);
+        }
         self.tenant.release_id();
         item_count
     }
@@ -91,12 +94,13 @@ impl ItemWriter<'_> {
 
     fn delete_tenant_in_passes(&mut self) {
         let (items, tenant) = (&mut self.view.items, &mut self.tenant);
+        for generation in &mut self.view.generations {
+            generation.remove_origins(items, items.scan_tenant(tenant.id));
+        }
         items.delete_rows_where(|record| record.tenant_id == tenant.id);
         tenant.item_count = 0;
         for (generation, coverage) in self.view.generations.iter_mut().zip(&mut tenant.coverages) {
-            generation
-                .vectors
-                .delete_rows_where(|record| items.find_live_row(record.item_row_number).is_none());
+            generation.delete_vectors_of_dead_items(items);
             coverage.vector_count = 0;
         }
         self.id_map.start_cleanup(items);
@@ -109,6 +113,7 @@ fn delete_vectors(
     items: &ItemTable,
     locations: &[Location],
 ) -> Vec<u64> {
+    generation.remove_origins(items, locations.iter().copied());
     let mut row_numbers = Vec::with_capacity(locations.len());
     for run in locations.chunk_by(|left, right| left.segment_index == right.segment_index) {
         let vectors = Vec::from_iter(

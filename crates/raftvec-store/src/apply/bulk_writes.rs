@@ -264,8 +264,7 @@ impl ItemWriter<'_> {
                 break;
             }
         }
-        self.view
-            .prefetch_vectors(&Vec::from_iter(edits.iter().map(|(item, _)| *item)));
+        self.prefetch_copied_vectors(&Vec::from_iter(edits.iter().map(|(item, _)| *item)));
         for (item, payload) in &edits {
             self.copy_item(*item, *version, payload, |_| true);
         }

@@ -18,6 +18,7 @@ pub(crate) struct DecodedEntry {
     pub log_index: u64,
     /// That of the command, or 0 without a valid one.
     pub(super) format_version: u32,
+    pub(super) keeps_vector_rows: bool,
     pub(super) command: Option<Result<shard_command::Kind>>,
     pub(super) vectors: PreparedVectors,
 }
@@ -38,12 +39,14 @@ pub(crate) fn decode_entries(
     generations: &[GenerationSpec],
 ) -> Vec<Result<DecodedEntry, ApplyError>> {
     let decode_entry = |(log_index, command): &(u64, Option<Bytes>)| {
-        let (format_version, command) = match command {
+        let (format_version, keeps_vector_rows, command) = match command {
             Some(bytes) => match decode_command(bytes) {
-                Ok((format_version, kind)) => (format_version, Some(Ok(kind))),
+                Ok((version, keeps_vector_rows, kind)) => {
+                    (version, keeps_vector_rows, Some(Ok(kind)))
+                }
                 // Release 0.1.0 refuses such an entry and advances, so every replica must.
                 Err(error) if peek_format_version(bytes) <= CLUSTER_VERSION_1 => {
-                    (0, Some(Err(error)))
+                    (0, false, Some(Err(error)))
                 }
                 Err(error) => {
                     return Err(ApplyError::from_unsupported_format(
@@ -52,7 +55,7 @@ pub(crate) fn decode_entries(
                     ));
                 }
             },
-            None => (0, None),
+            None => (0, false, None),
         };
         let vectors = match &command {
             Some(Ok(shard_command::Kind::Write(WriteRequest {
@@ -64,6 +67,7 @@ pub(crate) fn decode_entries(
         Ok(DecodedEntry {
             log_index: *log_index,
             format_version,
+            keeps_vector_rows,
             command,
             vectors,
         })
@@ -71,7 +75,8 @@ pub(crate) fn decode_entries(
     entries.iter().map(decode_entry).collect()
 }
 
-fn decode_command(bytes: &Bytes) -> Result<(u32, shard_command::Kind)> {
+/// Returns the `format_version`, `keeps_vector_rows` and `kind` of a command.
+fn decode_command(bytes: &Bytes) -> Result<(u32, bool, shard_command::Kind)> {
     let command = ShardCommand::decode(bytes.clone())
         .map_err(|error| Error::invalid_argument(format!("command is malformed: {error}")))?;
     if !(CLUSTER_VERSION_1..=MAX_CLUSTER_VERSION).contains(&command.format_version) {
@@ -82,6 +87,7 @@ fn decode_command(bytes: &Bytes) -> Result<(u32, shard_command::Kind)> {
     }
     Ok((
         command.format_version,
+        command.keeps_vector_rows && command.format_version >= raftvec_api::CLUSTER_VERSION_4,
         require_field("command kind", command.kind)?,
     ))
 }

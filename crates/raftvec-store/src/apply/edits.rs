@@ -93,7 +93,7 @@ impl ItemWriter<'_> {
                 }
                 Ok(())
             })?;
-        self.view.prefetch_vectors(&locations);
+        self.prefetch_copied_vectors(&locations);
         let mut first_payloads = first_payloads.into_iter();
         for &location in &locations {
             let payload = first_payloads.next().unwrap_or_else(|| {

@@ -28,6 +28,7 @@ impl State {
             absence_markers: (self.view.absence_markers.get(tenant_name).cloned())
                 .unwrap_or_default(),
             has_unmarked_id: false,
+            keeps_vector_rows: self.keeps_vector_rows,
             new_version: self.view.get_item_version(tenant_name),
             first_new_row_number: self.view.items.next_row_number,
             dead_sparse_rows: Vec::new(),
@@ -56,6 +57,7 @@ pub(super) struct ItemWriter<'a> {
     /// A copy of the tenant's markers, which is stored if `has_unmarked_id`.
     pub absence_markers: Vec<AbsenceMarker>,
     pub has_unmarked_id: bool,
+    keeps_vector_rows: bool,
     new_version: u64,
     /// The operation has appended the item rows from this one on.
     first_new_row_number: u64,
@@ -181,29 +183,37 @@ impl ItemWriter<'_> {
     /// Like [`Self::replace_item`], with the payload and the checked sparse vectors of `item`.
     pub fn store_item(&mut self, id: Id<'_>, version: u64, item: &Item) -> Location {
         let section = merge_section(&self.view.config.spec, &[], item.sparse_vectors.iter());
-        self.replace_item(id, version, &item.payload, &section)
+        self.replace_item(id, version, &item.payload, &section, None)
     }
 
-    /// Appends an item without dense vectors, and deletes the one that had its id.
+    /// Appends an item without dense vectors, and deletes the one that had its id. With an
+    /// `origin`, the vector rows of that one stay live, and the caller must assign them.
     fn replace_item(
         &mut self,
         id: Id<'_>,
         version: u64,
         payload: &[u8],
         section: &[u8],
+        origin: Option<u64>,
     ) -> Location {
         self.unmark_id(id);
         let key = Key {
             tenant_id: self.tenant.id,
             id,
         };
-        let location = self.view.items.append_item(key, version, payload, section);
+        let location = self
+            .view
+            .items
+            .append_item(key, version, payload, section, origin);
         for generation in &mut self.view.generations {
             generation.track_new_segments(&self.view.items);
         }
         self.tenant.item_count += 1;
         if let Some(replaced) = self.id_map.insert_item(&self.view.items, location) {
-            self.delete_rows(replaced);
+            match origin {
+                Some(_) => self.delete_item_row(replaced),
+                None => self.delete_rows(replaced),
+            }
         }
         location
     }
@@ -260,7 +270,7 @@ impl ItemWriter<'_> {
             .filter(|(index, _)| is_kept(*index))
             .filter_map(|(index, generation)| {
                 let vector = generation.find_vector(&self.view.items, item)?;
-                Some((index, self.view.read_vector_in_apply(index, vector)))
+                Some((index, vector))
             })
             .collect();
         let id_text;
@@ -271,12 +281,44 @@ impl ItemWriter<'_> {
                 Id::Text(&id_text)
             }
         };
-        let copy = self.replace_item(id, version, payload, section);
+        if self.keeps_vector_rows
+            && !kept_vectors.is_empty()
+            && (0..self.view.generations.len()).all(is_kept)
+        {
+            let origin = self.view.items.get_referenced_row_number(item);
+            let copy = self.replace_item(id, version, payload, section, Some(origin));
+            for (index, vector) in kept_vectors {
+                self.keep_vector_row(copy, index, vector);
+            }
+            return copy;
+        }
+        let read_values = |(index, vector)| (index, self.view.read_vector_in_apply(index, vector));
+        let kept_vectors = Vec::from_iter(kept_vectors.into_iter().map(read_values));
+        let copy = self.replace_item(id, version, payload, section, None);
         for (index, values) in kept_vectors {
             let datatype = self.view.generations[index].metadata.spec.datatype();
             self.attach_stored_vector(copy, index, StoredVector::from_values(values, datatype));
         }
         copy
+    }
+
+    /// Gives `copy` the vector of the item that it replaced. The vector index does not change.
+    fn keep_vector_row(&mut self, copy: Location, generation_index: usize, vector: Location) {
+        let generation = &mut self.view.generations[generation_index];
+        let row_number = generation.vectors.get_row_number(vector);
+        generation.assign_vector(&self.view.items, copy, row_number);
+        if !is_enabled(Mutation::HideEditsFromPayloadIndexes) {
+            let vector_count = self.tenant.coverages[generation_index].vector_count;
+            let log = generation.edit_logs.entry(self.tenant.id).or_default();
+            log.record_edit(row_number, vector_count);
+        }
+    }
+
+    /// Starts the disk reads that copies of `items` with all their vectors need.
+    pub fn prefetch_copied_vectors(&self, items: &[Location]) {
+        if !self.keeps_vector_rows {
+            self.view.prefetch_vectors(items);
+        }
     }
 
     pub fn delete_items(&mut self, locations: &[Location]) -> usize {
@@ -314,17 +356,22 @@ impl ItemWriter<'_> {
         }
     }
 
-    /// Marks an item's row and its vector rows as dead.
-    fn delete_rows(&mut self, item: Location) {
+    fn delete_item_row(&mut self, item: Location) {
         self.record_dead_sparse_rows(&[item]);
         self.view.items.delete_row(item);
         self.tenant.item_count = self.tenant.item_count.saturating_sub(1);
+    }
+
+    /// Marks an item's row and its vector rows as dead.
+    fn delete_rows(&mut self, item: Location) {
+        self.delete_item_row(item);
         for (generation, coverage) in self
             .view
             .generations
             .iter_mut()
             .zip(&mut self.tenant.coverages)
         {
+            generation.remove_origins(&self.view.items, [item]);
             if let Some(vector) = generation.find_vector(&self.view.items, item) {
                 generation.vectors.delete_row(vector);
                 coverage.vector_count = coverage.vector_count.saturating_sub(1);

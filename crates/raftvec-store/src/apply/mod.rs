@@ -54,6 +54,8 @@ pub(crate) struct State {
     pub deduplication: DeduplicationTable,
     /// Those of the entry that is being applied.
     pub prepared_vectors: PreparedVectors,
+    /// That of the entry that is being applied.
+    pub keeps_vector_rows: bool,
     pub index_appends: IndexAppends,
     /// Rows that died since the view was last published.
     pub index_removals: IndexRemovals,
@@ -68,6 +70,7 @@ impl State {
             id_map: IdMap::new(),
             deduplication: DeduplicationTable::default(),
             prepared_vectors: PreparedVectors::default(),
+            keeps_vector_rows: false,
             index_appends: IndexAppends::default(),
             index_removals: IndexRemovals::default(),
             saved_state: Arc::default(),
@@ -78,6 +81,7 @@ impl State {
     /// An error must leave the state as it was before the entry.
     pub fn apply_entry(&mut self, entry: &mut DecodedEntry) -> Result<Bytes, ApplyError> {
         self.prepared_vectors = std::mem::take(&mut entry.vectors);
+        self.keeps_vector_rows = entry.keeps_vector_rows;
         self.view.applied_index = entry.log_index;
         self.view.format_version = self.view.format_version.max(entry.format_version);
         for generation in &self.view.generations {

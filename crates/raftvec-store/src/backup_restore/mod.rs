@@ -106,6 +106,7 @@ fn remove_tenant(state: &mut State, tenant: &str) -> std::result::Result<(), App
             operation: Some(Operation::DeleteTenant(DeleteTenant::default())),
             ..WriteRequest::default()
         })),
+        keeps_vector_rows: false,
     };
     let command = Some(command.encode_to_vec().into());
     for entry in decode_entries(&[(state.view.applied_index, command)], &[]) {

@@ -1,5 +1,6 @@
 //! The runs of rows that indexes cover, and which of their rows an index is current for.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,7 +9,9 @@ use raftvec_index::SlotBlock;
 use serde::{Deserialize, Serialize};
 
 use super::build_memory::{BuildMemory, BuildRefusal};
+use super::edited_slots::EditedSlots;
 use super::value_index::{ValueIndex, ValueIndexBuilder};
+use crate::edit_log::EditLog;
 use crate::generation::Generation;
 use crate::rows::Location;
 use crate::view::View;
@@ -43,7 +46,7 @@ impl Space {
             return Vec::new();
         };
         let blocks = generation.index.list_slot_blocks(tenant_id).into_iter();
-        Vec::from_iter(blocks.map(|slots| Block::from_slots(view, generation, slots)))
+        Vec::from_iter(blocks.map(|slots| Block::from_slots(view, generation, tenant_id, slots)))
     }
 }
 
@@ -60,7 +63,8 @@ pub(super) struct Block<'a> {
 
 enum RowSource<'a> {
     Segment(usize),
-    Slots(&'a Generation, SlotBlock),
+    /// The log is absent until the tenant has an edit.
+    Slots(&'a Generation, SlotBlock, Option<&'a EditLog>),
 }
 
 enum RowState {
@@ -82,12 +86,17 @@ impl<'a> Block<'a> {
         }
     }
 
-    pub fn from_slots(view: &'a View, generation: &'a Generation, slots: SlotBlock) -> Self {
+    pub fn from_slots(
+        view: &'a View,
+        generation: &'a Generation,
+        tenant_id: u32,
+        slots: SlotBlock,
+    ) -> Self {
         Self {
             id: (slots.get_table_id(), slots.get_slots().start.into()),
             row_count: slots.get_slots().len(),
             view,
-            source: RowSource::Slots(generation, slots),
+            source: RowSource::Slots(generation, slots, generation.edit_logs.get(&tenant_id)),
         }
     }
 
@@ -99,11 +108,11 @@ impl<'a> Block<'a> {
                 segment_index,
                 offset: row_count - 1,
             }),
-            RowSource::Slots(_, slots) => slots.get_reuse_count(),
+            RowSource::Slots(_, slots, _) => slots.get_reuse_count(),
         }
     }
 
-    /// Lists the offsets whose rows differ from those in `rows`. Returns `None` if they are unknown.
+    /// Lists the offsets whose rows or payloads differ from those in `rows`. Returns `None` if they are unknown.
     fn list_replaced_offsets(&self, rows: &IndexedRows) -> Option<Vec<u16>> {
         // An index omits the rows that were dead when it was built, and an earlier view may see them.
         if rows.applied_index > self.view.applied_index || rows.row_count > self.row_count {
@@ -114,7 +123,13 @@ impl<'a> Block<'a> {
             RowSource::Segment(_) => {
                 (self.get_revision(rows.row_count) == rows.revision).then(Vec::new)
             }
-            RowSource::Slots(_, slots) => slots.list_reused_offsets(rows.revision),
+            RowSource::Slots(_, slots, log) => {
+                let mut offsets = slots.list_reused_offsets(rows.revision)?;
+                if let Some((edited, log)) = rows.edited_slots.as_ref().zip(*log) {
+                    offsets.extend(edited.list_offsets(slots, log)?);
+                }
+                Some(offsets)
+            }
         }
     }
 
@@ -130,7 +145,7 @@ impl<'a> Block<'a> {
                     offset,
                 })
             }
-            RowSource::Slots(generation, slots) => match slots.get_row(offset) {
+            RowSource::Slots(generation, slots, _) => match slots.get_row(offset) {
                 Some(row) if row >= generation.vectors.next_row_number => return RowState::Future,
                 row => row.and_then(|row| generation.find_item(&self.view.items, row)),
             },
@@ -148,6 +163,8 @@ pub(super) struct IndexedRows {
     pub row_count: usize,
     pub applied_index: u64,
     revision: u64,
+    /// Absent for an item segment, in which an edit replaces the row.
+    edited_slots: Option<Arc<EditedSlots>>,
     /// The index holds no value of a row that was dead at this log index.
     swept_index: u64,
     /// Rows whose values were too large, and pending rows.
@@ -162,6 +179,12 @@ impl IndexedRows {
             row_count,
             applied_index: block.view.applied_index,
             revision: block.get_revision(row_count),
+            edited_slots: match &block.source {
+                RowSource::Segment(_) => None,
+                RowSource::Slots(_, slots, log) => {
+                    Some(Arc::new(EditedSlots::new(slots, row_count, *log)))
+                }
+            },
             swept_index: block.view.purge.swept_index,
             skipped_offsets: Vec::new(),
             pending_row_count: 0,
@@ -292,6 +315,7 @@ impl BlockIndex {
         size_of::<Self>()
             + self.values.get_memory_bytes()
             + size_of_val(&*self.rows.skipped_offsets)
+            + (self.rows.edited_slots.as_deref()).map_or(0, EditedSlots::get_memory_bytes)
     }
 
     fn has_costly_reads(&self) -> bool {

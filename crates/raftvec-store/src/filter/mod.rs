@@ -8,6 +8,7 @@ mod block;
 mod block_filter;
 mod build_memory;
 mod dictionary;
+mod edited_slots;
 mod field;
 mod file;
 mod indexed_filter;

@@ -22,6 +22,7 @@ const BITMAP_COST: usize = 12;
 pub(crate) struct VectorFilter<'a> {
     view: &'a View,
     generation: &'a Generation,
+    tenant_id: u32,
     predicate: Predicate,
     indexed: IndexedFilter,
 }
@@ -45,6 +46,7 @@ impl<'a> VectorFilter<'a> {
             ),
             view,
             generation,
+            tenant_id: tenant.id,
             predicate,
         }
     }
@@ -110,7 +112,8 @@ impl SearchFilter for VectorFilter<'_> {
     }
 
     fn bind_table(&self, blocks: Vec<SlotBlock>) -> Option<Box<dyn SlotFilter + '_>> {
-        let convert_block = |slots| Block::from_slots(self.view, self.generation, slots);
+        let convert_block =
+            |slots| Block::from_slots(self.view, self.generation, self.tenant_id, slots);
         let blocks = Vec::from_iter(blocks.into_iter().map(convert_block));
         Some(Box::new(TableFilter(
             self.indexed.bind_blocks(&blocks),

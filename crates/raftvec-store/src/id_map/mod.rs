@@ -206,7 +206,7 @@ mod tests {
         };
         let mut locations = [None; 3];
         for number in [0, 1, 0, 2, 0] {
-            let location = items.append_item(create_key(number), 1, &[], &[]);
+            let location = items.append_item(create_key(number), 1, &[], &[], None);
             let replaced = map.insert_item(&items, location);
             assert_eq!(replaced, locations[number as usize].replace(location));
             replaced.into_iter().for_each(|row| items.delete_row(row));

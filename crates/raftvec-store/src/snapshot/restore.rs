@@ -118,9 +118,11 @@ impl SnapshotLoader<'_> {
         let (id_map, generations) = rayon::join(
             || IdMap::from_items(&items),
             || {
-                let generations = stored.generations.iter();
+                let (generations, origins) = (stored.generations.iter(), items.map_origins());
                 generations
-                    .map(|(metadata, vectors)| self.load_generation(metadata, vectors, &items))
+                    .map(|(metadata, vectors)| {
+                        self.load_generation(metadata, vectors, &items, origins.clone())
+                    })
                     .collect::<Result<_>>()
             },
         );
@@ -153,13 +155,14 @@ impl SnapshotLoader<'_> {
         metadata: &GenerationMetadata,
         vectors: &StoredTable,
         items: &ItemTable,
+        edited_items: imbl::OrdMap<u64, u64>,
     ) -> Result<Generation> {
         let load_file = |file: &_, access: &_| self.vector_files.load_segment(file, access);
         let vectors = self.load_table(vectors, load_file, |segment| {
             Segment::check_length(segment, &metadata.spec)
         })?;
-        let generation = Generation::new(metadata.clone(), vectors, items);
-        self.convert_result(generation.map_loaded_vectors(items))?;
+        let mut generation = Generation::new(metadata.clone(), vectors, items);
+        self.convert_result(generation.map_loaded_vectors(items, edited_items))?;
         Ok(generation)
     }
 

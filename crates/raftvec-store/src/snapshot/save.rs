@@ -139,6 +139,9 @@ fn write_snapshot(
     if purge_state.swept_index != earlier_purged_index && !index_captures.has_swept_rows {
         purged_files = PurgedFiles::new(purge_state.swept_index);
     }
+    if let Some(capture) = &index_captures.payloads {
+        capture.locate_edits(&view);
+    }
     // Indexes go first, because an index reuses no slot while its capture exists.
     let mut indexes = Vec::new();
     for (generation, capture) in view.generations.iter().zip(index_captures.vectors) {

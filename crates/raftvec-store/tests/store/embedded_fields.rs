@@ -13,7 +13,7 @@ fn start_migration(format_version: u32) -> (Replica, Vec<Item>) {
     (replica, items)
 }
 
-pub fn embed_seeds(items: &[Item], generation: &str) -> Write {
+fn embed_seeds(items: &[Item], generation: &str) -> Write {
     let vectors = items.iter().map(|item| {
         let entry = BackfillVector {
             id: item.id.clone(),

@@ -10,6 +10,7 @@ mod datatypes;
 mod deadlines;
 mod deduplication;
 mod digests;
+mod edited_items;
 mod embedded_fields;
 mod filters;
 mod format_versions;

@@ -60,13 +60,23 @@ impl Fixture {
         Ok(replica)
     }
 
-    /// Edits payloads, which copies vectors, and deletes enough items for a compaction.
+    /// Edits payloads, sends the items' vectors again, which reads the stored ones, and deletes enough
+    /// items for a compaction.
     fn change_items(&mut self, round: u64) {
         let ids = (round..ITEM_COUNT).step_by(200).map(ItemId::from);
         self.expected.write(Write::EditPayload(PayloadEdit {
             selection: Some(Selection::Ids(IdList { ids: ids.collect() })),
             change: Some(raftvec_api::payload_edit::Change::Overwrite("{}".into())),
             ..PayloadEdit::default()
+        }));
+        let items = (round..ITEM_COUNT).step_by(200).map(|id| ItemVectors {
+            id: Some(id.into()),
+            vectors: create_item(id, id, GENERATIONS).vectors,
+            ..ItemVectors::default()
+        });
+        self.expected.write(Write::UpdateVectors(UpdateVectors {
+            items: items.collect(),
+            ..UpdateVectors::default()
         }));
         let ids = (0..ITEM_COUNT).filter(|id| id % 200 >= 10 && id % 4 == round);
         self.expected.write(delete_ids(ids));

@@ -117,6 +117,16 @@ async fn retry_that_applies_again_after_a_declaration_is_caught() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn edit_that_payload_indexes_miss_is_caught() {
+    let options = WorkloadOptions {
+        has_edits: true,
+        ..1.into()
+    };
+    let plan = build_plan_until_broken(Rule::Content);
+    assert_workload_catches(options, "HideEditsFromPayloadIndexes", Rule::Content, &plan).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn vector_update_that_keeps_stale_vectors_is_caught() {
     let options = WorkloadOptions {
         has_edits: true,

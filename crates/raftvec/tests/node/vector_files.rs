@@ -190,6 +190,18 @@ async fn damaged_vectors_of_a_running_node_change_no_answer_and_are_repaired() -
             session
                 .edit_payload(selection, Change::Overwrite("{}".into()))
                 .await?;
+            // Unlike the edit, this entry reads the stored vectors.
+            let ids = (0..item_count).step_by(item_count as usize / 10);
+            let items = ids.map(|id| raftvec_api::ItemVectors {
+                id: Some(id.into()),
+                vectors: vec![create_vector(id)],
+                ..Default::default()
+            });
+            let update = raftvec_api::UpdateVectors {
+                items: items.collect(),
+                ..Default::default()
+            };
+            session.update_vectors(update).await?;
         }
         check_queries(&session, item_count).await?;
         let node_session = session.with_read_node(node_id);

@@ -373,6 +373,7 @@ async fn keyed_writes_are_refused_until_the_results_under_a_lost_declaration_exp
         let command = ShardCommand {
             format_version: MAX_CLUSTER_VERSION,
             kind: Some(kind),
+            keeps_vector_rows: true,
         };
         collection.apply_command(first, &command)
     };

@@ -9,7 +9,7 @@ use raftvec_snapshot::{FileHandle, FileRef, Repository, Result};
 
 use super::{Extent, Root, SavedIndex, StoredBlock, StoredField};
 use crate::filter::PayloadIndexes;
-use crate::filter::block::{Block, BlockId, BlockIndex, IndexedRows};
+use crate::filter::block::{Block, BlockId, BlockIndex, IndexedRows, Space};
 use crate::filter::field::{BlockIndexes, Field};
 use crate::view::View;
 
@@ -35,6 +35,21 @@ impl PayloadIndexCapture {
         Self {
             parsed_row_count: indexes.parsed_row_count.load(Relaxed),
             fields: Vec::from_iter(fields.map(|field| (field.clone(), field.indexes.load_full()))),
+        }
+    }
+
+    /// Finds the slots of the items that were edited up to `view`, which the indexes then remember.
+    ///
+    /// Must precede the end of the vector indexes' captures. Afterwards, a row that has been deleted
+    /// since `view` may have lost the slot that it has in their files.
+    pub fn locate_edits(&self, view: &View) {
+        for (field, indexes) in &self.fields {
+            let has_edits = matches!(field.space, Space::Slots { generation_id, tenant_id }
+                if view.find_generation_by_id(generation_id)
+                    .is_some_and(|generation| generation.edit_logs.contains_key(&tenant_id)));
+            if has_edits {
+                plan_field(field, indexes, view);
+            }
         }
     }
 

@@ -139,6 +139,7 @@ pub fn encode_versioned_command(format_version: u32, kind: shard_command::Kind) 
     ShardCommand {
         format_version,
         kind: Some(kind),
+        keeps_vector_rows: format_version >= CLUSTER_VERSION_4,
     }
     .encode_to_vec()
     .into()

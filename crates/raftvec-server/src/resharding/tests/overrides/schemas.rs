@@ -153,6 +153,7 @@ async fn delayed_step_does_not_undo_a_change_after_the_recovery() {
     let finish = ShardCommand {
         format_version: MAX_CLUSTER_VERSION,
         kind: Some(shard_command::Kind::FinishOverrideEpoch(OVERRIDE_EPOCH)),
+        keeps_vector_rows: true,
     };
     shards.0.lock().apply_command(0, &finish).unwrap();
     shards.write_to_all_shards(Operation::SetTenantPolicy(TenantPolicy {

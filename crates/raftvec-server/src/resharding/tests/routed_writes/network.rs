@@ -69,6 +69,7 @@ impl NodeConnector for TestNetwork {
         let command = ShardCommand {
             format_version: MAX_CLUSTER_VERSION,
             kind: Some(shard_command::Kind::Write(request)),
+            keeps_vector_rows: true,
         };
         self.shards.0.lock().apply_command(shard_index, &command)
     }
