@@ -40,4 +40,6 @@ The feature stores nothing. The field is read once, when its entry applies.
 
 The checker's model has the same rule, and catches the mutation `AcceptChangedEmbeddedFields`.
 
+The job above now finishes in 2 rounds if it names `text`, and still starves if it does not.
+
 Not done: `raftvec import --backfill` has no option for it.

@@ -54,6 +54,21 @@ from version 4 on, and each entry follows its own flag, also within one large ed
 
 The fault workload already filters on a field that its edits set. It catches the mutation `HideEditsFromPayloadIndexes`.
 
+## Measurement
+
+Three replicas on four shared cores of a busy 32-core virtual machine. The figure is the CPU time of all nodes from an edit of all 20,000 items until two
+seconds later and an idle index, against that of the import. The builds ran one after the other, not alternately.
+
+| Build | Edit | Import | Ratio |
+|---|---|---|---|
+| 0.3.0, three runs | 58.1 to 59.4 s | 36.9 to 43.4 s | 1.37 to 1.59 |
+| Cells, test profile, one run | 5.0 s | 4.1 s | 1.21 |
+| This change, test profile, four runs | 1.4 to 1.7 s | 3.4 to 4.3 s | 0.38 to 0.45 |
+| This change, release profile without LTO, three runs | 0.7 s | 2.6 to 2.9 s | 0.24 to 0.27 |
+| The same with an edit of 20 items, one run | 0.2 s | 2.6 s | 0.07 |
+
+That leaves about 8 µs for each item and replica. A profile of the test build was flat, with no function above 4%.
+
 ## Open
 
 None of these is measured.
