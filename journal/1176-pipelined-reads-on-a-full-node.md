@@ -1,4 +1,4 @@
-# 1176: A full node refuses pipelined small reads (open)
+# 1176: A full node refuses pipelined small reads
 
 **Found by** the independent test of the memory fixes; a regression from journal 1171.
 
@@ -7,6 +7,4 @@ Before that fix it answered all of them, and reached 489 MiB.
 
 **Cause.** Each call is charged 12 KiB from its arrival, against a share of the limit that holds about 680 calls.
 
-**Not fixed.** No fix was tried. The charge stays, because the refusal is retryable and the bug that it prevents aborts the node.
-
-**Expected failure.** `clients/pipelined_small_reads_are_refused.py`.
+**Fixed later,** in journal 1810. At the time: No fix was tried. The charge stays, because the refusal is retryable and the bug that it prevents aborts the node.

@@ -82,7 +82,7 @@ pub(crate) async fn embed_write<'a>(
         }
         check_embedded_size(operation.encoded_len())?;
         let reservation = get_memory_budget()
-            .reserve_elements((embedder.embedded_bytes * COPIES_PER_EMBEDDED_VECTOR) as u64)
+            .reserve_request((embedder.embedded_bytes * COPIES_PER_EMBEDDED_VECTOR) as u64)
             .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
         Ok((Cow::Owned(operation), Some(reservation)))
     });

@@ -73,7 +73,7 @@ impl ModelNames {
         let measure_name = |vector: &&mut Vector| self.get_model(&vector.generation).map(str::len);
         let name_bytes = vectors.iter().map(measure_name).sum::<Result<usize>>()?;
         let reservation = get_memory_budget()
-            .reserve_elements((name_bytes * COPIES_PER_MODEL_NAME) as u64)
+            .reserve_request((name_bytes * COPIES_PER_MODEL_NAME) as u64)
             .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
         for vector in vectors {
             vector.model = self.get_model(&vector.generation)?.to_owned();

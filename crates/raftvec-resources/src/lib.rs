@@ -9,6 +9,6 @@ mod memory_meter;
 pub use cpu::{get_background_thread_count, get_core_count, get_cpu_quota};
 pub use deadline::{CancelGuard, Deadline};
 pub use memory_budget::{
-    MemoryBudget, MemoryRefusal, MemoryStatus, Reservation, attach_guard, enable_memory_budget,
-    get_memory_budget,
+    MAX_SMALL_REQUEST_BYTES, MemoryBudget, MemoryRefusal, MemoryStatus, Reservation, ReservedTotal,
+    attach_guard, enable_memory_budget, get_memory_budget,
 };

@@ -35,7 +35,7 @@ use crate::backup::restore_memory::reserve_restore_memory;
 use crate::ingress::admission::{BodyReservation, Protocol, add_admission_layer};
 use crate::ingress::scheduling_layer::add_element_layer;
 use crate::ingress::stream_admission::{receive_message, reserve_file_stream};
-use crate::memory::{check_restore_memory, reserve_elements};
+use crate::memory::{check_restore_memory, reserve_request};
 use crate::services::admin_service::GrpcResult;
 use crate::{ClusterNode, ShardReplica};
 
@@ -74,7 +74,7 @@ fn build_chunk_response(
 }
 
 fn reserve_manifest(snapshot: &ShardSnapshot) -> Result<Reservation<'static>> {
-    reserve_elements(snapshot.manifest.len() * MEMORY_PER_MANIFEST_BYTE)
+    reserve_request(snapshot.manifest.len() * MEMORY_PER_MANIFEST_BYTE)
 }
 
 /// An old command reserves no memory on the other voters. Its collection stays hidden.

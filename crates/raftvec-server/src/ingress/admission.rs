@@ -14,16 +14,18 @@ use futures::TryStreamExt;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{Error, Result};
 use raftvec_http::HttpError;
-use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
-use tokio::sync::Semaphore;
+use raftvec_resources::{MAX_SMALL_REQUEST_BYTES, Reservation, ReservedTotal, attach_guard};
 
 use crate::ingress::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::ingress::stream_admission::charge_request_stream;
+use crate::memory::create_overload_error;
+use crate::memory::request_class::RequestClass;
 use crate::memory::request_size::{MEMORY_PER_BODY_BYTE, has_request_stream};
-use crate::memory::{create_overload_error, reserve_request};
 
-/// Requests that one port holds at a time.
-const MAX_REQUEST_COUNT: usize = 8_192;
+/// Requests of each [`RequestClass`] that one port holds at a time.
+const MAX_REQUEST_COUNT: u64 = 8_192;
+/// More large requests in progress on one port would only wait longer.
+const MAX_LARGE_BODY_TOTAL_BYTES: u64 = 1 << 30;
 /// The entry of a chunk in the lists of a body's chunks, which exceeds a very short chunk.
 pub const MIN_CHUNK_MEMORY_BYTES: usize = 256;
 /// The HTTP/2 stream of an unsent response, and tonic's initial buffer.
@@ -81,14 +83,25 @@ pub fn add_admission_layer(router: Router, protocol: Protocol) -> Router {
 /// The limits of one port.
 pub struct Admission {
     protocol: Protocol,
-    request_permits: Semaphore,
+    /// By [`RequestClass`]. Each request counts as one byte.
+    request_counts: [ReservedTotal; 2],
+    large_bodies: ReservedTotal,
+}
+
+/// What a request holds from its headers until its handler has returned.
+struct RequestPermit<'a> {
+    class: RequestClass,
+    _slot: Reservation<'a>,
+    memory: Reservation<'static>,
+    large_body: Option<Reservation<'a>>,
 }
 
 impl Admission {
     pub fn new(protocol: Protocol) -> Self {
         Self {
             protocol,
-            request_permits: Semaphore::new(MAX_REQUEST_COUNT),
+            request_counts: Default::default(),
+            large_bodies: ReservedTotal::default(),
         }
     }
 
@@ -107,12 +120,8 @@ impl Admission {
         request: Request,
         handle: impl FnOnce(Request) -> F,
     ) -> Result<Response> {
-        let _request_permit = self.request_permits.try_acquire().map_err(|_| {
-            Error::overloaded(format!(
-                "the node has {MAX_REQUEST_COUNT} requests in progress"
-            ))
-        })?;
         let (head, body) = request.into_parts();
+        let mut permit = self.acquire_permit(RequestClass::from_head(&head))?;
         let (backlog, method) = (
             ConnectionBacklog::from_extensions(&head.extensions),
             head.method.clone(),
@@ -121,16 +130,17 @@ impl Admission {
         let charge = (head.version == Version::HTTP_2)
             .then(|| backlog.reserve_bytes(RESPONSE_OVERHEAD_BYTES))
             .transpose()?;
-        let (body, _reservation) = match self.protocol {
+        let (body, _running_call) = match self.protocol {
             Protocol::Grpc if has_request_stream(head.uri.path()) => {
                 (charge_request_stream(body)?, None)
             }
-            _ => tokio::time::timeout(BODY_TIMEOUT, self.receive_body(body))
-                .await
-                .map_err(|_| {
+            _ => {
+                let body = tokio::time::timeout(BODY_TIMEOUT, self.receive_body(body, &mut permit));
+                let body = body.await.map_err(|_| {
                     Error::unavailable(format!("request body took more than {BODY_TIMEOUT:?}"))
-                })?
-                .map(|(body, reservation)| (body, Some(reservation)))?,
+                })??;
+                (body, Some(backlog.start_call()))
+            }
         };
         let mut response = handle(Request::from_parts(head, body)).await;
         Ok(match (response.extensions_mut().remove(), charge) {
@@ -158,13 +168,44 @@ impl Admission {
         }
     }
 
-    /// Buffers `body`, charging each chunk to the budget as it arrives.
-    async fn receive_body(&self, body: Body) -> Result<(Body, Reservation<'static>)> {
+    fn acquire_permit(&self, class: RequestClass) -> Result<RequestPermit<'_>> {
+        let slot = self.request_counts[class as usize].reserve_bytes(1, MAX_REQUEST_COUNT);
+        Ok(RequestPermit {
+            class,
+            _slot: slot.map_err(|_| {
+                Error::overloaded(format!(
+                    "the node has {MAX_REQUEST_COUNT} requests of class {class:?} in progress"
+                ))
+            })?,
+            memory: class.reserve_memory(0)?,
+            large_body: None,
+        })
+    }
+
+    fn extend_permit<'a>(
+        &'a self,
+        permit: &mut RequestPermit<'a>,
+        byte_count: usize,
+    ) -> Result<()> {
+        permit.large_body = None;
+        if byte_count as u64 > MAX_SMALL_REQUEST_BYTES {
+            let result =
+                (self.large_bodies).reserve_bytes(byte_count as u64, MAX_LARGE_BODY_TOTAL_BYTES);
+            permit.large_body = Some(result.map_err(create_overload_error)?);
+        }
+        (permit.class).extend_reservation(&mut permit.memory, byte_count)
+    }
+
+    /// Buffers `body`, charging each chunk to `permit` as it arrives.
+    async fn receive_body<'a>(
+        &'a self,
+        body: Body,
+        permit: &mut RequestPermit<'a>,
+    ) -> Result<Body> {
         let mut stream = body.into_data_stream().map_err(|error| {
             Error::invalid_argument(format!("request body is incomplete: {error}"))
         });
-        let mut buffer = reserve_request(0).map(|reservation| (Vec::new(), reservation));
-        let (mut byte_count, mut required_bytes) = (0, 0);
+        let (mut chunks, mut byte_count, mut required_bytes) = (Ok::<_, Error>(Vec::new()), 0, 0);
         // Once the budget is exhausted the rest is read and discarded. An HTTP/1 client that is
         // still sending would otherwise see a connection reset instead of the refusal.
         while let Some(chunk) = stream.try_next().await? {
@@ -174,23 +215,17 @@ impl Admission {
                     "request body has more than {MAX_MESSAGE_BYTES} bytes"
                 )));
             }
-            required_bytes +=
-                (chunk.len() * MEMORY_PER_BODY_BYTE).max(MIN_CHUNK_MEMORY_BYTES) as u64;
-            buffer = buffer.and_then(|(mut chunks, mut reservation)| {
-                get_memory_budget()
-                    .extend_request(&mut reservation, required_bytes)
-                    .map_err(create_overload_error)?;
-                chunks.push(chunk);
-                Ok((chunks, reservation))
+            required_bytes += (chunk.len() * MEMORY_PER_BODY_BYTE).max(MIN_CHUNK_MEMORY_BYTES);
+            chunks = chunks.and_then(|mut chunks| {
+                (self.extend_permit(permit, required_bytes)).inspect_err(|_| {
+                    permit.large_body = None;
+                    permit.memory.shrink_to(0);
+                })?;
+                chunks.push(Ok::<_, Error>(chunk));
+                Ok(chunks)
             });
         }
-        let (chunks, reservation) = buffer?;
-        Ok((
-            Body::from_stream(futures::stream::iter(
-                chunks.into_iter().map(Ok::<_, Error>),
-            )),
-            reservation,
-        ))
+        Ok(Body::from_stream(futures::stream::iter(chunks?)))
     }
 }
 
@@ -236,5 +271,49 @@ mod tests {
             send_request("/ready", MAX_MESSAGE_BYTES + 1).await,
             StatusCode::BAD_REQUEST
         );
+    }
+
+    #[tokio::test]
+    async fn waiting_writes_do_not_take_the_slots_of_reads() {
+        let admission = Admission::new(Protocol::Http);
+        let create_request = |method| {
+            let request = Request::builder().method(method).body(Body::empty());
+            request.unwrap()
+        };
+        let mut writes = Vec::from_iter((0..MAX_REQUEST_COUNT).map(|_| {
+            Box::pin(admission.admit_request(create_request("PUT"), |_| std::future::pending()))
+        }));
+        for write in &mut writes {
+            assert!(write.now_or_never().is_none());
+        }
+        let get_status = async |method| {
+            let handle = async |_| StatusCode::OK.into_response();
+            admission
+                .admit_request(create_request(method), handle)
+                .await
+                .status()
+        };
+        assert_eq!(get_status("PUT").await, StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(get_status("GET").await, StatusCode::OK);
+        writes.pop();
+        assert_eq!(get_status("PUT").await, StatusCode::OK);
+    }
+
+    /// The delay of an early retry's refusal follows admission.
+    #[tokio::test]
+    async fn delayed_refusal_counts_in_the_backlog_and_holds_no_slot() {
+        let (admission, backlog) = (Admission::new(Protocol::Http), ConnectionBacklog::default());
+        let request = Request::post("/")
+            .version(Version::HTTP_2)
+            .extension(backlog.clone());
+        let refuse = async |_| StatusCode::TOO_MANY_REQUESTS.into_response();
+        let response = admission
+            .admit_request(request.body(Body::empty()).unwrap(), refuse)
+            .await;
+        assert_eq!(backlog.get_byte_count(), RESPONSE_OVERHEAD_BYTES as u64);
+        let read_count = &admission.request_counts[RequestClass::Read as usize];
+        assert!(read_count.reserve_bytes(1, 1).is_ok());
+        drop(response);
+        assert_eq!(backlog.get_byte_count(), 0);
     }
 }

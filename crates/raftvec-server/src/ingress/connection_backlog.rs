@@ -15,7 +15,14 @@ use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 
 /// The byte count of one connection. It is an extension of each request.
 #[derive(Clone, Default)]
-pub struct ConnectionBacklog(Arc<AtomicU64>);
+pub struct ConnectionBacklog(Arc<State>);
+
+#[derive(Default)]
+struct State {
+    byte_count: AtomicU64,
+    /// Each running call holds a clone.
+    call_token: Arc<()>,
+}
 
 /// A part of a [`ConnectionBacklog`], until this is dropped.
 pub struct BacklogCharge {
@@ -28,9 +35,22 @@ impl ConnectionBacklog {
         extensions.get().cloned().unwrap_or_default()
     }
 
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.byte_count.load(Relaxed)
+    }
+
+    /// Counts a call that needs no further input from its client, until the result is dropped.
+    pub fn start_call(&self) -> Arc<()> {
+        self.0.call_token.clone()
+    }
+
+    pub fn count_running_calls(&self) -> usize {
+        Arc::strong_count(&self.0.call_token) - 1
+    }
+
     /// Adds `byte_count`, even if that exceeds the budget.
     pub fn charge_bytes(&self, byte_count: usize) -> BacklogCharge {
-        self.0.fetch_add(byte_count as u64, Relaxed);
+        self.0.byte_count.fetch_add(byte_count as u64, Relaxed);
         BacklogCharge {
             backlog: self.clone(),
             reservation: get_memory_budget().charge_backlog(byte_count as u64),
@@ -40,7 +60,7 @@ impl ConnectionBacklog {
     /// Adds `byte_count`, or fails with `OVERLOADED` if the backlog would exceed the budget.
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<BacklogCharge> {
         let charge = self.charge_bytes(byte_count);
-        let backlog_bytes = self.0.load(Relaxed);
+        let backlog_bytes = self.get_byte_count();
         if get_memory_budget().has_memory_for_backlog(backlog_bytes) {
             return Ok(charge);
         }
@@ -63,6 +83,6 @@ impl ConnectionBacklog {
 
 impl Drop for BacklogCharge {
     fn drop(&mut self) {
-        (self.backlog.0).fetch_sub(self.reservation.get_byte_count(), Relaxed);
+        (self.backlog.0.byte_count).fetch_sub(self.reservation.get_byte_count(), Relaxed);
     }
 }

@@ -16,8 +16,8 @@ use raftvec_auth::Caller;
 use crate::ingress::admission::Protocol;
 use crate::ingress::tenant_hint::TenantHint;
 use crate::memory::json_size::estimate_json_element_bytes;
+use crate::memory::request_class::RequestClass;
 use crate::memory::request_size::{estimate_grpc_element_bytes, has_request_stream};
-use crate::memory::reserve_elements;
 use crate::scheduler::Scheduler;
 
 /// Parsing this much takes a few hundred microseconds. The largest call on a stream has this size.
@@ -106,7 +106,7 @@ async fn run_handler<F: Future<Output = Response>>(
         Ok([chunk]) => chunk,
         Err(chunks) => chunks.concat().into(),
     };
-    let _reservation = reserve_elements(match protocol {
+    let _reservation = RequestClass::from_head(&head).reserve_memory(match protocol {
         Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body)?,
         Protocol::Http => estimate_json_element_bytes(&body),
     })?;

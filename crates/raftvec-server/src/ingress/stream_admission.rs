@@ -5,13 +5,14 @@ use std::time::Duration;
 use axum::body::Body;
 use futures::StreamExt;
 use raftvec_api::{Error, Result};
-use raftvec_resources::{Reservation, get_memory_budget};
+use raftvec_resources::Reservation;
 use tokio::time::{sleep, timeout};
 use tonic::{Status, Streaming};
 
 use crate::grpc_framing::MessageFraming;
+use crate::memory::request_class::RequestClass;
 use crate::memory::request_size::MEMORY_PER_BODY_BYTE;
-use crate::memory::{create_overload_error, reserve_request, reserve_response};
+use crate::memory::{reserve_request, reserve_response};
 
 /// The state of an open call, and tonic's initial buffers.
 const STREAM_OVERHEAD_BYTES: usize = 32 << 10;
@@ -34,9 +35,7 @@ pub fn charge_request_stream(body: Body) -> Result<Body> {
         while let Some(length) = framing.find_next_length(&mut rest) {
             if std::mem::take(&mut is_first) || length > PREPAID_MESSAGE_BYTES {
                 let byte_count = STREAM_OVERHEAD_BYTES + length * MEMORY_PER_BODY_BYTE;
-                get_memory_budget()
-                    .extend_request(&mut reservation, byte_count as u64)
-                    .map_err(create_overload_error)?;
+                RequestClass::Read.extend_reservation(&mut reservation, byte_count)?;
             }
         }
         Ok::<_, Status>(chunk)

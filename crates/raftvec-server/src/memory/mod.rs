@@ -3,6 +3,7 @@
 pub(crate) mod edit_pressure;
 pub(crate) mod growth_reservation;
 pub(crate) mod json_size;
+pub(crate) mod request_class;
 pub(crate) mod request_size;
 pub(crate) mod vector_cache;
 
@@ -45,12 +46,6 @@ pub fn describe_memory() -> MemoryUsage {
 /// Reserves memory for a request in progress.
 pub fn reserve_request(byte_count: usize) -> Result<Reservation<'static>> {
     let reservation = get_memory_budget().reserve_request(byte_count as u64);
-    reservation.map_err(create_overload_error)
-}
-
-/// Reserves memory for the parsed elements of a request that has been admitted.
-pub fn reserve_elements(byte_count: usize) -> Result<Reservation<'static>> {
-    let reservation = get_memory_budget().reserve_elements(byte_count as u64);
     reservation.map_err(create_overload_error)
 }
 

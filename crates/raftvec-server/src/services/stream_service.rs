@@ -27,8 +27,9 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::ingress::connection_backlog::{BacklogCharge, ConnectionBacklog};
 use crate::ingress::grpc_server::WindowRefusal;
 use crate::ingress::tenant_hint::{TenantHint, read_admission_rank};
+use crate::memory::request_class::RequestClass;
 use crate::memory::request_size::estimate_call_element_bytes;
-use crate::memory::{create_overload_error, reserve_request, reserve_response};
+use crate::memory::{create_overload_error, reserve_response};
 use crate::scheduler::{Flow, Job, Scheduler, Work};
 use crate::services::data_service::DataService;
 
@@ -132,8 +133,19 @@ impl CallHandler {
     fn schedule_calls(self: &Arc<Self>, calls: Vec<ReceivedCall>) {
         let arrival_time = Instant::now();
         let jobs = calls.into_iter().filter_map(|call| {
-            match reserve_request(call.request.len() + CALL_OVERHEAD_BYTES) {
-                Ok(reservation) => Some(self.clone().create_job(call, reservation, arrival_time)),
+            let (hint, is_write) = TenantHint::from_stream_call(&call.request);
+            let (class, work) = match is_write {
+                true => (RequestClass::Write, Work::SmallWrite),
+                false => (RequestClass::Read, Work::CheapRead),
+            };
+            let flow = Flow::new(hint.hash_for_caller(&self.caller, &self.scheduler), work);
+            match class.reserve_memory(call.request.len() + CALL_OVERHEAD_BYTES) {
+                Ok(reservation) => {
+                    Some(
+                        self.clone()
+                            .create_job(call, class, flow, reservation, arrival_time),
+                    )
+                }
                 Err(error) => {
                     self.record_refusal(&call.request, &error);
                     let charge = self.backlog.charge_bytes(REPLY_OVERHEAD_BYTES);
@@ -148,23 +160,18 @@ impl CallHandler {
     fn create_job(
         self: Arc<Self>,
         call: ReceivedCall,
+        class: RequestClass,
+        flow: Flow,
         reservation: impl Send + 'static,
         arrival_time: Instant,
     ) -> Job {
-        let (hint, is_write) = TenantHint::from_stream_call(&call.request);
-        let tenant = hint.hash_for_caller(&self.caller, &self.scheduler);
-        let work = if is_write {
-            Work::SmallWrite
-        } else {
-            Work::CheapRead
-        };
         let admission_rank = read_admission_rank(&call.request);
         let charge = self.backlog.charge_bytes(REPLY_OVERHEAD_BYTES);
-        Job::new(Flow::new(tenant, work), move |admission| {
+        Job::new(flow, move |admission| {
             call.answer(|request| async move {
                 let _reservation = reservation;
                 let result = match admission {
-                    Ok(()) => catch_future_panic(self.run_call(request, arrival_time)).await,
+                    Ok(()) => catch_future_panic(self.run_call(request, class, arrival_time)).await,
                     Err(error) => {
                         self.record_refusal(&request, &error);
                         Err(error)
@@ -181,13 +188,18 @@ impl CallHandler {
         hint.record_refusal(error, &self.caller);
     }
 
-    async fn run_call(&self, request: Bytes, arrival_time: Instant) -> Result<data_response::Kind> {
+    async fn run_call(
+        &self,
+        request: Bytes,
+        class: RequestClass,
+        arrival_time: Instant,
+    ) -> Result<data_response::Kind> {
         let Self {
             caller,
             data_service,
             ..
         } = self;
-        let _reservation = reserve_request(estimate_call_element_bytes(&request))?;
+        let _reservation = class.reserve_memory(estimate_call_element_bytes(&request))?;
         Ok(match decode_request(request)? {
             data_request::Kind::Read(request) => data_response::Kind::Read(
                 data_service

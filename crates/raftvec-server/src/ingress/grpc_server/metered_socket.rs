@@ -17,6 +17,7 @@ struct State<S> {
     stream: Take<BufWriter<S>>,
     /// The HTTP/2 library's last write found the socket's send buffer full.
     is_blocked: bool,
+    is_read_paused: bool,
 }
 
 /// Ignores flushes, which the HTTP/2 library makes after each data frame. Clones share the stream.
@@ -33,12 +34,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> MeteredSocket<S> {
         Self(Arc::new(Mutex::new(State {
             stream: BufWriter::with_capacity(BUFFER_BYTES, stream).take(0),
             is_blocked: false,
+            is_read_paused: false,
         })))
     }
 
     /// After `byte_count` further bytes, a read is pending and wakes its task at once.
     pub fn set_read_limit(&self, byte_count: u64) {
         self.0.lock().stream.set_limit(byte_count);
+    }
+
+    /// A paused read is pending, and registers no waker.
+    pub fn set_read_paused(&self, is_paused: bool) {
+        self.0.lock().is_read_paused = is_paused;
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -69,7 +76,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let stream = &mut self.0.lock().stream;
+        let mut state = self.0.lock();
+        if state.is_read_paused {
+            return Poll::Pending;
+        }
+        let stream = &mut state.stream;
         if stream.limit() == 0 {
             context.waker().wake_by_ref();
             return Poll::Pending;

@@ -5,6 +5,7 @@
 
 mod connection_task;
 mod metered_socket;
+mod read_throttle;
 mod request_prefetch;
 mod unsent_errors;
 
@@ -23,6 +24,7 @@ use hyper::rt::Executor;
 use hyper::server::conn::http2::Builder;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use raftvec_resources::get_memory_budget;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
@@ -30,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::connection_task::{StreamExecutor, run_connection};
 use self::metered_socket::MeteredSocket;
+use self::read_throttle::{ReadPause, compute_read_limit};
 pub use self::request_prefetch::WindowRefusal;
 use self::request_prefetch::prefetch_body;
 use self::unsent_errors::UnsentErrors;
@@ -47,7 +50,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// After a pause, a node finds all the requests that its callers have since cancelled. The
 /// library's default of 20 would close the connection, and fail the other requests on it.
 const MAX_CANCELLED_STREAM_COUNT: usize = 16_384;
-/// Twice the requests that a port admits.
+/// The reads and writes that a port admits.
 const MAX_STREAM_COUNT: u32 = 16_384;
 
 /// Serves `routes` until `stop` is cancelled and the requests in progress have finished.
@@ -99,7 +102,13 @@ pub async fn serve_http2(
             connection.graceful_shutdown()
         })
     );
+    let (budget, mut pause) = (get_memory_budget(), ReadPause::default());
     let serve = poll_fn(|context| {
+        let (call_count, spare_bytes) = (
+            monitor.backlog.count_running_calls(),
+            budget.get_spare_backlog_bytes(),
+        );
+        stream.set_read_paused(pause.poll_is_paused(context, call_count, spare_bytes));
         let poll = serve.as_mut().poll(context);
         unsent_errors.update_charge(stream.is_blocked())?;
         poll
@@ -107,7 +116,10 @@ pub async fn serve_http2(
     let result = run_connection(
         serve,
         &executor,
-        |byte_count| stream.set_read_limit(byte_count),
+        |byte_count| {
+            let max_bytes = compute_read_limit(budget.get_spare_backlog_bytes());
+            stream.set_read_limit(byte_count.min(max_bytes));
+        },
         |context| stream.poll_real_flush(context),
     )
     .await;

@@ -2,6 +2,7 @@
 
 mod backup_streams;
 mod connections;
+mod pipelined_reads;
 mod quarantine;
 mod requests;
 mod small_tenants;
