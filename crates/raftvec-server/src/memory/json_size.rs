@@ -12,7 +12,7 @@ use crate::memory::request_size::{MEMORY_PER_ELEMENT_BYTES, MIN_JSON_KEY_BYTES};
 /// A point, a vector or a shard key, in all the copies that routing makes.
 const MEMORY_PER_ITEM_BYTES: usize = 640;
 /// The same for an id that selects a point. The router reserves for the points that a read returns.
-const MEMORY_PER_ID_BYTES: usize = 256;
+const MEMORY_PER_ID_BYTES: usize = MEMORY_PER_ELEMENT_BYTES;
 /// The copies of an id's text in a read, beyond those that the size of the body covers.
 const COPIES_PER_READ_ID: usize = 2;
 /// The same in a write, which the log and its messages copy too.
