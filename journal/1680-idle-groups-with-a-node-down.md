@@ -40,6 +40,9 @@ logged only 948 and 960 demotions. A timeout can end the attempt between its com
   left 323 of 400 shards down: the command ends only the waits of replicas that have started.
 - A quiescent group polls its demoted voter every 0.5 to 4.8 s. The voter's first request resumes it.
 
+A tester found that a voter which died while it was full then refused an idle shard's writes for good: each write resumed the group, which gave every
+stored report a new time. Reports now keep their age, and do not age during quiescence.
+
 No message changed. A follower of 0.3.0 refuses to quiesce during a demotion, and its group stays active as before.
 
 ## Not built

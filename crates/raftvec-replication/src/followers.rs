@@ -5,16 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::NodeId;
+use crate::follower_loads::{FollowerLoad, LoadReports};
 use crate::quorum_contact::QuorumContact;
 use crate::raft::RaftLog;
-
-/// The load of a follower that has been silent for this long is ignored.
-const LOAD_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The log is not kept for a read replica, or a removed node, that has been silent for this long.
 const READ_REPLICA_PIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,30 +24,6 @@ pub(crate) struct LogPin {
     pub next_index: u64,
     pub renewed_at: Instant,
 }
-
-/// What a follower's state machine reports about itself.
-#[derive(Clone, Copy)]
-pub(crate) struct FollowerLoad {
-    pub pending_work_count: u64,
-    pub available_memory_bytes: u64,
-    pub max_write_rate: u64,
-    /// The follower had received the log through this index.
-    pub log_index: u64,
-}
-
-impl Default for FollowerLoad {
-    fn default() -> Self {
-        Self {
-            pending_work_count: 0,
-            available_memory_bytes: u64::MAX,
-            max_write_rate: u64::MAX,
-            log_index: u64::MAX,
-        }
-    }
-}
-
-/// With the time of each report, or `None` while no report is expected.
-type LoadReports = BTreeMap<NodeId, (FollowerLoad, Option<Instant>)>;
 
 pub(crate) struct Followers {
     log: Arc<RaftLog>,
@@ -84,9 +58,7 @@ impl Followers {
     /// While the group is not active, the followers' silence is no sign of their failure.
     pub fn set_active(&self, is_active: bool) {
         self.quorum_contact.set_active(is_active);
-        for (_, received_at) in self.loads.lock().values_mut() {
-            *received_at = is_active.then(Instant::now);
-        }
+        self.loads.lock().set_active(is_active);
     }
 
     pub fn is_read_replica(&self, node_id: NodeId) -> bool {
@@ -100,8 +72,8 @@ impl Followers {
     pub fn is_copy_optional(&self, node_id: NodeId, leader_id: NodeId) -> bool {
         let voters = self.log.get_effective_members().list_voters();
         self.is_read_replica(node_id) && {
-            let reports = self.lock_current_loads();
-            (voters.iter()).all(|voter| *voter == leader_id || reports.contains_key(voter))
+            let reports = self.loads.lock();
+            (voters.iter()).all(|voter| *voter == leader_id || reports.has_current_report(*voter))
         }
     }
 
@@ -203,31 +175,12 @@ impl Followers {
     }
 
     pub fn set_load(&self, node_id: NodeId, load: FollowerLoad) {
-        self.loads
-            .lock()
-            .insert(node_id, (load, Some(Instant::now())));
-    }
-
-    fn lock_current_loads(&self) -> MutexGuard<'_, LoadReports> {
-        let mut reports = self.loads.lock();
-        reports.retain(|_, (_, received_at)| {
-            received_at.is_none_or(|time| time.elapsed() < LOAD_REPORT_TIMEOUT)
-        });
-        reports
+        self.loads.lock().add_report(node_id, load);
     }
 
     /// Returns the worst value of each field among the followers that respond.
     pub fn get_worst_load(&self) -> FollowerLoad {
-        self.lock_current_loads()
-            .values()
-            .fold(FollowerLoad::default(), |worst, (load, _)| FollowerLoad {
-                pending_work_count: worst.pending_work_count.max(load.pending_work_count),
-                available_memory_bytes: worst
-                    .available_memory_bytes
-                    .min(load.available_memory_bytes),
-                max_write_rate: worst.max_write_rate.min(load.max_write_rate),
-                log_index: worst.log_index.min(load.log_index),
-            })
+        self.loads.lock().get_worst_load()
     }
 
     pub fn list_full_disks(&self) -> BTreeSet<NodeId> {

@@ -14,6 +14,7 @@ mod disk_space;
 mod error;
 mod failover;
 mod failure_detector;
+mod follower_loads;
 mod followers;
 mod group;
 mod handler;

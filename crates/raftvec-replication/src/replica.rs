@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raftvec_snapshot::Repository;
 
-use crate::followers::FollowerLoad;
+use crate::follower_loads::FollowerLoad;
 use crate::group::{Group, Placement};
 use crate::instance::Instance;
 use crate::{

@@ -30,7 +30,8 @@ use super::{
 };
 use crate::NodeId;
 use crate::failure_detector::FailureDetector;
-use crate::followers::{FollowerLoad, Followers};
+use crate::follower_loads::FollowerLoad;
+use crate::followers::Followers;
 use crate::group::Group;
 use crate::protocol::{AppendResponse, LONG_POLL_DURATION, RaftRequest};
 use crate::snapshot::SnapshotOffer;
