@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -28,9 +29,9 @@ pub struct LoadRates {
 pub struct LoadShape {
     /// Requests arrive as a Poisson process, instead of at equal intervals.
     pub is_poisson: bool,
-    /// Requests that are due within this time of a wake-up share the next one. The delay is part of
-    /// their latency.
-    pub min_wake_interval: Duration,
+    /// The schedule is a task of the runtime instead of a thread. That saves a quarter of the CPU time
+    /// of a query, but tokio's timer adds up to 1 ms to its latency.
+    pub uses_runtime_timer: bool,
     /// A tenant, and the share of the queries that go to it regardless of its size.
     pub hot_tenant: Option<(u32, f64)>,
     /// A [`Database::reconnect_session`] of the workload's database, which sends the queries.
@@ -131,25 +132,34 @@ impl OpenLoop {
         });
     }
 
-    /// Calls `send` with each tick's number and time. It sleeps on a thread, because tokio's timer
-    /// would add up to 1 ms to every latency.
+    /// Calls `send` with each tick's number and time.
     fn run_schedule(&self, ticks_per_s: f64, send: impl Fn(usize, Duration) + Send + 'static) {
         if ticks_per_s == 0.0 {
             return;
         }
         let (workload, stop) = (self.workload.clone(), self.stop.clone());
-        let (is_poisson, min_delay) = (self.shape.is_poisson, self.shape.min_wake_interval);
-        self.tasks.spawn_blocking(move || {
+        let rng = Xoshiro256PlusPlus::from_rng(&mut rand::rng());
+        let offsets = generate_offsets(ticks_per_s, self.shape.is_poisson, rng);
+        let uses_runtime_timer = self.shape.uses_runtime_timer;
+        let schedule = async move {
             let started_at = workload.get_time();
-            let offsets = generate_offsets(ticks_per_s, is_poisson, rand::rng());
             for (tick, offset) in offsets.enumerate().take_while(|_| !stop.is_cancelled()) {
                 let scheduled_at = started_at + offset;
-                if let Some(delay) = scheduled_at.checked_sub(workload.get_time()) {
-                    std::thread::sleep(delay.max(min_delay));
+                match scheduled_at.checked_sub(workload.get_time()) {
+                    Some(delay) if uses_runtime_timer => tokio::time::sleep(delay).await,
+                    Some(delay) => std::thread::sleep(delay),
+                    // A late schedule lets the requests run, which it could otherwise starve.
+                    None if uses_runtime_timer => tokio::task::consume_budget().await,
+                    None => {}
                 }
                 send(tick, scheduled_at);
             }
-        });
+        };
+        if uses_runtime_timer {
+            self.tasks.spawn(schedule);
+        } else {
+            (self.tasks).spawn_blocking(|| futures::executor::block_on(schedule));
+        }
     }
 }
 
@@ -172,9 +182,6 @@ impl Drop for OpenLoop {
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
-    use rand::rngs::Xoshiro256PlusPlus;
-
     use super::*;
 
     #[test]

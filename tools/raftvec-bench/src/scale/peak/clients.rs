@@ -3,15 +3,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
 use raftvec_harness::{Database, LoadRates, LoadShape, OpenLoop, Workload};
 use tokio::runtime::{Builder, Handle, Runtime};
-
-/// A wake-up for each query would cost the load generator two context switches.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
 
 pub fn create_runtimes(client_count: usize) -> io::Result<Vec<Runtime>> {
     let mut builder = Builder::new_multi_thread();
@@ -46,7 +42,7 @@ impl QueryClients {
             };
             let shape = LoadShape {
                 is_poisson: true,
-                min_wake_interval: MIN_WAKE_INTERVAL,
+                uses_runtime_timer: true,
                 hot_tenant: hot_tenant.map(|tenant| (tenant, 1.0)),
                 session,
             };
