@@ -1,5 +1,6 @@
 //! State that all tenants of one index share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub(crate) struct Context {
     pub graph_backlog_count: AtomicU64,
     /// The rows that calibrated graphs beside cells do not cover yet.
     pub graph_lag_count: AtomicU64,
+    /// The measured recall of each calibrated table, by table id.
+    pub measured_recalls: Mutex<BTreeMap<u64, f32>>,
     /// See [`IndexStatistics::scan_count`](crate::IndexStatistics::scan_count).
     pub scan_count: AtomicU64,
     /// See [`IndexStatistics::graph_search_count`](crate::IndexStatistics::graph_search_count).
@@ -70,6 +73,7 @@ impl Context {
             graph_backlog_count: AtomicU64::new(0),
             graph_lag_count: AtomicU64::new(0),
             overdue_count: AtomicU64::new(0),
+            measured_recalls: Mutex::default(),
             scan_count: AtomicU64::new(0),
             graph_search_count: AtomicU64::new(0),
             link_count: AtomicU64::new(0),

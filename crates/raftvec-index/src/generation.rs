@@ -378,6 +378,7 @@ impl GenerationIndex {
             linked_since_save_count: self.get_unsaved_link_count(),
             scan_count: self.context.scan_count.load(Ordering::Relaxed),
             graph_search_count: self.context.graph_search_count.load(Ordering::Relaxed),
+            measured_recall: self.get_measured_recall(),
             ..IndexStatistics::default()
         };
         for tenant in self.tenants.load().values() {
@@ -385,14 +386,15 @@ impl GenerationIndex {
             statistics.memory_bytes += size_of::<MaintainedTenant>() as u64;
             for table in tenant.get_tables().iter() {
                 statistics.memory_bytes += table.get_memory_bytes() as u64;
-                let recall = table.state.lock().calibrations.get_recall();
-                statistics.measured_recall = recall
-                    .into_iter()
-                    .chain(statistics.measured_recall)
-                    .reduce(f32::min);
             }
         }
         statistics
+    }
+
+    /// Returns [`IndexStatistics::measured_recall`], without a visit to the tenants that have no graph.
+    pub fn get_measured_recall(&self) -> Option<f32> {
+        let recalls = self.context.measured_recalls.lock();
+        recalls.values().copied().reduce(f32::min)
     }
 
     /// Returns [`IndexStatistics::linked_since_save_count`] in constant time.

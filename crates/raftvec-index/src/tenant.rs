@@ -34,6 +34,8 @@ struct TenantState {
     row_count: u64,
     /// This tenant's parts of the counters of the `Context`, in the order of `publish_backlog`.
     published_counts: [u64; 5],
+    /// This tenant's entry in the measured recalls of the `Context`.
+    published_recall: Option<(u64, f32)>,
     /// Whether rows wait for a cell or for linking.
     has_parallel_backlog: bool,
     /// Whether a row may have been removed since the last request for a purge. A load assumes so.
@@ -58,6 +60,7 @@ impl TenantState {
             current.has_complete_cells && current.calibrations.allows_graph_search();
         let graph_lag_count = u64::from(has_searched_graph) * current.count_uncovered_rows() as u64;
         self.has_parallel_backlog = count > 0 || current.get_unlinked_count() > 0;
+        let recall = (current.calibrations.get_recall()).filter(|_| !self.is_removed);
         drop(current);
         if let Some(previous) = &tables.previous {
             let uncopied_count = self.row_count.saturating_sub(live_count);
@@ -80,6 +83,14 @@ impl TenantState {
             let count = u64::from(!self.is_removed) * count;
             let difference = count.wrapping_sub(std::mem::replace(published, count));
             total.fetch_add(difference, Ordering::Relaxed);
+        }
+        let entry = recall.map(|recall| (tables.current.id, recall));
+        if entry != self.published_recall {
+            let mut recalls = context.measured_recalls.lock();
+            if let Some((table_id, _)) = std::mem::replace(&mut self.published_recall, entry) {
+                recalls.remove(&table_id);
+            }
+            recalls.extend(entry);
         }
     }
 }

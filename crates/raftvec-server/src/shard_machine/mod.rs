@@ -160,7 +160,7 @@ impl StateMachine for ShardMachine {
     }
 
     fn can_recompute_lost_files(&self) -> bool {
-        self.shard.get_statistics().unlinked_count <= MAX_RELINKED_COUNT
+        self.shard.count_unindexed_vectors() <= MAX_RELINKED_COUNT
     }
 
     fn get_digests(&self) -> Vec<(u64, u64)> {
@@ -244,7 +244,6 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
     }
 
     fn describe_contents(&self) -> ReplicaStatus {
-        let statistics = self.shard.get_statistics();
         let time_s = std::time::SystemTime::UNIX_EPOCH
             .elapsed()
             .unwrap_or_default()
@@ -253,9 +252,9 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
         let purge_target_time_s = self.shard.get_purge_target_time_s(time_s);
         ReplicaStatus {
             purge_target_time_s,
-            item_count: statistics.item_count,
-            unlinked_count: statistics.unlinked_count,
-            measured_recall: statistics.measured_recall,
+            item_count: self.shard.get_item_count(),
+            unlinked_count: self.shard.count_unindexed_vectors(),
+            measured_recall: self.shard.get_measured_recall(),
             purge_target_index: self.shard.get_purge_target_index(),
             tenant_moves: self.shard.list_recent_moves(),
             quarantined_tenants: self.shard.list_quarantined_tenants(),

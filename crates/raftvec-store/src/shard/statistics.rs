@@ -50,6 +50,8 @@ impl Shard {
             applied_index: view.applied_index,
             item_count: view.items.live.row_count as u64,
             tenant_count: view.tenants.len() as u64,
+            unlinked_count: self.count_unindexed_vectors(),
+            measured_recall: self.get_measured_recall(),
             row_bytes: view.get_row_bytes() as u64,
             index_bytes: view.payload_indexes.get_memory_bytes()
                 + view.sparse_indexes.get_memory_bytes(),
@@ -59,15 +61,28 @@ impl Shard {
             statistics.evictable_bytes += generation.vectors.get_evictable_bytes() as u64;
             statistics.uncached_bytes += generation.vectors.get_uncached_bytes() as u64;
             let index = generation.index.get_statistics();
-            statistics.unlinked_count +=
-                generation.index.get_unindexed_count() + generation.index.get_graph_backlog_count();
-            let recalls = [statistics.measured_recall, index.measured_recall];
-            statistics.measured_recall = recalls.into_iter().flatten().reduce(f32::min);
             statistics.graph_search_count += index.graph_search_count;
             statistics.scan_count += index.scan_count;
             statistics.index_bytes += index.memory_bytes;
         }
         statistics
+    }
+
+    /// Returns [`ShardStatistics::unlinked_count`] in constant time.
+    pub fn count_unindexed_vectors(&self) -> u64 {
+        let view = self.published_view.load();
+        let indexes = view.generations.iter().map(|generation| &generation.index);
+        indexes
+            .map(|index| index.get_unindexed_count() + index.get_graph_backlog_count())
+            .sum()
+    }
+
+    /// Returns [`ShardStatistics::measured_recall`], in time proportional to the number of graphs.
+    pub fn get_measured_recall(&self) -> Option<f32> {
+        let view = self.published_view.load();
+        (view.generations.iter())
+            .filter_map(|generation| generation.index.get_measured_recall())
+            .reduce(f32::min)
     }
 
     /// Estimates the CPU time to repeat the linking and payload indexing that no snapshot holds. It
