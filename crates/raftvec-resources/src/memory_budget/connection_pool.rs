@@ -78,17 +78,6 @@ impl MemoryBudget {
             || !self.measure_status(CONNECTION_BYTES).is_exhausted()
     }
 
-    /// Returns whether excess connections may stay open, which requires a free quarter of the
-    /// headroom. Once the memory is exhausted, each call counts toward a new measurement.
-    pub fn has_memory_for_excess_connections(&self) -> bool {
-        if !self.get_status().is_exhausted() {
-            return true;
-        }
-        let status = self.measure_status(CONNECTION_BYTES);
-        let headroom_bytes = status.limit_bytes - status.growth_limit_bytes;
-        status.used_bytes <= status.limit_bytes - headroom_bytes / 4
-    }
-
     fn get_min_buffer_share(&self) -> u64 {
         self.limit_bytes.load(Relaxed) / MIN_BUFFER_SHARE_DIVISOR
     }

@@ -142,6 +142,11 @@ impl MemoryBudget {
         self.measure_status(0)
     }
 
+    /// Returns a new measurement.
+    pub fn sample_status(&self) -> MemoryStatus {
+        self.measure_status(MIN_RESAMPLED_BYTES)
+    }
+
     /// Returns the sum of all reservations. It does not allocate.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.requests.get_reserved_bytes()

@@ -137,13 +137,6 @@ fn connections_get_half_of_the_headroom_or_a_minimum_share() {
 }
 
 #[test]
-fn excess_connections_leave_a_quarter_of_the_headroom() {
-    assert!(create_budget(0, 800).has_memory_for_excess_connections());
-    assert!(create_budget(744, 800).has_memory_for_excess_connections());
-    assert!(!create_budget(745, 800).has_memory_for_excess_connections());
-}
-
-#[test]
 fn threads_get_a_quarter_of_the_headroom() {
     assert!(create_budget(630, 800).has_memory_for_thread());
     assert!(!create_budget(631, 800).has_memory_for_thread());

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -45,6 +45,7 @@ pub struct ConnectionMonitor {
     /// Each request holds a clone until its response body has ended.
     request_token: Arc<()>,
     has_new_request: AtomicBool,
+    peak_request_count: AtomicUsize,
     pub backlog: ConnectionBacklog,
 }
 
@@ -97,8 +98,16 @@ impl ConnectionMonitor {
         }
     }
 
+    pub fn get_peak_request_count(&self) -> usize {
+        self.peak_request_count.load(Relaxed)
+    }
+
     fn start_request(self: Arc<Self>) -> impl FnOnce(Body) -> MonitoredBody {
         self.has_new_request.store(true, Relaxed);
+        let request_count = Arc::strong_count(&self.request_token);
+        if request_count > self.get_peak_request_count() {
+            self.peak_request_count.store(request_count, Relaxed);
+        }
         let request_token = self.request_token.clone();
         move |body| MonitoredBody {
             body,

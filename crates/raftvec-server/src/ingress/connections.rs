@@ -1,34 +1,30 @@
 //! Accepts the connections of a port, and runs each on a task.
 
-use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use raftvec_resources::get_memory_budget;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::ingress::admission::Protocol;
+use crate::ingress::connection_eviction::{MeasuredStream, run_until_evicted};
 use crate::ingress::connection_monitor::ConnectionMonitor;
 use crate::ingress::grpc_server::serve_http2;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A lack of descriptors would otherwise repeat at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
-
-/// Closes the excess connections of all ports, each of which holds a receiver.
-static EVICTION_SENDER: LazyLock<watch::Sender<()>> = LazyLock::new(watch::Sender::default);
 
 /// Serves `routes` until `stop` is cancelled and the requests in progress have finished.
 pub async fn serve_connections(
@@ -50,14 +46,13 @@ pub async fn serve_connections(
             }
             Ok(stream) => {
                 let is_excess = connection_count >= budget.get_guaranteed_connection_count();
-                connections.spawn(serve_connection(
-                    protocol,
-                    stream,
-                    routes.clone(),
-                    tls.clone(),
-                    stop.child_token(),
-                    is_excess.then(|| EVICTION_SENDER.subscribe()),
-                ));
+                let (routes, tls, stop) = (routes.clone(), tls.clone(), stop.child_token());
+                let serve = run_until_evicted(stream, is_excess, move |stream, monitor| {
+                    serve_connection(protocol, stream, monitor, routes, tls, stop)
+                });
+                connections.spawn(
+                    serve.unwrap_or_else(|error| tracing::debug!(%error, "closed a connection")),
+                );
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a connection");
@@ -74,69 +69,35 @@ pub async fn serve_connections(
 
 async fn serve_connection(
     protocol: Protocol,
-    stream: TcpStream,
+    stream: MeasuredStream,
+    monitor: Arc<ConnectionMonitor>,
     routes: Router,
     tls: Option<TlsAcceptor>,
     stop: CancellationToken,
-    eviction_receiver: Option<watch::Receiver<()>>,
-) {
-    let serve = async {
-        let Some(tls) = tls else {
-            return serve_protocol(protocol, stream, routes, &stop).await;
-        };
-        match stop
-            .run_until_cancelled(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)))
-            .await
-        {
-            Some(stream) => serve_protocol(protocol, stream??, routes, &stop).await,
-            None => Ok(()),
-        }
+) -> io::Result<()> {
+    let Some(tls) = tls else {
+        return serve_protocol(protocol, stream, monitor, routes, &stop).await;
     };
-    let result = tokio::select! {
-        biased;
-        () = wait_for_eviction(eviction_receiver) => Err(io::ErrorKind::OutOfMemory.into()),
-        result = serve => result,
-    };
-    if let Err(error) = result {
-        tracing::debug!(%error, "closed a connection");
+    match stop
+        .run_until_cancelled(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)))
+        .await
+    {
+        Some(stream) => serve_protocol(protocol, stream??, monitor, routes, &stop).await,
+        None => Ok(()),
     }
-}
-
-/// Completes when the excess connections are evicted, or never if `receiver` is `None`.
-///
-/// The buffers and the guaranteed backlog of a connection grow after it was accepted, without a
-/// reservation. Each poll of any connection's task therefore checks the memory first.
-async fn wait_for_eviction(receiver: Option<watch::Receiver<()>>) {
-    let mut eviction = pin!(async {
-        match receiver {
-            Some(mut receiver) => receiver.changed().await.expect("the sender is static"),
-            None => pending().await,
-        }
-    });
-    poll_fn(|context| {
-        if EVICTION_SENDER.receiver_count() > 0
-            && !get_memory_budget().has_memory_for_excess_connections()
-        {
-            EVICTION_SENDER.send_replace(());
-        }
-        eviction.as_mut().poll(context)
-    })
-    .await;
 }
 
 async fn serve_protocol(
     protocol: Protocol,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    monitor: Arc<ConnectionMonitor>,
     routes: Router,
     stop: &CancellationToken,
 ) -> io::Result<()> {
     if let Protocol::Grpc = protocol {
-        return serve_http2(stream, routes, stop).await;
+        return serve_http2(stream, monitor, routes, stop).await;
     }
-    let (builder, monitor) = (
-        Builder::new(TokioExecutor::new()),
-        Arc::<ConnectionMonitor>::default(),
-    );
+    let builder = Builder::new(TokioExecutor::new());
     let connection =
         pin!(builder.serve_connection(TokioIo::new(stream), monitor.create_service(routes)));
     let serve = monitor.supervise_connection(connection, stop, |connection| {

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod authentication;
 pub(crate) mod connection_backlog;
+pub(crate) mod connection_eviction;
 pub(crate) mod connection_monitor;
 pub(crate) mod connections;
 pub(crate) mod credentials;

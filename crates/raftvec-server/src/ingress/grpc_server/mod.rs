@@ -37,6 +37,7 @@ pub use self::request_prefetch::WindowRefusal;
 use self::request_prefetch::prefetch_body;
 use self::unsent_errors::UnsentErrors;
 use crate::ingress::admission::Protocol;
+use crate::ingress::connection_eviction::get_read_limit;
 use crate::ingress::connection_monitor::ConnectionMonitor;
 use crate::ingress::connections::serve_connections;
 
@@ -65,11 +66,11 @@ pub async fn serve_grpc(
 
 pub async fn serve_http2(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    monitor: Arc<ConnectionMonitor>,
     routes: Router,
     stop: &CancellationToken,
 ) -> io::Result<()> {
     let (executor, stream) = (StreamExecutor::default(), MeteredSocket::new(stream));
-    let monitor = Arc::<ConnectionMonitor>::default();
     let unsent_errors = Arc::new(UnsentErrors::new(monitor.backlog.clone()));
     let service = {
         let (service, backlog) = (monitor.create_service(routes), monitor.backlog.clone());
@@ -118,7 +119,7 @@ pub async fn serve_http2(
         &executor,
         |byte_count| {
             let max_bytes = compute_read_limit(budget.get_spare_backlog_bytes());
-            stream.set_read_limit(byte_count.min(max_bytes));
+            stream.set_read_limit(byte_count.min(max_bytes).min(get_read_limit()));
         },
         |context| stream.poll_real_flush(context),
     )
@@ -155,7 +156,7 @@ mod tests {
             counter.fetch_add(1, Relaxed);
         });
         let stop = CancellationToken::new();
-        let mut serve = pin!(serve_http2(server, routes, &stop));
+        let mut serve = pin!(serve_http2(server, Arc::default(), routes, &stop));
         let (mut total_count, mut output) = (0, Vec::with_capacity(16 << 20));
         while total_count < CALL_COUNT as usize {
             assert!(futures::poll!(&mut serve).is_pending());

@@ -7,8 +7,9 @@ use anyhow::{Result, ensure};
 use raftvec_client::Session;
 use raftvec_harness::{LocalCluster, wait_until};
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::{TIMEOUT, create_data_limit_setter, start_nodes};
 
@@ -20,6 +21,8 @@ const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
 const SETTINGS_FRAME: u8 = 4;
+const CONTINUATION_FRAME: u8 = 9;
+const ACK_FLAG: u8 = 1;
 const END_STREAM_FLAG: u8 = 1;
 const END_HEADERS_FLAG: u8 = 4;
 
@@ -170,6 +173,21 @@ async fn send_on_each_connection(
     Ok(())
 }
 
+/// Runs `send_input` on new connections, and keeps them open. The node may close any of them.
+async fn connect_and_send(
+    address: SocketAddr,
+    connection_count: usize,
+    send_input: impl AsyncFn(&mut TcpStream) -> io::Result<()>,
+) -> Result<Vec<TcpStream>> {
+    let mut connections = Vec::new();
+    for _ in 0..connection_count {
+        let mut connection = TcpStream::connect(address).await?;
+        _ = send_input(&mut connection).await;
+        connections.push(connection);
+    }
+    Ok(connections)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn idle_connections_are_refused_before_they_exceed_the_resource_limit() -> Result<()> {
     let (cluster, session) = start_limited_node().await?;
@@ -225,4 +243,64 @@ async fn connection_whose_errors_are_read_stays_open() -> Result<()> {
     };
     tokio::try_join!(send_invalid_pings(&mut writer, CALL_COUNT), read_errors)?;
     check_node_serves(cluster, session).await
+}
+
+/// The HTTP/2 library keeps the capacity for a connection's peak of streams.
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_that_had_a_burst_are_closed_before_the_others() -> Result<()> {
+    const CALL_COUNT: u32 = 2_500;
+    // Each header is an index of HPACK's static table: `POST`, `http` and `/`.
+    const HEADER_BLOCK: [u8; 3] = [0x83, 0x86, 0x84];
+    let (cluster, session) = start_limited_node().await?;
+    let address = cluster.nodes[0].grpc_address;
+    let mut input = [PREFACE, &encode_frame(SETTINGS_FRAME, 0, 0, &[])].concat();
+    let flags = END_HEADERS_FLAG | END_STREAM_FLAG;
+    for id in (0..CALL_COUNT).map(|index| 2 * index + 1) {
+        input.extend(encode_frame(HEADERS_FRAME, flags, id, &HEADER_BLOCK));
+    }
+    let mut ordinary_connection = TcpStream::connect(address).await?;
+    let send_burst = async |connection: &mut TcpStream| {
+        connection.write_all(&input).await?;
+        let mut reader = BufReader::new(connection);
+        for _ in 0..CALL_COUNT {
+            while read_frame(&mut reader).await? != HEADERS_FRAME {}
+        }
+        Ok(())
+    };
+    let _connections = connect_and_send(address, 80, send_burst).await?;
+    send_unread_pings(&mut ordinary_connection).await?;
+    check_node_serves(cluster, session).await
+}
+
+/// These connections never start a request, so only a measurement shows their memory.
+#[tokio::test(flavor = "multi_thread")]
+async fn incomplete_headers_stay_within_the_resource_limit() -> Result<()> {
+    const FRAME_BYTES: usize = 256 << 10;
+    // The settings' acknowledgement enables the node's frame size. The only field is a literal
+    // whose name is announced with over 2 MiB.
+    let mut grpc_input = [
+        PREFACE,
+        &encode_frame(SETTINGS_FRAME, 0, 0, &[]),
+        &encode_frame(SETTINGS_FRAME, ACK_FLAG, 0, &[]),
+        &encode_frame(HEADERS_FRAME, 0, 1, &[0, 0x7f, 0xff, 0xff, 0x7f]),
+    ]
+    .concat();
+    grpc_input.extend(encode_frame(CONTINUATION_FRAME, 0, 1, &vec![b'x'; FRAME_BYTES]).repeat(4));
+    let http_input = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(400_000)).into_bytes();
+    for is_grpc in [true, false] {
+        let (cluster, session) = start_limited_node().await?;
+        let node = &cluster.nodes[0];
+        let (address, input) = match is_grpc {
+            true => (node.grpc_address, &grpc_input),
+            false => (node.http_address, &http_input),
+        };
+        let send_input = async |connection: &mut TcpStream| connection.write_all(input).await;
+        let mut connections =
+            connect_and_send(address, GUARANTEED_CONNECTION_COUNT, send_input).await?;
+        // Only the eviction of all connections closes the first one this soon.
+        _ = timeout(TIMEOUT / 4, connections[0].read_to_end(&mut Vec::new())).await?;
+        wait_until(TIMEOUT, || node.get_status()).await?;
+        check_node_serves(cluster, session).await?;
+    }
+    Ok(())
 }
