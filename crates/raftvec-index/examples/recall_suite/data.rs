@@ -16,13 +16,15 @@ type Sampler = Box<dyn Fn(usize, &mut SmallRng) -> Vector + Sync>;
 pub const SYNTHETIC_NAMES: &str = "reference,shard,reference_768,shard_768,isotropic,topic_sums,\
     full_rank_topic,noisy_rare_topics,separated_clusters,flat_clusters,small_groups,\
     near_duplicates,identical_fifth,offset,clusters_129,varied_norms,sparse_counts,matrix_factors,\
-    histograms,table_columns,coordinates,time_series,fingerprints";
+    histograms,table_columns,coordinates,time_series,fingerprints,zero_vectors,short_vectors,\
+    long_vectors,subjects,tiny_subjects,subjects_of_tight_topics,subjects_with_spectrum,\
+    zero_vectors_with_spectrum,varied_magnitudes";
 
 /// A distribution of vectors that consists of topics.
 pub struct Distribution {
     pub config: IndexConfig,
     /// By descending popularity.
-    topics: WeightedIndex<f32>,
+    pub topics: WeightedIndex<f32>,
     topic_count: usize,
     /// Returns a vector of a topic.
     sampler: Sampler,
@@ -40,7 +42,7 @@ pub fn sample_gaussian(dimension: usize, rng: &mut SmallRng) -> Array1<f32> {
 }
 
 /// Returns a Gaussian vector whose variances follow a power law, as those of embeddings do.
-fn sample_spectrum(dimension: usize, rng: &mut SmallRng) -> Array1<f32> {
+pub fn sample_spectrum(dimension: usize, rng: &mut SmallRng) -> Array1<f32> {
     let gaussian = sample_gaussian(dimension, rng).into_iter().zip(1..);
     Array1::from_iter(gaussian.map(|(value, rank)| value / (rank as f32).sqrt()))
 }
@@ -50,7 +52,7 @@ fn sample_log_normal(deviation: f32, rng: &mut SmallRng) -> f32 {
 }
 
 /// Returns a vector that depends only on `seed` and `topic`.
-fn get_center(
+pub fn get_center(
     sample: fn(usize, &mut SmallRng) -> Array1<f32>,
     dimension: usize,
     seed: u64,
@@ -63,7 +65,7 @@ fn get_center(
 }
 
 impl Distribution {
-    fn new(
+    pub fn new(
         (dimension, metric): (usize, Metric),
         (topic_count, zipf_exponent): (usize, f32),
         sampler: impl Fn(usize, &mut SmallRng) -> Array1<f32> + Sync + 'static,
@@ -248,6 +250,10 @@ impl Distribution {
             "fingerprints" => Self::new((256, Cosine), (2000, 0.7), move |topic, rng| {
                 (get_gaussian(256, topic) + 0.8 * sample_gaussian(256, rng))
                     .mapv(|value| f32::from(value > 1.0))
+            }),
+            "varied_magnitudes" => Self::new((32, Euclidean), (40, 0.0), move |topic, rng| {
+                (get_gaussian(32, topic) + 0.8 * sample_gaussian(32, rng))
+                    * 10f32.powf(rng.random_range(-16.0..11.0))
             }),
             _ => bail!("data={name:?} is neither a directory nor one of {SYNTHETIC_NAMES}"),
         })

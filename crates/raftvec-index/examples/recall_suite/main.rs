@@ -7,6 +7,7 @@ mod data;
 mod filter;
 mod measurement;
 mod queries;
+mod rare_rows;
 mod replica;
 mod rows;
 
@@ -22,6 +23,7 @@ use crate::data::{Distribution, SYNTHETIC_NAMES, Vector};
 use crate::filter::Filter;
 use crate::measurement::{Measurement, find_exact_neighbors};
 use crate::queries::{QueryKind, Request};
+use crate::rare_rows::create_rare_rows;
 use crate::replica::{IndexKind, Replica};
 
 const MIN_RECALL: f64 = 0.95;
@@ -284,7 +286,10 @@ fn main() -> Result<()> {
     for name in &arguments.data {
         let data = match Path::new(name) {
             directory if directory.is_dir() => Distribution::load_text(directory, arguments.seed)?,
-            _ => Distribution::create_synthetic(name, arguments.row_count, arguments.seed)?,
+            _ => match create_rare_rows(name, arguments.row_count, arguments.seed) {
+                Some(data) => data,
+                None => Distribution::create_synthetic(name, arguments.row_count, arguments.seed)?,
+            },
         };
         let mut run = Run {
             arguments,

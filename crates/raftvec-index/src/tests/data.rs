@@ -87,6 +87,51 @@ pub fn list_seeds(default_seed: u64) -> Vec<u64> {
     std::env::var("RECALL_SEEDS").map_or(vec![default_seed], parse_seeds)
 }
 
+/// Unit vectors in a few large isotropic topics, among which rare rows are hidden.
+pub struct LargeTopics {
+    generator: Generator,
+    topics: Vec<Vec<f32>>,
+    subjects: Vec<Vec<f32>>,
+    noise_scale: f32,
+}
+
+impl LargeTopics {
+    pub const SUBJECT_COUNT: usize = 5;
+
+    /// `noise_scale` is relative to the norm of a topic's center.
+    pub fn new(dimension: usize, noise_scale: f32, seed: u64) -> Self {
+        let mut generator = Generator::new(dimension, seed);
+        Self {
+            topics: generator.sample_gaussian(4),
+            subjects: generator.sample_gaussian(Self::SUBJECT_COUNT),
+            generator,
+            noise_scale,
+        }
+    }
+
+    /// Adds `subject_scale` times each subject in turn to vectors of each topic in turn.
+    pub fn sample_vectors(&mut self, count: usize, subject_scale: f32) -> Vec<Vec<f32>> {
+        let mut vectors = (self.generator).sample_around(&self.topics, count, self.noise_scale);
+        for (vector, subject) in vectors.iter_mut().zip(self.subjects.iter().cycle()) {
+            for (value, offset) in vector.iter_mut().zip(subject) {
+                *value += subject_scale * offset;
+            }
+            normalize_vector(vector);
+        }
+        vectors
+    }
+
+    pub fn sample_shuffled_import(
+        &mut self,
+        common_count: usize,
+        rare_vectors: Vec<Vec<f32>>,
+    ) -> Vec<Vec<f32>> {
+        let mut vectors = [self.sample_vectors(common_count, 0.0), rare_vectors].concat();
+        vectors.shuffle(&mut self.generator.rng);
+        vectors
+    }
+}
+
 /// Rows whose content has 200 clusters, plus an offset for each topic.
 pub struct DistantTopics {
     generator: Generator,

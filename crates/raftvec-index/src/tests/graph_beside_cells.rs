@@ -151,3 +151,26 @@ fn dot_table_gets_a_graph_only_if_its_norms_are_equal() {
         assert_eq!(fixture.index.get_graph_backlog_count(), 0);
     }
 }
+
+#[test]
+fn graph_search_finds_the_rows_of_rare_subjects_that_its_beam_does_not_enter() {
+    let mut generator = Generator::with_cluster_count(128, 1, 100);
+    let subjects = generator.sample_gaussian(10);
+    let sample_subjects = |generator: &mut Generator, count| {
+        let mut vectors = generator.sample_clustered(count);
+        for (vector, subject) in vectors.iter_mut().zip(subjects.iter().cycle()) {
+            (vector.iter_mut().zip(subject)).for_each(|(value, offset)| *value += 0.31 * offset);
+        }
+        vectors
+    };
+    let mut fixture = Fixture::with_cells(128, Metric::Cosine);
+    fixture.index.set_graph_threshold(ROW_COUNT / 2);
+    for _ in 0..5 {
+        fixture.append_vectors(sample_subjects(&mut generator, subjects.len()));
+        fixture.append_vectors(generator.sample_clustered(ROW_COUNT / 2));
+    }
+    fixture.finish_maintenance();
+    // These teach the table what its cells cost.
+    fixture.assert_recall(&generator.sample_clustered(20), 5, None);
+    assert_graph_recall(&fixture, &sample_subjects(&mut generator, 60), 5);
+}

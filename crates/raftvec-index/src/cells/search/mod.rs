@@ -3,6 +3,7 @@
 
 mod query;
 mod ranking;
+mod rare_rows;
 mod routing;
 mod scan;
 mod selection;
@@ -12,6 +13,7 @@ mod visit;
 
 use query::EncodedQuery;
 use ranking::Ranking;
+use rare_rows::find_required_threshold;
 use routing::CellEstimates;
 use scan::Scan;
 use selection::Selection;
@@ -107,6 +109,20 @@ fn check_cancellation(rows: &impl RowSource) -> Result<(), SearchError> {
         true => Err(SearchError::Cancelled),
         false => Ok(()),
     }
+}
+
+fn scan_round(
+    scan: &mut Scan,
+    round: &[(usize, f32)],
+    ranking: &mut Ranking,
+    rows: &impl RowSource,
+) -> Result<(), SearchError> {
+    for cells in round.chunks(CELLS_PER_STEP) {
+        check_cancellation(rows)?;
+        scan.visit_cells(cells, ranking);
+    }
+    ranking.refine_promising_rows(&scan.visits);
+    Ok(())
 }
 
 impl SearchedTable<'_> {
@@ -209,11 +225,7 @@ impl SearchedTable<'_> {
             if round.is_empty() {
                 break;
             }
-            for cells in round.chunks(CELLS_PER_STEP) {
-                check_cancellation(rows)?;
-                scan.visit_cells(cells, ranking);
-            }
-            ranking.refine_promising_rows(&scan.visits);
+            scan_round(&mut scan, &round, ranking, rows)?;
             if let Some(graph) = graph_results.take() {
                 rule.unlinked_share = graph.unlinked.map_or(0.0, |unlinked| {
                     unlinked.estimate_local_share(
@@ -228,6 +240,9 @@ impl SearchedTable<'_> {
                 }
             }
         }
+        let threshold = find_required_threshold(query, &scan.visits);
+        let last_round = estimates.take_cells_under(threshold, ranking.get_kth_score());
+        scan_round(&mut scan, &last_round, ranking, rows)?;
         ranking.refine_deferred_rows(&scan.visits);
         Ok(SearchCost {
             centroid_count: LANE_COUNT * self.directory.groups.len(),

@@ -1,5 +1,6 @@
 //! A query in the forms that are compared with centroids, sketches and codes, and their error bounds.
 
+use crate::cells::cell::Cell;
 use crate::cells::encoding::{ByteVector, SignTables};
 use crate::cells::frame::{Frame, ScoreConversion};
 
@@ -34,6 +35,8 @@ pub(super) struct EncodedQuery {
     /// In the table's frame. With `Dot`, it has unit length and is not centered.
     pub values: Vec<f32>,
     pub conversion: ScoreConversion,
+    /// With `Dot`, the zero vector in the table's frame, if that can represent it.
+    origin: Option<Vec<f32>>,
     pub tables: SignTables,
     pub bytes: ByteVector,
     /// The bound of a sketch's estimate, per unit of its scale and of the vector that it is multiplied with.
@@ -62,6 +65,9 @@ impl EncodedQuery {
             * factor.clamp(1.0, MAX_BOUND_FACTOR);
         Some(Self {
             layout,
+            origin: (layout.metric == Metric::Dot)
+                .then(|| frame.transform_row(layout, &vec![0.0; vector.len()]))
+                .flatten(),
             tables: SignTables::new(&values),
             bytes: ByteVector::new(layout, &values),
             values,
@@ -69,6 +75,22 @@ impl EncodedQuery {
             sketch_error: bound_width * sketch_variance.sqrt(),
             code_error: bound_width * layout.row_quantizer.get_product_error(),
         })
+    }
+
+    /// Returns the query's squared distance from a row of `cell` with `score`, over the cell's squared
+    /// radius. With `Dot`, both count as having the root mean square norm of the cell's rows.
+    pub fn compute_distance_ratio(&self, cell: &Cell, score: f32) -> f32 {
+        let squared_radius = cell.header.squared_radius;
+        let squared_distance = match (self.layout.metric, &self.origin) {
+            (Metric::Dot, Some(origin)) => {
+                let squared_norm = cell.centroid.compute_squared_distance(origin);
+                let row_norm = (squared_norm + squared_radius).sqrt();
+                2.0 * row_norm * (row_norm - (score - self.conversion.convert_sort_key(0.0)))
+            }
+            (Metric::Dot, None) => f32::INFINITY,
+            _ => -2.0 * score,
+        };
+        squared_distance / (squared_radius + TINY)
     }
 
     /// `centroid_score` is exact, and the other arguments are those of the same cell.

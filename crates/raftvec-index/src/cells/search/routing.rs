@@ -78,6 +78,26 @@ impl CellEstimates {
         widest.into_iter().filter_map(take_cell).collect()
     }
 
+    /// Removes the pending cells whose mean is under `threshold` spreads below `target_score`, and returns
+    /// their indexes with their expected numbers of selected rows.
+    pub fn take_cells_under(&mut self, threshold: f32, target_score: f32) -> Vec<(usize, f32)> {
+        let mut cells = Vec::new();
+        run_kernel!(Kernel::get_fastest(), |simd| {
+            for (index, group) in self.groups.iter_mut().enumerate() {
+                let priorities = map_lanes(|lane| {
+                    (group.means[lane] - target_score) * group.inverse_spreads[lane]
+                });
+                let mask = simd.find_greater_lanes(&priorities, -threshold)
+                    & simd.find_greater_lanes(&group.pending_counts, 0.0);
+                for lane in iter_set_bits(mask) {
+                    let expected_count = std::mem::take(&mut group.pending_counts[lane]);
+                    cells.push((index * LANE_COUNT + lane, expected_count));
+                }
+            }
+        });
+        cells
+    }
+
     #[inline(always)]
     fn estimate(
         simd: impl CellSimd,

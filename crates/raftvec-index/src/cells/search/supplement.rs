@@ -1,7 +1,8 @@
 //! A search that only completes the results of a graph.
 //!
 //! It scans the overflow cells and the few best others, which hold the small distant topics that a beam
-//! does not enter. It goes on only as far as the rows that the graph lacks could hold results.
+//! does not enter. It goes on only as far as the rows that the graph lacks could hold results, and ends
+//! with the round for rare rows.
 
 use super::visit::Visit;
 use crate::cells::cell::{CellKind, iter_positions};
@@ -9,7 +10,7 @@ use crate::cells::layout::Layout;
 
 /// The first round has about this many rows.
 pub(super) const FIRST_ROUND_ROW_COUNT: usize = 2048;
-/// A search ends after its first round if the graph lacks a smaller share of the rows around the query.
+/// The stopping rule ends after its first round if the graph lacks a smaller share of the rows around the query.
 pub(super) const MIN_UNLINKED_SHARE: f32 = 0.005;
 const SAMPLED_ROWS_PER_CELL: usize = 8;
 

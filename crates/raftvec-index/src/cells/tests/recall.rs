@@ -3,7 +3,7 @@
 use super::fixture::{Filter, Fixture};
 use crate::cells::Placement;
 use crate::metric::Metric;
-use crate::tests::data::{DistantTopics, Generator, list_seeds, map_components};
+use crate::tests::data::{DistantTopics, Generator, LargeTopics, list_seeds, map_components};
 use crate::tests::fixture::METRICS;
 
 fn average_vectors(vectors: &[Vec<f32>]) -> Vec<f32> {
@@ -23,7 +23,8 @@ fn small_distant_topics_are_found_after_a_shuffled_import_and_after_later_writes
             // The splits of the next rows redistribute the topics.
             fixture.write_vectors(&topics.sample_topic(0, 30_000));
         }
-        assert!(fixture.measure_scanned_share(&topics.sample_topic(0, 20)) < 0.5);
+        let scanned_share = fixture.measure_scanned_share(&topics.sample_topic(0, 20));
+        assert!(scanned_share < 0.75, "scanned_share={scanned_share}");
     }
 }
 
@@ -145,5 +146,47 @@ fn first_rows_of_a_new_topic_leave_the_old_cells_that_they_entered() {
         fixture.write_vectors(&generator.sample_around(&center, 8000, 0.2));
         let queries = generator.sample_around(&first_vectors, 100, 0.05);
         fixture.assert_recall(&queries, &[1, 10], Filter::None);
+    }
+}
+
+#[test]
+fn short_vectors_in_the_cells_of_other_topics_are_found() {
+    for seed in list_seeds(28) {
+        for (count, norm) in [(10, 0.0), (100, 0.1)] {
+            let mut topics = LargeTopics::new(384, 1.5, seed);
+            let short_vectors =
+                map_components(topics.sample_vectors(count, 0.0), |_, value| norm * value);
+            let fixture = Fixture::build(
+                Metric::Euclidean,
+                topics.sample_shuffled_import(30_000, short_vectors),
+            );
+            fixture.assert_recall(&topics.sample_vectors(24, 0.0), &[1, 10, 50], Filter::None);
+        }
+    }
+}
+
+#[test]
+fn rows_of_a_rare_subject_are_found_in_the_cells_of_all_topics() {
+    for seed in list_seeds(29) {
+        for (metric, noise_scale, subject_size) in [
+            (Metric::Cosine, 1.5, 100),
+            (Metric::Cosine, 1.0, 10),
+            (Metric::Dot, 1.5, 10),
+        ] {
+            let mut topics = LargeTopics::new(384, noise_scale, seed);
+            let subject_vectors =
+                topics.sample_vectors(LargeTopics::SUBJECT_COUNT * subject_size, 1.4);
+            let fixture = Fixture::build(
+                metric,
+                topics.sample_shuffled_import(30_000, subject_vectors),
+            );
+            let queries = topics.sample_vectors(20, 1.4);
+            fixture.assert_recall(&queries, &[1, subject_size], Filter::None);
+            fixture.assert_recall(
+                &queries,
+                &[subject_size / 2],
+                Filter::Indexed(&|row| row % 2 == 0),
+            );
+        }
     }
 }
