@@ -57,3 +57,4 @@ of [journal 1560](1560-sparse-posting-lists.md). These are not alternating runs.
 | A query value of 1e15 was refused. | The limit was checked again after the weighting by IDF. |
 | `restore-items` missed an added sparse vector. | It treated it as a backfilled one, but no backfill adds sparse vectors. |
 | Admission ignored what a vector update copies. | On a collection with sparse fields, an update now has a plan, which measures it. A replacement by a backfill is still not charged. |
+| A query of 64 sparse prefetches on 16 shards was refused on every retry. | Each part read its statistics by itself: 1,024 concurrent reads, of which one refusal failed all. The parts of a field now share one read on each shard. |

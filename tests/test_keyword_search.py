@@ -296,16 +296,19 @@ def test_candidates_may_exceed_the_size_of_a_response(http: httpx.Client, collec
         point["payload"] = {"pages": [number, number + 1], "text": text}
         get_result(http.put(f"{path}/points", json={"points": [point], "shard_key": "a"}))
     sparse = {"query": build_document("disk"), "using": "text"}
-    for part in [DENSE, sparse]:
+    cases: list[tuple[str, dict[str, Any]]] = [
+        ("query", {"shard_key": ["a", "b"]}),
+        ("query", {"offset": 69}),
+        ("query/groups", {"group_by": "pages", "group_size": 2, "limit": 2}),
+    ]
+    parts: list[dict[str, Any]] = [DENSE, sparse]
+    for part in parts:
         query = {"prefetch": part | {"limit": 70}, "query": RRF, "shard_key": "a", "limit": 1}
-        for route, arguments in [
-            ("query", {"shard_key": ["a", "b"]}),
-            ("query", {"offset": 69}),
-            ("query/groups", {"group_by": "pages", "group_size": 2, "limit": 2}),
-        ]:
+        for route, arguments in cases:
+            body = query | arguments
             actual, expected = (
-                get_result(http.post(f"{path}/points/{route}", json=query | arguments | selection))
-                for selection in [{"with_payload": True}, {"with_payload": ["pages"]}]
+                get_result(http.post(f"{path}/points/{route}", json=body | {"with_payload": keys}))
+                for keys in [True, ["pages"]]
             )
             hits = actual.get("points") or [
                 hit for group in actual["groups"] for hit in group["hits"]

@@ -3,13 +3,14 @@
 //! Each shard answers all parts from one view, and the ranking follows the merge. The result
 //! therefore does not depend on the layout. See journal/1740-statistics-across-shards.md.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{Either, select, try_join_all};
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{
-    Candidates, Query, QueryResult, ReadResponse, Result, SessionToken, ViewRequest,
+    Candidates, Query, QueryResult, ReadResponse, Result, SessionToken, SparseVector, ViewRequest,
 };
 use raftvec_resources::Reservation;
 use raftvec_sparse::TermStatistics;
@@ -20,7 +21,8 @@ use crate::read::fan_out::{compute_shard_k, compute_shard_share, find_truncated_
 use crate::read::fan_out_memory::reserve_query_copies;
 use crate::read::merge::extract_query_result;
 use crate::read::term_weights::{
-    apply_statistics, list_statistics, needs_statistics, select_prefetch, sum_statistics,
+    apply_statistics, list_statistics, needs_statistics, select_prefetch, select_terms,
+    sum_statistics,
 };
 use crate::transport::response_memory::reserve_shard_result;
 
@@ -90,12 +92,8 @@ impl Reader<'_> {
     /// Returns answers whose weights are exactly those of the views that they were read from.
     async fn search_with_statistics(&self, query: &Query) -> Result<Vec<ShardAnswer>> {
         let spec = &self.route.collection.spec;
-        let parts = query
-            .iter_parts()
-            .filter(|part| needs_statistics(spec, part));
         let mut start_time = Instant::now();
-        let mut sums =
-            try_join_all(Vec::from_iter(parts.map(|part| self.read_statistics(part)))).await?;
+        let mut sums = self.read_statistics(query).await?;
         let mut sources = Vec::new();
         loop {
             let retention = MIN_RETENTION.max(RETENTION_FACTOR * start_time.elapsed());
@@ -113,9 +111,38 @@ impl Reader<'_> {
         }
     }
 
-    async fn read_statistics(&self, part: &Query) -> Result<TermStatistics> {
+    /// Returns the sum for each part of `query` that needs one. The parts of a field share their
+    /// reads, because those of 64 parts on 16 shards would overload a node by themselves.
+    async fn read_statistics(&self, query: &Query) -> Result<Vec<TermStatistics>> {
+        let spec = &self.route.collection.spec;
+        let parts = (query.iter_parts()).filter(|part| needs_statistics(spec, part));
+        let vectors = Vec::from_iter(parts.filter_map(|part| part.sparse_vector.as_deref()));
+        let mut terms_by_field = BTreeMap::<&str, Vec<u32>>::new();
+        for vector in &vectors {
+            (terms_by_field.entry(&vector.field).or_default()).extend(&vector.indices);
+        }
+        let mut reads = Vec::new();
+        for (&field, terms) in &mut terms_by_field {
+            terms.sort_unstable();
+            terms.dedup();
+            let vector = SparseVector::new(field, terms.clone(), vec![1.0; terms.len()]);
+            reads.push(self.read_field_statistics(vector));
+        }
+        let sums = try_join_all(reads).await?;
+        let sums_by_field = BTreeMap::from_iter(terms_by_field.keys().copied().zip(sums));
+        Ok(Vec::from_iter(vectors.iter().map(|vector| {
+            let field = vector.field.as_str();
+            select_terms(
+                &sums_by_field[field],
+                &terms_by_field[field],
+                &vector.indices,
+            )
+        })))
+    }
+
+    async fn read_field_statistics(&self, vector: SparseVector) -> Result<TermStatistics> {
         let query = Query {
-            sparse_vector: part.sparse_vector.clone(),
+            sparse_vector: Some(vector.into()),
             only_statistics: true,
             ..Query::default()
         };

@@ -33,6 +33,21 @@ pub(super) fn sum_statistics<'a>(
     require_field("statistics", sum)
 }
 
+/// Returns the counts of `selected_terms`, given the `statistics` of the ascending `terms`.
+pub(super) fn select_terms(
+    statistics: &TermStatistics,
+    terms: &[u32],
+    selected_terms: &[u32],
+) -> TermStatistics {
+    let positions = (selected_terms.iter()).filter_map(|term| terms.binary_search(term).ok());
+    TermStatistics {
+        row_count: statistics.row_count,
+        document_frequencies: positions
+            .filter_map(|position| statistics.document_frequencies.get(position).copied())
+            .collect(),
+    }
+}
+
 /// Returns the sum over `results` for each part of `query` that needs statistics.
 pub(super) fn list_statistics(
     spec: &CollectionSpec,

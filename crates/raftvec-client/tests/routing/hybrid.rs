@@ -38,7 +38,7 @@ fn open_session(
             score: query.sparse_vector.as_ref().unwrap().values[0],
             ..Hit::default()
         };
-        Ok(read_response::Result::Query(QueryResult {
+        let result = QueryResult {
             metric: Metric::Dot.into(),
             hits: Vec::from_iter((!query.only_statistics).then_some(hit)),
             statistics: Some(Box::new(TermStatistics {
@@ -46,6 +46,10 @@ fn open_session(
                 document_frequencies: vec![1],
             })),
             ..QueryResult::default()
+        };
+        Ok(read_response::Result::Query(QueryResult {
+            prefetch: vec![result.clone(); query.prefetch.len()],
+            ..result
         }))
     });
     let mut topology = cluster.topology.lock();
@@ -91,6 +95,22 @@ fn count_growing_items(call: &Call<ReadRequest>, retaining_nodes: &Mutex<[u64; 2
 async fn unchanged_statistics_take_two_rounds() {
     let (cluster, session) = open_session(|_| 10);
     assert_weights_are_for(&session, 10).await;
+    assert_eq!(cluster.reads.lock().len(), 2 * SHARD_COUNT as usize);
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_of_one_field_share_the_reads_of_their_statistics() {
+    let (cluster, session) = open_session(|_| 10);
+    let part = Query {
+        sparse_vector: Some(SparseVector::from_text("text", "disk").into()),
+        k: 2,
+        ..Query::default()
+    };
+    let query = Query {
+        prefetch: vec![part.clone(); 64],
+        ..part
+    };
+    assert_eq!(session.query(query).await.unwrap().hits.len(), 2);
     assert_eq!(cluster.reads.lock().len(), 2 * SHARD_COUNT as usize);
 }
 
