@@ -68,5 +68,7 @@ All figures are from the test profile, on four loaded cores of a 32-core virtual
 the old build's node. The check took 0.5% of the node's profile (4,000 samples) with sequential HTTP queries of 2 kB, all of it in the
 measurement. The CPU time per query varied too much to compare: 1.24 to 1.76 ms before, and 1.13 to 1.75 ms after.
 
+A proxy with an `RLIMIT_DATA` of 128 MiB got 256 incomplete HTTP/1 heads of 400 kB. The old build aborted, and the new one answered 6 s later.
+
 **What remains.** A client that can connect can still cause the closure of the others' connections on a nearly full node. A node that has less than
 an eighth of the headroom without any connection has no complete protection.

@@ -124,7 +124,7 @@ impl Evictor {
         let read_limit = MIN_READ_LIMIT_BYTES.max(bytes_per_core / MEMORY_PER_READ_BYTE);
         READ_LIMIT_BYTES.store(read_limit as u64, Relaxed);
         UNCHECKED_BYTES.store(unchecked_bytes, Relaxed);
-        IS_LOCKED_OUT.store(scope == EvictionScope::All, Relaxed);
+        let was_locked_out = IS_LOCKED_OUT.swap(scope == EvictionScope::All, Relaxed);
         if scope == EvictionScope::None {
             return;
         }
@@ -136,7 +136,7 @@ impl Evictor {
         let connection_count = evicted_connections
             .map(|(_, connection)| connection.abort_handle.abort())
             .count();
-        if scope == EvictionScope::All && connection_count > 0 {
+        if scope == EvictionScope::All && !was_locked_out {
             tracing::warn!(
                 connection_count,
                 status.used_bytes,
