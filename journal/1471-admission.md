@@ -88,3 +88,10 @@ The gains of the budget and of the weights were not measured separately on real 
 - Callers that retry a 429 within 10 ms draw a new rank each time. In a test with 900 queries/s over HTTP, they stayed about 90% refused for 5 s after a burst of
   1 s, with a goodput of 80 to 250 where it had been 540 to 950 without admission. With 50 ms between retries, it took 1 s, and once 7 s.
 - Replica choice does not use the delay that nodes measure, and a query's shard requests have no deadline shorter than the caller's.
+
+## A query that expired itself
+
+A fusion of 64 sparse searches on 16 shards of one two-core node was refused on every attempt for 120 s. I blamed the queue's timeout: only a flow's last
+*job* was exempt, so one query's shard requests could expire each other. Requests of one rank now count as one query, up to 128 of them. That
+did not help this query, which made 1,024 reads of statistics and now makes 16. The rule stays for slow queries on many shards of one node, and has only a unit test.
+Exact queries have no rank, so their shard requests still expire after 2 s.

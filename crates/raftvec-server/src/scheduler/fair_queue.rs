@@ -113,7 +113,10 @@ impl FairQueue {
             job.flow.tenant = SHARED_TENANT;
         }
         let flow = job.flow;
-        let delay = (self.jobs.get(&flow)).map(|jobs| job.arrival_time - jobs[0].arrival_time);
+        let delay = (self.jobs.get(&flow)).map(|jobs| match has_other_query(jobs, &job) {
+            true => job.arrival_time - jobs[0].arrival_time,
+            false => Duration::ZERO,
+        });
         if !self.admit_job(&mut job, delay) {
             return Err(job);
         }
@@ -168,7 +171,7 @@ impl FairQueue {
         }
     }
 
-    /// Removes the next job among the flows that `is_eligible` accepts. A flow's last job does not
+    /// Removes the next job among the flows that `is_eligible` accepts. A flow's last query does not
     /// expire, so a tenant that sends one request at a time is never refused.
     pub fn pop_job(
         &mut self,
@@ -193,7 +196,7 @@ impl FairQueue {
         let controller = self.controllers.get(&flow);
         job.admission_limit = controller.map_or(0, AdmissionController::get_limit);
         let timeout = controller.map_or(flow.get_queue_timeout(), |_| MAX_DELAY);
-        let is_expired = !jobs.is_empty() && now - job.arrival_time > timeout;
+        let is_expired = now - job.arrival_time > timeout && has_other_query(jobs, &job);
         if jobs.is_empty() {
             self.jobs.remove(&flow);
             self.late_periods.remove(&flow);
@@ -262,6 +265,11 @@ impl FairQueue {
     }
 }
 
+/// The limit on the length keeps a caller that repeats one rank from evading the timeouts.
+fn has_other_query(jobs: &VecDeque<Job>, job: &Job) -> bool {
+    jobs.len() >= MIN_OVERLOAD_JOB_COUNT || !jobs.iter().all(|other| other.is_of_same_query(job))
+}
+
 fn get_slot(flow: Flow) -> usize {
     flow.tenant as usize % TENANT_SLOT_COUNT
 }
@@ -302,6 +310,21 @@ mod tests {
             counts[index] += 1;
         }
         counts
+    }
+
+    #[test]
+    fn shard_requests_of_one_query_do_not_expire_each_other() {
+        for (last_rank, expected_ready_count) in [(7, 16), (8, 1)] {
+            let mut queue = FairQueue::new(Duration::ZERO, 1);
+            for rank in [7; 15].into_iter().chain([last_rank]) {
+                let job = Job::new(Flow::new(1, Work::SlowRead), drop);
+                assert!(queue.push_job(job.with_admission_rank(rank)).is_ok());
+            }
+            let time = Instant::now() + Duration::from_secs(1);
+            let jobs = std::iter::from_fn(|| queue.pop_job(time, |_| true));
+            let ready_jobs = jobs.filter(|job| matches!(job, Dequeued::Ready(_)));
+            assert_eq!(ready_jobs.count(), expected_ready_count);
+        }
     }
 
     #[test]

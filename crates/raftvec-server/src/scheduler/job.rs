@@ -159,6 +159,11 @@ impl Job {
         }
     }
 
+    /// The shard requests of one query share their rank.
+    pub(super) fn is_of_same_query(&self, other: &Self) -> bool {
+        self.admission_rank != 0 && self.admission_rank == other.admission_rank
+    }
+
     /// Returns the rank that the job's router has chosen, or else a random one.
     pub(super) fn draw_admission_rank(&self) -> u32 {
         match self.admission_rank {
