@@ -128,7 +128,11 @@ impl Supervisor {
             let start = async {
                 while !group.gate.is_serving() {
                     // An operator's command ends only the waits of replicas that have started.
-                    if group.diagnostics.lock().overridable_wait.is_some() {
+                    let is_catching_up = matches!(
+                        group.get_phase(),
+                        ReplicaPhase::FetchingSnapshot | ReplicaPhase::CatchingUp
+                    );
+                    if !is_catching_up && group.diagnostics.lock().overridable_wait.is_some() {
                         return;
                     }
                     sleep(group.host.config.heartbeat_interval).await;
