@@ -7,12 +7,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftvec_priority::{are_queries_late, yield_if_due};
-use raftvec_resources::get_core_count;
+use raftvec_resources::{attach_guard, get_core_count};
 use raftvec_snapshot::{Block, Error, Repository, Snapshot};
 use raftvec_transport::{Handler, TransportError, decode_message, encode_message};
 use tokio::sync::Semaphore;
 
 use crate::BlockingExecutor;
+use crate::block_memory::BlockMemory;
 use crate::lease::LeaseTable;
 use crate::protocol::{Offer, OfferRequest, Operation, Request, SnapshotId};
 use crate::rate_limit::RateLimit;
@@ -38,6 +39,8 @@ pub struct Donor {
 
 struct ReadQueue {
     permits: Semaphore,
+    /// The responses for all receivers, until the transport has written them to its sockets.
+    block_memory: BlockMemory,
     busy_rate_limit: RateLimit,
 }
 
@@ -46,6 +49,7 @@ impl ReadQueue {
         let bytes_per_s = NonZeroU64::new(busy_bytes_per_core_s * get_core_count() as u64);
         Self {
             permits: Semaphore::new(MAX_CONCURRENT_READS),
+            block_memory: BlockMemory::default(),
             busy_rate_limit: RateLimit::new(bytes_per_s.expect("both factors are positive")),
         }
     }
@@ -66,6 +70,14 @@ impl Donor {
     /// Replaces the process's own signal that queries wait too long for a core.
     pub fn with_lateness_signal(mut self, are_queries_late: fn() -> bool) -> Self {
         self.are_queries_late = are_queries_late;
+        self
+    }
+
+    /// Replaces the process's memory limit, of which unsent blocks take a share.
+    pub fn with_memory_limit(mut self, limit_bytes: u64) -> Self {
+        for queue in [&mut self.required_reads, &mut self.optional_reads] {
+            queue.block_memory = BlockMemory::new(limit_bytes);
+        }
         self
     }
 
@@ -96,6 +108,7 @@ impl Donor {
     async fn serve_read(
         &self,
         queue: &ReadQueue,
+        byte_count: usize,
         read: impl FnOnce() -> Result<Option<Block>, Error> + Send + 'static,
     ) -> Result<Bytes, TransportError> {
         let encode_block = || match read() {
@@ -105,6 +118,7 @@ impl Donor {
             }
             Err(error) => Err(TransportError::Rejected(error.to_string())),
         };
+        let memory_permit = queue.block_memory.reserve_bytes(byte_count).await;
         let _permit = queue.permits.acquire().await;
         let response = self.executor.run(encode_block).await?;
         if (self.are_queries_late)() {
@@ -112,7 +126,7 @@ impl Donor {
         }
         // This thread also encrypts and sends the responses.
         yield_if_due();
-        Ok(response)
+        Ok(attach_guard(response, memory_permit))
     }
 
     fn get_group(&self, cluster_id: u128, group_id: u64) -> Result<Group, TransportError> {
@@ -144,7 +158,7 @@ impl Handler for Donor {
                 Ok(self.executor.run(encode_offer).await)
             }
             Operation::ReadBlock { file, block_index } => {
-                self.serve_read(queue, move || {
+                self.serve_read(queue, file.get_block_length(block_index), move || {
                     group.repository.read_block(&file, block_index)
                 })
                 .await
@@ -154,7 +168,7 @@ impl Handler for Donor {
                 block_index,
                 range,
             } => {
-                self.serve_read(queue, move || {
+                self.serve_read(queue, range.len(), move || {
                     group.repository.read_block_part(&file, block_index, range)
                 })
                 .await

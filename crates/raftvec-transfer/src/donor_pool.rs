@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::block_memory::BlockMemory;
 use crate::paced_read::read_paced_block;
 use crate::protocol::DonorClient;
 use crate::window::Priority;
@@ -215,12 +216,14 @@ impl RequestPermit<'_> {
         self,
         file: FileRef,
         block_index: u64,
+        memory: &BlockMemory,
     ) -> Result<Option<Block>, TransportError> {
         let start = Instant::now();
         let client = &self.pool.clients[self.donor_index];
+        let priority = self.pool.get_priority();
         let result = tokio::select! {
             biased;
-            result = read_paced_block(client, file, block_index, self.pool.get_priority()) => result,
+            result = read_paced_block(client, file, block_index, priority, memory) => result,
             // Otherwise the blocks that wait for the window would time out one after another.
             error = self.pool.wait_for_failure(self.donor_index) => Err(error),
         };

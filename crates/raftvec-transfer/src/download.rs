@@ -5,12 +5,15 @@ use std::sync::Arc;
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use raftvec_priority::yield_if_due;
-use raftvec_resources::get_memory_budget;
-use raftvec_snapshot::{Block, Error, FileRef, PartialFile, PreloadedFile, Repository, Result};
+use raftvec_resources::{Reservation, get_memory_budget};
+use raftvec_snapshot::{
+    Block, Error, FileRef, HUGE_PAGE_BYTES, PartialFile, PreloadedFile, Repository, Result,
+};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::block_memory::BlockMemory;
 use crate::donor_pool::DonorPool;
 use crate::download_queue::DownloadDemand;
 use crate::executor::{TrackedExecutor, join_task};
@@ -20,7 +23,7 @@ use crate::{Fetcher, Progress};
 
 /// Bounds the open files of one queue.
 const MAX_CONCURRENT_FILES: usize = 16;
-/// Bounds the blocks of one queue that are requested and not yet written, and so its memory.
+/// Bounds the blocks of one queue that are requested and not yet written.
 const MAX_CONCURRENT_BLOCKS: usize = 32;
 /// An fsync of the log waits behind the writes in the disk's queue. This bounds those of all downloads.
 pub(crate) const MAX_SYNCING_BYTES: usize = 16 << 20;
@@ -65,6 +68,7 @@ pub(crate) async fn download_files(
         executor: fetcher.executor.clone(),
         bulk_runtime: fetcher.transport.get_bulk_runtime(),
         sync_permits: fetcher.sync_permits.clone(),
+        block_memory: fetcher.block_memory.clone(),
         preloads_files: fetcher.preloads_files && fits_twice,
         progress: progress.clone(),
         outcome: Mutex::default(),
@@ -88,9 +92,17 @@ pub(crate) async fn download_files(
 }
 
 /// A replica whose vectors are in memory answers at full speed from its first query.
-fn has_memory_for_rows(file: FileRef) -> bool {
-    let status = get_memory_budget().get_status();
-    status.used_bytes + file.length <= status.growth_limit_bytes / 100 * MAX_PRELOADING_PERCENT
+fn reserve_preload(file: FileRef, is_derived: bool) -> Option<Reservation<'static>> {
+    let budget = get_memory_budget();
+    // A copy is mapped in whole huge pages, which resource limits count.
+    let byte_count = file
+        .length
+        .checked_next_multiple_of(HUGE_PAGE_BYTES as u64)?;
+    let reservation = budget.reserve_load(byte_count).ok()?;
+    let status = budget.get_status();
+    let max_row_bytes = status.growth_limit_bytes / 100 * MAX_PRELOADING_PERCENT;
+    (is_derived || status.used_bytes + budget.get_reserved_growth_bytes() <= max_row_bytes)
+        .then_some(reservation)
 }
 
 struct Download {
@@ -99,6 +111,7 @@ struct Download {
     executor: TrackedExecutor,
     bulk_runtime: Handle,
     sync_permits: Arc<Semaphore>,
+    block_memory: BlockMemory,
     preloads_files: bool,
     progress: Progress,
     outcome: Mutex<DownloadOutcome>,
@@ -124,8 +137,8 @@ impl Download {
                 download
                     .run_unless_failed(download.fetch_file(request, &block_permits))
                     .await;
-                if download.preloads_files && (is_derived || has_memory_for_rows(file)) {
-                    download.preload_file(file).await;
+                if download.preloads_files {
+                    download.preload_file(file, is_derived).await;
                 }
             });
             join_task(AbortOnDropHandle::new(task))
@@ -191,13 +204,14 @@ impl Download {
         }
     }
 
-    /// A failure is left to the restore, which reads the file again.
-    async fn preload_file(&self, file: FileRef) {
+    /// A file that does not fit or fails to load is left to the restore.
+    async fn preload_file(&self, file: FileRef, is_derived: bool) {
         let repository = self.repository.clone();
-        let result = self
-            .executor
-            .run(move || repository.preload_file(&file))
-            .await;
+        let preload = move || {
+            let _reservation = reserve_preload(file, is_derived)?;
+            repository.preload_file(&file).ok()
+        };
+        let result = self.executor.run(preload).await;
         self.outcome.lock().preloaded_files.extend(result);
     }
 
@@ -235,7 +249,8 @@ impl Download {
         let mut donor_indexes = open_file.request.donor_indexes.clone();
         while let Some(permit) = self.pool.acquire_permit(&donor_indexes).await {
             let donor_index = permit.donor_index;
-            let Ok(response) = permit.read_block(file, block_index).await else {
+            let read = permit.read_block(file, block_index, &self.block_memory);
+            let Ok(response) = read.await else {
                 continue;
             };
             if let Some(block) = response {

@@ -12,6 +12,7 @@ use raftvec_transport::Transport;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
+use crate::block_memory::BlockMemory;
 use crate::download::{MAX_SYNCING_BYTES, download_files};
 use crate::download_queue::DownloadQueue;
 use crate::executor::TrackedExecutor;
@@ -37,6 +38,8 @@ pub struct Fetcher {
     pub(crate) queue: Arc<DownloadQueue>,
     /// One for each byte that the node's downloads may be syncing.
     pub(crate) sync_permits: Arc<Semaphore>,
+    /// The blocks of all downloads, from their first request until they are written.
+    pub(crate) block_memory: BlockMemory,
     pacer: Arc<Pacer>,
 }
 
@@ -53,6 +56,7 @@ impl Fetcher {
             is_optional: false,
             queue: Arc::default(),
             sync_permits: Arc::new(Semaphore::new(MAX_SYNCING_BYTES)),
+            block_memory: BlockMemory::default(),
             pacer: Arc::new(Pacer::new(None)),
         }
     }
@@ -67,6 +71,12 @@ impl Fetcher {
     /// Limits the sum of all paced transfers, in addition to the pacing by queueing delay.
     pub fn with_rate_limit(mut self, max_bytes_per_s: Option<NonZeroU64>) -> Self {
         self.pacer = Arc::new(Pacer::new(max_bytes_per_s));
+        self
+    }
+
+    /// Replaces the process's memory limit, of which received blocks take a share.
+    pub fn with_memory_limit(mut self, limit_bytes: u64) -> Self {
+        self.block_memory = BlockMemory::new(limit_bytes);
         self
     }
 

@@ -6,6 +6,7 @@
 //! The crate reads only tokio's clock and uses no randomness, so with [`BlockingExecutor::Inline`]
 //! it is deterministic on a current-thread runtime.
 
+mod block_memory;
 mod donor;
 mod donor_pool;
 mod download;

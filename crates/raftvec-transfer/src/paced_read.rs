@@ -7,25 +7,35 @@ use std::ops::Range;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use raftvec_resources::attach_guard;
 use raftvec_snapshot::{Block, FileRef};
 use raftvec_transport::TransportError;
 
-use crate::pacer::Reservation;
+use crate::block_memory::BlockMemory;
+use crate::pacer::{Admission, Reservation};
 use crate::protocol::DonorClient;
 use crate::window::Priority;
 
 /// One reset connection must not discard the parts that have arrived on the others.
 const MAX_PART_ATTEMPT_COUNT: usize = 4;
 
-/// Returns `None` if the donor has no intact copy of the file. The block is not verified.
+/// Returns `None` if the donor has no intact copy of the file. The block is not verified, and
+/// holds its part of `memory` until it is dropped.
 pub(crate) async fn read_paced_block(
     client: &DonorClient,
     file: FileRef,
     block_index: u64,
     priority: Priority,
+    memory: &BlockMemory,
 ) -> Result<Option<Block>, TransportError> {
-    match read_parts(client, file, block_index, priority).await {
-        Ok(parts) => Ok(join_parts(parts)),
+    let admission = client.path.wait_for_admission(priority).await;
+    // In this order, the blocks that wait for a slow or silent donor's window hold no memory.
+    let permit = (memory.reserve_bytes(file.get_block_length(block_index))).await;
+    match read_parts(client, file, block_index, admission).await {
+        Ok(parts) => Ok(join_parts(parts).map(|block| Block {
+            data: attach_guard(block.data, permit),
+            ..block
+        })),
         Err(PartError::Unavailable) => Ok(None),
         Err(PartError::Transport(error)) => Err(error),
     }
@@ -40,11 +50,10 @@ async fn read_parts(
     client: &DonorClient,
     file: FileRef,
     block_index: u64,
-    priority: Priority,
+    admission: Admission<'_>,
 ) -> Result<Vec<Block>, PartError> {
     let block_length = file.get_block_length(block_index);
     let (mut requests, mut parts) = (FuturesOrdered::new(), Vec::new());
-    let admission = client.path.wait_for_admission(priority).await;
     let mut offset = 0;
     while offset < block_length {
         tokio::select! {

@@ -4,5 +4,6 @@ mod donor_faults;
 mod download_order;
 mod fetch;
 mod fixture;
+mod memory;
 mod pacing;
 mod receiver_faults;
