@@ -45,14 +45,21 @@ impl MemoryMeter {
         let get_bytes = |field| find_number(&status, field).unwrap_or(0) << 10;
         // The kernel reclaims the other resident pages, which are unlocked pages of files.
         let used_bytes = get_bytes("RssAnon:") + get_bytes("VmLck:");
-        let resource_limits = [(Resource::Data, "VmData:"), (Resource::As, "VmSize:")];
-        let resource_limits = resource_limits.into_iter().filter_map(|(resource, field)| {
-            let limit_bytes = getrlimit(resource).current?;
-            let stack_bytes = (STACK_BYTES_PER_CORE * get_core_count() as u64)
-                .min(limit_bytes / STACK_SHARE_DIVISOR);
-            let available_bytes = limit_bytes.saturating_sub(get_bytes(field) + stack_bytes);
-            Some(used_bytes.saturating_add(available_bytes))
-        });
+        // Locked pages of files count toward `RLIMIT_DATA` only once they are relocated, which must not fail.
+        let data_bytes = get_bytes("VmData:") + get_bytes("VmLck:");
+        let resource_limits = [
+            (Resource::Data, data_bytes),
+            (Resource::As, get_bytes("VmSize:")),
+        ];
+        let resource_limits = resource_limits
+            .into_iter()
+            .filter_map(|(resource, mapped_bytes)| {
+                let limit_bytes = getrlimit(resource).current?;
+                let stack_bytes = (STACK_BYTES_PER_CORE * get_core_count() as u64)
+                    .min(limit_bytes / STACK_SHARE_DIVISOR);
+                let available_bytes = limit_bytes.saturating_sub(mapped_bytes + stack_bytes);
+                Some(used_bytes.saturating_add(available_bytes))
+            });
         let limit_bytes = self
             .read_shared_limit(used_bytes)
             .min(self.configured_limit_bytes);

@@ -94,7 +94,7 @@ pub(crate) async fn download_files(
 /// A replica whose vectors are in memory answers at full speed from its first query.
 fn reserve_preload(file: FileRef, is_derived: bool) -> Option<Reservation<'static>> {
     let budget = get_memory_budget();
-    // A copy is mapped in whole huge pages, which resource limits count.
+    // A large copy is mapped in whole huge pages, which resource limits count.
     let byte_count = file
         .length
         .checked_next_multiple_of(HUGE_PAGE_BYTES as u64)?;

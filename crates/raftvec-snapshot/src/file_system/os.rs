@@ -109,7 +109,11 @@ impl FileSystem for OsFileSystem {
         let mut file = File::open(path)?;
         let length = file.metadata()?.len() as usize;
         // Linux aligns a mapping for huge pages only if its length is a multiple of their size.
-        let mut buffer = MmapMut::map_anon(length.next_multiple_of(HUGE_PAGE_BYTES))?;
+        // Resource limits count that whole length, so a file without a huge page is not padded.
+        let mut buffer = MmapMut::map_anon(match length {
+            ..HUGE_PAGE_BYTES => length.max(1),
+            _ => length.next_multiple_of(HUGE_PAGE_BYTES),
+        })?;
         // A partly used huge page would be resident as a whole. The advice fails only where the
         // kernel has no transparent huge pages.
         _ = buffer.advise(Advice::NoHugePage);

@@ -5,6 +5,7 @@ mod connections;
 mod pipelined_reads;
 mod quarantine;
 mod requests;
+mod resource_limit;
 mod small_tenants;
 mod sparse_vectors;
 mod stored_data;
