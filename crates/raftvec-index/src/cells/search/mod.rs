@@ -241,7 +241,7 @@ impl SearchedTable<'_> {
             }
         }
         let threshold = find_required_threshold(query, &scan.visits);
-        let last_round = estimates.take_cells_under(threshold, ranking.get_kth_score());
+        let last_round = estimates.take_cells_under(threshold, ranking.get_score_at(effective_k));
         scan_round(&mut scan, &last_round, ranking, rows)?;
         ranking.refine_deferred_rows(&scan.visits);
         Ok(SearchCost {

@@ -137,6 +137,11 @@ impl<'a> Ranking<'a> {
         self.kth_score
     }
 
+    /// Likewise for the score with `rank`, from 1 to `k`.
+    pub fn get_score_at(&self, rank: usize) -> f32 {
+        self.best_scores.0[rank - 1]
+    }
+
     /// Returns the score that the bound from a sketch must exceed. The rows of a tight cluster share their
     /// error, so it is at most the k-th estimate.
     #[inline(always)]

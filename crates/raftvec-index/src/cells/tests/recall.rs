@@ -24,7 +24,7 @@ fn small_distant_topics_are_found_after_a_shuffled_import_and_after_later_writes
             fixture.write_vectors(&topics.sample_topic(0, 30_000));
         }
         let scanned_share = fixture.measure_scanned_share(&topics.sample_topic(0, 20));
-        assert!(scanned_share < 0.75, "scanned_share={scanned_share}");
+        assert!(scanned_share < 0.6, "scanned_share={scanned_share}");
     }
 }
 
