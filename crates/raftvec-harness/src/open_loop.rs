@@ -29,8 +29,8 @@ pub struct LoadRates {
 pub struct LoadShape {
     /// Requests arrive as a Poisson process, instead of at equal intervals.
     pub is_poisson: bool,
-    /// The schedule is a task of the runtime instead of a thread. That saves a quarter of the CPU time
-    /// of a query, but tokio's timer adds up to 1 ms to its latency.
+    /// The schedule is a task of the runtime instead of a thread. That saves the wake-ups of both,
+    /// but tokio's timer adds up to 1 ms to each latency (journal 1760).
     pub uses_runtime_timer: bool,
     /// A tenant, and the share of the queries that go to it regardless of its size.
     pub hot_tenant: Option<(u32, f64)>,
