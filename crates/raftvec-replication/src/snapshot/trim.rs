@@ -95,7 +95,8 @@ impl Instance {
             };
             let should_keep_log = conditions.should_keep_log(&self.group.host.config);
             if !should_keep_log {
-                tracing::info!(
+                // Each check repeats this until the entries are trimmed.
+                tracing::debug!(
                     next_index = pin.next_index,
                     ?conditions,
                     "an absent follower will need a snapshot"
