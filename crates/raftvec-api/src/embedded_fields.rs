@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::json_digest::have_equal_values;
 use crate::validation::check_payload;
 use crate::{BackfillVector, Error, Result};
 
@@ -43,11 +43,7 @@ impl BackfillVector {
                 embedded.get(),
                 stored.get(name).map_or("null", |raw| raw.get()),
             ];
-            texts[0] == texts[1]
-                || matches!(
-                    texts.map(serde_json::from_str::<Value>),
-                    [Ok(left), Ok(right)] if left == right && !has_rounded_integer(&left)
-                )
+            texts[0] == texts[1] || have_equal_values(texts)
         };
         !embedded.is_empty() && embedded.iter().all(is_unchanged)
     }
@@ -64,18 +60,6 @@ impl BackfillVector {
                 "embedded_fields is {}; name each field that was embedded, with its value",
             )),
         }
-    }
-}
-
-/// Different integers of over 64 bits can parse as one float.
-fn has_rounded_integer(value: &Value) -> bool {
-    match value {
-        Value::Number(number) if number.is_f64() => {
-            (number.as_f64()).is_some_and(|float| float.abs() >= i64::MAX as f64)
-        }
-        Value::Array(values) => values.iter().any(has_rounded_integer),
-        Value::Object(fields) => fields.values().any(has_rounded_integer),
-        _ => false,
     }
 }
 

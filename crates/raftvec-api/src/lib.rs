@@ -21,7 +21,9 @@ mod generated {
 }
 mod generation_spec;
 mod item;
+mod json_digest;
 mod json_scanner;
+mod json_syntax;
 pub mod limits;
 mod load;
 mod panics;

@@ -70,6 +70,7 @@ macro_rules! accept_scalars {
         })*
     };
 }
+pub(crate) use accept_scalars;
 
 impl<'de> Visitor<'de> for UniqueKeys {
     type Value = Self;

@@ -14,6 +14,7 @@ pub use self::field_checks::require_field;
 use self::field_checks::{check_batch, check_distinct, check_enum, check_name};
 use self::sparse::check_sparse_vectors;
 use crate::item::normalize_uuid;
+use crate::json_syntax::check_json_object;
 use crate::limits::*;
 use crate::{
     BackfillVector, CollectionSpec, ConditionalUpsert, DeclareTenant, Error, Filter,
@@ -420,10 +421,6 @@ pub(crate) fn check_payload(payload: &[u8]) -> Result<()> {
         return Ok(());
     }
     check_payload_size(payload.len())?;
-    match serde_json::from_slice::<serde_json::Map<_, _>>(payload) {
-        Ok(_) => Ok(()),
-        Err(error) => Err(Error::invalid_argument(format!(
-            "payload is not a JSON object: {error}"
-        ))),
-    }
+    check_json_object(payload)
+        .map_err(|error| Error::invalid_argument(format!("payload is not a JSON object: {error}")))
 }

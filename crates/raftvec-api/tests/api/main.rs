@@ -1,6 +1,7 @@
 //! Tests of request validation, filters and tokens.
 
 mod filters;
+mod json_equivalence;
 mod memory;
 mod payload_edits;
 mod strict_keys;

@@ -60,3 +60,25 @@ fn selection_takes_no_memory_for_each_member() {
         assert!(projection.select_payload(&payload) == payload);
     }
 }
+
+fn build_payload_of_small_objects(element: &str) -> String {
+    format!(r#"{{"cells":[{}]}}"#, vec![element; 60_000].join(","))
+}
+
+#[test]
+fn payload_validation_takes_no_memory_for_each_value() {
+    let change = Change::Overwrite(build_payload_of_small_objects(r#"{"c":{"v":1}}"#).into());
+    assert_peak_below(1 << 10, || PayloadEditor::compile(&change).unwrap());
+}
+
+#[test]
+fn comparison_of_embedded_fields_takes_no_memory_for_each_value() {
+    let [embedded_fields, payload] =
+        [r#"{"c":{"v":1}}"#, r#"{"c": {"v": 1}}"#].map(build_payload_of_small_objects);
+    let entry = raftvec_api::BackfillVector {
+        embedded_fields: embedded_fields.into(),
+        ..Default::default()
+    };
+    let compare_fields = || assert!(entry.matches_embedded_fields(payload.as_bytes()));
+    assert_peak_below(16 << 10, compare_fields);
+}
