@@ -14,13 +14,24 @@ fn parse_fields(payload: &[u8]) -> serde_json::Result<Fields<'_>> {
     serde_json::from_slice(if payload.is_empty() { b"{}" } else { payload })
 }
 
+fn resembles_path(name: &str) -> bool {
+    name.contains(['.', '['])
+}
+
 impl BackfillVector {
     /// Sets `embedded_fields` to the top-level fields `names` of `payload`, which is the one that was
-    /// embedded. Edits of other fields then do not make the backfill skip the item.
+    /// embedded. Edits of other fields then do not make the backfill skip the item. Fails for a name
+    /// that `payload` lacks and that contains `.` or `[`, since names are not paths.
     pub fn with_embedded_fields(mut self, payload: &[u8], names: &[&str]) -> Result<Self> {
         let fields = parse_fields(payload).map_err(|error| {
             Error::invalid_argument(format!("payload is not a JSON object: {error}"))
         })?;
+        let is_path = |name: &&&str| resembles_path(name) && !fields.contains_key(**name);
+        if let Some(name) = names.iter().find(is_path) {
+            return Err(Error::invalid_argument(format!(
+                "embedded field {name:?} is not a top-level field of the payload; name the top-level field that contains it"
+            )));
+        }
         let selected = BTreeMap::from_iter(names.iter().map(|&name| (name, fields.get(name))));
         self.embedded_fields = serde_json::to_vec(&selected)
             .expect("the keys are strings")
@@ -29,7 +40,10 @@ impl BackfillVector {
         Ok(self)
     }
 
-    /// Returns whether there are `embedded_fields`, and each has its value in `payload`.
+    /// Returns whether each of the `embedded_fields` has its value in `payload`.
+    ///
+    /// A path or a mistyped name is null in every payload. So the result is false if all values
+    /// are null, or if one is whose name resembles a path.
     ///
     /// Replicas evaluate this, so its result for given arguments must never change.
     pub fn matches_embedded_fields(&self, payload: &[u8]) -> bool {
@@ -43,9 +57,10 @@ impl BackfillVector {
                 embedded.get(),
                 stored.get(name).map_or("null", |raw| raw.get()),
             ];
-            texts[0] == texts[1] || have_equal_values(texts)
+            let is_path = texts[0] == "null" && resembles_path(name);
+            !is_path && (texts[0] == texts[1] || have_equal_values(texts))
         };
-        !embedded.is_empty() && embedded.iter().all(is_unchanged)
+        embedded.values().any(|value| value.get() != "null") && embedded.iter().all(is_unchanged)
     }
 
     pub(crate) fn check_embedded_fields(&self) -> Result<()> {
@@ -81,7 +96,9 @@ mod tests {
             (r#"{"a": "\u00e9"}"#, true),
             (r#"{"b": {"y": [1, 2], "x": 1.50}, "a": "é"}"#, true),
             (r#"{"c": 100000000000000000001}"#, true),
-            (r#"{"n": null, "absent": null}"#, true),
+            (r#"{"a": "é", "n": null, "absent": null}"#, true),
+            (r#"{"n": null, "absent": null}"#, false),
+            (r#"{"a": "é", "b.x": null}"#, false),
             (r#"{"a": "e"}"#, false),
             (r#"{"a": null}"#, false),
             (r#"{"a": "é", "absent": ""}"#, false),
@@ -105,6 +122,16 @@ mod tests {
         let entry = select(&["a", "c"]).unwrap();
         assert_eq!(entry.embedded_fields, r#"{"a":1e2,"c":null}"#);
         assert!(select(&[]).is_err());
+    }
+
+    #[test]
+    fn selection_refuses_a_path_but_accepts_a_key_with_a_dot() {
+        let payload = br#"{"a.b":1,"c":{"d":2}}"#;
+        let select = |name| create_entry("").with_embedded_fields(payload, &[name]);
+        assert!(select("a.b").unwrap().matches_embedded_fields(payload));
+        for path in ["c.d", "c[]"] {
+            assert!(select(path).unwrap_err().message.contains(path));
+        }
     }
 
     #[test]

@@ -59,7 +59,7 @@ fn assert_comparison_matches_value(texts: [&str; 2]) {
             texts.map(serde_json::from_str::<Value>),
             [Ok(left), Ok(right)] if left == right && !has_rounded_integer(&left)
         );
-    let [embedded_fields, payload] = texts.map(|text| format!(r#"{{"f":{text}}}"#));
+    let [embedded_fields, payload] = texts.map(|text| format!(r#"{{"f":{text},"g":1}}"#));
     let entry = BackfillVector {
         embedded_fields: embedded_fields.into(),
         ..BackfillVector::default()
