@@ -45,5 +45,6 @@ The same node then grew from 5,520 items to 5,920, and relocated its files.
 
 ## Open
 
-Replicas that start together each take a blocking thread of the main runtime, which has no such bound. With 60 shards under 512 MiB, a restart with an intact disk
-reached 128 threads and aborted. Its data was near that limit too, so the threads' share of the cause is unknown.
+With 200 shards and 24 MB of data under 512 MiB, a restart with an intact disk reached 159 threads and aborted (`tests/known_issues/restart_of_many_shards_exceeds_rlimit.py`).
+Empty returns survived, with up to 100 threads, but then refused writes. These are probably the main runtime's blocking threads, one for each replica that loads or saves.
+They got no fixed bound, because some of them wait for others, as a replay does for a save.
