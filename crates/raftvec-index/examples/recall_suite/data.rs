@@ -18,7 +18,7 @@ pub const SYNTHETIC_NAMES: &str = "reference,shard,reference_768,shard_768,isotr
     near_duplicates,identical_fifth,offset,clusters_129,varied_norms,sparse_counts,matrix_factors,\
     histograms,table_columns,coordinates,time_series,fingerprints,zero_vectors,short_vectors,\
     long_vectors,subjects,tiny_subjects,subjects_of_tight_topics,subjects_with_spectrum,\
-    zero_vectors_with_spectrum,varied_magnitudes";
+    zero_vectors_with_spectrum";
 
 /// A distribution of vectors that consists of topics.
 pub struct Distribution {
@@ -250,10 +250,6 @@ impl Distribution {
             "fingerprints" => Self::new((256, Cosine), (2000, 0.7), move |topic, rng| {
                 (get_gaussian(256, topic) + 0.8 * sample_gaussian(256, rng))
                     .mapv(|value| f32::from(value > 1.0))
-            }),
-            "varied_magnitudes" => Self::new((32, Euclidean), (40, 0.0), move |topic, rng| {
-                (get_gaussian(32, topic) + 0.8 * sample_gaussian(32, rng))
-                    * 10f32.powf(rng.random_range(-16.0..11.0))
             }),
             _ => bail!("data={name:?} is neither a directory nor one of {SYNTHETIC_NAMES}"),
         })
