@@ -26,11 +26,11 @@ stands for that distance, which no test covers.
 
 ## Open
 
-An independent test then found two more inputs. Both are regressions: release 0.3.0 has 1.0 on them, because it scans tenants of that size. Neither fix is built.
+An independent test then found two more inputs. Both are regressions: release 0.3.0 has 1.0 on them, because it scans tenants of that size. Journal 1870 fixes both, by neither of these proposals.
 
 | Input, with 40,000 rows in four topics | Recall | Cause | Proposal |
 |---|---|---|---|
 | Ten zero vectors among unit vectors, Euclidean, 384 dimensions | 0.45 at k = 10 | A short row is within its cell's radius, but scores far above that cell's mean for every query. | Treat a row as an outlier if its squared norm in the frame is under half of its cell's mean, in `find_target`, `move_misplaced_rows` and `add_new_cell`. |
 | A rare subject that adds one direction to 10 to 100 rows of all topics | 0.54 to 0.78 | Suspected: its rows are no outliers, and the fit of the tail averages their few extreme scores away. | When a scanned cell's best score is far beyond the fitted tail, predict the unscanned cells from the rate of such cells. |
 
-Scanning every cell's sketches below some size would fix both for small tables only. The recall suite needs both kinds of data.
+Scanning every cell's sketches below some size would fix both for small tables only.
