@@ -226,6 +226,9 @@ impl SearchedTable<'_> {
                 break;
             }
             scan_round(&mut scan, &round, ranking, rows)?;
+            if request.graph_results.is_none() {
+                break;
+            }
             if let Some(graph) = graph_results.take() {
                 rule.unlinked_share = graph.unlinked.map_or(0.0, |unlinked| {
                     unlinked.estimate_local_share(
@@ -240,8 +243,14 @@ impl SearchedTable<'_> {
                 }
             }
         }
-        let threshold = find_required_threshold(query, &scan.visits);
-        let last_round = estimates.take_cells_under(threshold, ranking.get_score_at(effective_k));
+        let last_round = if request.graph_results.is_some() {
+            let threshold = find_required_threshold(query, &scan.visits);
+            estimates.take_cells_under(threshold, ranking.get_score_at(effective_k))
+        } else {
+            // No statistic of a cell bounds all its rows, so only a graph lets a search skip cells
+            // (journal 1803).
+            estimates.take_remaining_cells()
+        };
         scan_round(&mut scan, &last_round, ranking, rows)?;
         ranking.refine_deferred_rows(&scan.visits);
         Ok(SearchCost {

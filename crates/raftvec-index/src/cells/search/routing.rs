@@ -98,6 +98,13 @@ impl CellEstimates {
         cells
     }
 
+    /// Removes and returns all cells that are still pending, with their expected matches.
+    pub fn take_remaining_cells(&mut self) -> Vec<(usize, f32)> {
+        let groups = self.groups.iter_mut();
+        let counts = groups.flat_map(|group| std::mem::take(&mut group.pending_counts));
+        Vec::from_iter(counts.enumerate().filter(|&(_, count)| count > 0.0))
+    }
+
     #[inline(always)]
     fn estimate(
         simd: impl CellSimd,

@@ -1,4 +1,4 @@
-//! The recall promise, in tables that are large enough for the stopping rule to skip most cells.
+//! The recall promise, in tables of many cells.
 
 use super::fixture::{Filter, Fixture};
 use crate::cells::Placement;
@@ -23,8 +23,6 @@ fn small_distant_topics_are_found_after_a_shuffled_import_and_after_later_writes
             // The splits of the next rows redistribute the topics.
             fixture.write_vectors(&topics.sample_topic(0, 30_000));
         }
-        let scanned_share = fixture.measure_scanned_share(&topics.sample_topic(0, 20));
-        assert!(scanned_share < 0.6, "scanned_share={scanned_share}");
     }
 }
 
@@ -47,9 +45,27 @@ fn dot_queries_of_a_dense_subtopic_find_the_older_rows_around_it() {
         }
         for queries in &query_sets {
             fixture.assert_recall(queries, &[1, 10], Filter::None);
-            assert!(fixture.measure_scanned_share(queries) < 0.25);
         }
     }
+}
+
+#[test]
+fn translations_are_found_in_the_cells_of_other_languages() {
+    const DIMENSION: usize = 128;
+    let mut generator = Generator::new(DIMENSION, 31);
+    let language_offsets = generator.sample_gaussian(4);
+    let contents = map_components(generator.sample_gaussian(10_000), |axis, value| {
+        4.4 * value * (axis as f32 + 1.0).powf(-0.3)
+    });
+    let mut vectors = Vec::new();
+    for content in &contents {
+        let translations = language_offsets.clone();
+        vectors.extend(map_components(translations, |axis, value| {
+            value + content[axis]
+        }));
+    }
+    let queries = generator.sample_around(&vectors, 200, 0.2);
+    Fixture::build(Metric::Cosine, vectors).assert_recall(&queries, &[3, 10], Filter::None);
 }
 
 #[test]
@@ -63,7 +79,6 @@ fn recall_holds_for_each_metric_k_and_kind_of_query() {
         let fixture = Fixture::build(metric, vectors.clone());
         let ordinary = generator.sample_clustered(60);
         fixture.assert_recall(&ordinary, &[1, 10, 100, 1000], Filter::None);
-        assert!(fixture.measure_scanned_share(&ordinary) < 0.75);
         let means = |count| Vec::from_iter(vectors.chunks(count).take(60).map(average_vectors));
         let negated = map_components(ordinary, |_, value| -value);
         for queries in [means(2), means(8), negated, generator.sample_gaussian(60)] {
