@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use axum::Router;
 use futures::{Stream, StreamExt, TryFutureExt};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper::rt::Executor;
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use raftvec_resources::get_memory_budget;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -97,11 +98,44 @@ async fn serve_protocol(
     if let Protocol::Grpc = protocol {
         return serve_http2(stream, monitor, routes, stop).await;
     }
-    let builder = Builder::new(TokioExecutor::new());
+    let closed = CancellationToken::new();
+    let _close_guard = closed.drop_guard_ref();
+    let builder = Builder::new(ConnectionExecutor(closed.clone()));
     let connection =
         pin!(builder.serve_connection(TokioIo::new(stream), monitor.create_service(routes)));
     let serve = monitor.supervise_connection(connection, stop, |connection| {
         connection.graceful_shutdown()
     });
     serve.await?.map_err(io::Error::other)
+}
+
+/// Ends the tasks of HTTP/2 streams with their connection. Those that have not started would
+/// otherwise allocate after an eviction.
+#[derive(Clone)]
+struct ConnectionExecutor(CancellationToken);
+
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for ConnectionExecutor {
+    fn execute(&self, future: F) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(future));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn task_of_a_closed_connection_never_starts() {
+        for is_closed in [false, true] {
+            let executor = ConnectionExecutor(CancellationToken::new());
+            let (sender, receiver) = oneshot::channel();
+            executor.execute(async move { sender.send(()).unwrap() });
+            if is_closed {
+                executor.0.cancel();
+            }
+            assert_eq!(receiver.await.is_err(), is_closed);
+        }
+    }
 }
