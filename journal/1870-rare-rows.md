@@ -3,6 +3,8 @@
 **Problem.** Cells missed zero vectors (0.45) and the rows of a rare subject across topics (0.54), where release 0.3.0 had 1.0 (journal 1601). In both, the
 fitted tail is light and correct for all but ten rows, which may all be unscanned. No sample reveals them.
 
+Journal 1803 has since replaced this for searches without a graph, because further inputs broke it. It remains beside a graph.
+
 **Decision.** A search ends by scanning every cell whose mean is within a threshold, in spreads, of the effective k-th score. That also holds beside a graph.
 A rare row is a result only if the ordinary rows explain little of the query, so the threshold grows with that. Nothing stored changes.
 
