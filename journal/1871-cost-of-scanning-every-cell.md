@@ -26,3 +26,4 @@ The lowest mean recall of these runs was 0.9935 with the stopping rule, and 0.99
 
 - A default table of 400,000 rows builds a graph once its queries repay it, which these runs exclude.
 - A search beside a graph still has the last round, which doubled its CPU at 1 M rows in one run (journal 1870).
+- Euclidean norms from 1e-15 to 1e12 rise from 0.81 to 0.93 at k = 1. No cell is skipped, so the remaining misses come from the estimates or their bounds.
