@@ -31,3 +31,6 @@ Three tests no longer bound the share of the sketches that a search reads. Journ
 
 The graph's threshold of 100,000 rows was chosen against the cheaper search. A graph now pays earlier, above all at 768 dimensions, so measure that threshold
 again. The centroids' routing codes and the first round may no longer repay their cost in a table without a graph.
+
+With a graph, the fourth input still fails: 0.67 at k = 1 on 520,000 rows, where 0.3.0 has 0.42. The supplement's last round is the attempt that did not suffice.
+Scanning all cells there too would cost about what the graph saves, so it is a known issue. The calibration could sample such queries, and turn the graph off for them.

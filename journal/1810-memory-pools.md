@@ -48,3 +48,9 @@ semaphore, whose release took a lock, is a counter too.
 | Streams, backlogs | Idle streams would leave every connection only its guaranteed backlog. |
 
 The permit covers a request's slot and body. Its elements, copies and response are reserved where their sizes become known, in five crates.
+
+## Headers before bodies
+
+The test of pipelined reads then failed 8 of 18 runs with an optimized node. I suspected a timeout of the pause, or a shrinking capacity. A trace showed no running call
+while the backlog grew to 10 MB: the client had sent about 900 HEADERS frames before any DATA frame, and each was charged for its response. No pause can help then,
+since the bodies are behind further headers. A call is now charged once its body has arrived. Until then the port's request slots and the eviction of journal 1860 bound it.

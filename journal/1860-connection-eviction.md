@@ -72,3 +72,8 @@ A proxy with an `RLIMIT_DATA` of 128 MiB got 256 incomplete HTTP/1 heads of 400 
 
 **What remains.** A client that can connect can still cause the closure of the others' connections on a nearly full node. A node that has less than
 an eighth of the headroom without any connection has no complete protection.
+
+## Streams that outlived their connection
+
+A tester then aborted nodes and proxies through HTTP/2 on the HTTP port, with 800 connections of 200 requests each; 0.3.0 aborts too. That port spawns a task for each
+stream, and those tasks still started after their connection was evicted. They now end with it. Ordinary load on a full node never closed all connections.

@@ -126,10 +126,6 @@ impl Admission {
             ConnectionBacklog::from_extensions(&head.extensions),
             head.method.clone(),
         );
-        // An HTTP/1 connection has one response at a time.
-        let charge = (head.version == Version::HTTP_2)
-            .then(|| backlog.reserve_bytes(RESPONSE_OVERHEAD_BYTES))
-            .transpose()?;
         let (body, _running_call) = match self.protocol {
             Protocol::Grpc if has_request_stream(head.uri.path()) => {
                 (charge_request_stream(body)?, None)
@@ -142,6 +138,11 @@ impl Admission {
                 (body, Some(backlog.start_call()))
             }
         };
+        // An HTTP/1 connection has one response at a time. A client can send the headers of thousands
+        // of calls before any body, so a call is charged once it can run, and so can end.
+        let charge = (head.version == Version::HTTP_2)
+            .then(|| backlog.reserve_bytes(RESPONSE_OVERHEAD_BYTES))
+            .transpose()?;
         let mut response = handle(Request::from_parts(head, body)).await;
         Ok(match (response.extensions_mut().remove(), charge) {
             (Some(BodyReservation(reservation)), _) => attach_body_guard(response, reservation),
