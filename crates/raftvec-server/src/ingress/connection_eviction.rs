@@ -148,7 +148,7 @@ impl Evictor {
 }
 
 /// Counts `byte_count` that a connection is about to allocate. Fails during a lockout.
-fn record_allocation(byte_count: i64) -> io::Result<()> {
+pub fn record_allocation(byte_count: i64) -> io::Result<()> {
     if UNCHECKED_BYTES.fetch_sub(byte_count, Relaxed) < byte_count {
         let mut evictor = EVICTOR.lock();
         // Another thread may have checked in the meantime.

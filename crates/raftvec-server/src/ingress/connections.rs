@@ -19,10 +19,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::ingress::admission::Protocol;
-use crate::ingress::connection_eviction::{MeasuredStream, run_until_evicted};
+use crate::ingress::connection_eviction::{MeasuredStream, record_allocation, run_until_evicted};
 use crate::ingress::connection_monitor::ConnectionMonitor;
 use crate::ingress::grpc_server::serve_http2;
 
+/// An upper bound on what the first poll of a small request allocates.
+const STREAM_TASK_BYTES: i64 = 64 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A lack of descriptors would otherwise repeat at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -116,7 +118,12 @@ struct ConnectionExecutor(CancellationToken);
 
 impl<F: Future<Output = ()> + Send + 'static> Executor<F> for ConnectionExecutor {
     fn execute(&self, future: F) {
-        tokio::spawn(self.0.clone().run_until_cancelled_owned(future));
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(async {
+            // Thousands of tasks can start after the last read of a socket.
+            if record_allocation(STREAM_TASK_BYTES).is_ok() {
+                future.await;
+            }
+        }));
     }
 }
 
