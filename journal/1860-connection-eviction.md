@@ -76,4 +76,5 @@ an eighth of the headroom without any connection has no complete protection.
 ## Streams that outlived their connection
 
 A tester then aborted nodes and proxies through HTTP/2 on the HTTP port, with 800 connections of 200 requests each; 0.3.0 aborts too. That port spawns a task for each
-stream, and those tasks still started after their connection was evicted. They now end with it. Ordinary load on a full node never closed all connections.
+stream, and those tasks still started after their connection was evicted. Ending them with it was not enough (two of two runs aborted), because no socket is read while they start, so nothing was measured. Each start
+now counts toward the next measurement too, and three of three runs survived. Only the cancellation has a regression test, and the proxy was not run again. Ordinary load on a full node never closed all connections.
