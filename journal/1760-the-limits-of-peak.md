@@ -4,13 +4,13 @@
 
 Full-size runs of `peak` on 32-core virtual machines (AMD EPYC; runs 2 to 4 without AVX-512). A load takes 100 s, so runs 2 and 3 used a throwaway build that switched
 variants in one loaded cluster, and logged each wait of over 35 ms with its node. It had frame pointers, and `perf` sampled three nodes. All four runs
-precede the recall fixes and the removal of the cells' huge pages, and all but the first had those pages. [The manual](../docs/benchmarks.md#the-deployment-on-one-machine) has later figures.
+precede the recall fixes, and only runs 2 and 3 had the cells in huge pages. [The manual](../docs/benchmarks.md#the-deployment-on-one-machine) has later figures.
 
 | Run | Commit | Wait for the host's CPUs, s | Use |
 |---|---|---|---|
 | 1 | 5e9b9980 | 1,162 | None. The host took 3 to 9 cores, and even 28,000 queries/s failed without an outage. |
-| 2 | 53e1f6a0 and the changes below | 22 | The profile. Its placement had not settled after 40 s. |
-| 3 | 20b34754 and the same changes | 30 | Variants, and the waits by node |
+| 2 | e7df36a1 and the changes below | 22 | The profile. Its placement had not settled after 40 s. |
+| 3 | 70a3dab2 and the same changes | 30 | Variants, and the waits by node |
 | 4 | dcc0cfd2, unchanged | 78 | The verdicts: 3,417,825 answers, no violation, recall 0.999 |
 
 ## Three limits
@@ -27,7 +27,7 @@ precede the recall fixes and the removal of the cells' huge pages, and all but t
 | 42,000 | 4% failed | | |
 
 **1. A rebooted node serves before its vectors are in memory.** It served after 1.1 to 2.3 s, and the benchmark then sends it a third of its shards' single-shard queries, without a retry. At 28,000 its
-reads waited 200 to 440 ms for the threads that read from files, for about five seconds, while no other node's waited over 72 ms until the last two. It used 1.2 to 1.9 of its two cores. Whether
+reads waited 200 to 440 ms for the threads that read from files, for about five seconds, while no other node's waited over 74 ms until the last two. It used 1.2 to 1.9 of its two cores. Whether
 the disk or the CPU holds those threads was not measured. The first errors of these trials are refusals of such pinned queries, so a router would have avoided some of them. This is the
 cost that [journal 931](931-cold-replicas.md) accepted. Loading the vectors before serving would remove it, at about 4 s of time to serve.
 
@@ -75,3 +75,17 @@ CPU time per query at 35,000/s, in µs. Equal trials differ by 6%, and the cost 
 **The flood** of 105,000 queries/s gave the other tenants a p99 of 450 to 660 ms, and 145 failures. The load generator lagged by 340 ms in the first second, 98 in the next, and 10 to 22 afterwards.
 The nodes admit 30,000 to 45,000 of the small tenant's queries a second, and an admitted query costs the generator about 100 µs, so its eight cores cannot show this gate. Its schedules now run on each
 client's runtime. That removed 6% of its samples in `clock_nanosleep`, but no run shows a gain: it used 3.6 to 4.2 cores at 35,000/s, and journal 1660 has 4.1 to 4.4 at 36,000. The rest of its profile is flat, with 11% in the allocator and 10% in making vectors.
+
+## Three pairs against 0.3.0
+
+fb3b28b0 alternated with 3cfc68e2, and no run waited over 15 s for the host's CPUs. The manual has the table. **16,000 queries/s were valid in only one of three runs,** so run 4 was
+a favorable sample. No lower rate was tried, and the capacity of 30,000 for the burst was assumed. 9ac836f4 then made searches scan every cell, which no run here includes.
+
+The return with disks failed queries in five of six trials, as in limit 1. Two failures are new. Both were in a run's first empty return, about 15 s after the aging, and the later return at 20,000 was valid each time:
+
+| Run | Worst shard's p99 | Failed | First error |
+|---|---|---|---|
+| 2 | 6.5 s; writes 4 s; served after 9.9 s | 42 | `OVERLOADED: shard 55 is overloaded after 4714 ms` |
+| 3 | 2.4 s | 1 | `UNAVAILABLE: node 9 has no replica of shard 23` |
+
+The second error is that of a query pinned to a node, so a replica had probably just moved. A move that the outage interrupts could explain both, but **neither was investigated.**
