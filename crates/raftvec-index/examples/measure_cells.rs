@@ -1,6 +1,5 @@
 //! Measures the CPU time of searches of cells when each query goes to another tenant, as on a node with
-//! thousands of tenants. The recall suite queries one tenant, whose cells stay in the caches. It then
-//! measures a load from memory and a purge.
+//! thousands of tenants. The recall suite queries one tenant, whose cells stay in the caches.
 
 #[expect(dead_code, reason = "the recall suite uses the rest")]
 #[path = "recall_suite/data.rs"]
@@ -21,6 +20,10 @@ use rayon::prelude::*;
 
 use crate::data::{Distribution, Vector};
 
+/// As in the server. The placement of the cells decides how many pages a search touches.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const ROWS_PER_APPEND: usize = 64;
 const LOAD_COUNT: usize = 3;
 const FLOATS_PER_LINE: usize = 16;
@@ -31,20 +34,25 @@ struct Arguments {
     #[arg(long, default_value = "shard")]
     data: String,
     /// The rows of each tenant.
-    #[arg(
-        long,
-        value_delimiter = ',',
-        default_value = "50,500,5000,50000,300000"
-    )]
+    #[arg(long, value_delimiter = ',', default_value = "500,5000,20000,90000")]
     row_counts: Vec<usize>,
     /// The rows of all tenants together.
-    #[arg(long, default_value_t = 600_000)]
+    #[arg(long, default_value_t = 270_000)]
     total_row_count: usize,
+    /// The queries go to this many copies of the index, whose sketches together exceed the caches.
+    #[arg(long, default_value_t = 24)]
+    copy_count: usize,
     /// The shares of the rows that a filter with a payload index selects. 1 stands for no filter.
     #[arg(long, value_delimiter = ',', default_value = "1,0.5,0.1,0.02")]
     selectivities: Vec<f64>,
     #[arg(long, default_value_t = 10)]
     k: usize,
+    /// Replaces `k` for the queries with a filter.
+    #[arg(long, default_value_t = 40)]
+    filtered_k: usize,
+    /// Also measures a load from memory and a purge.
+    #[arg(long)]
+    measures_load: bool,
     #[arg(long, default_value_t = 4000)]
     query_count: usize,
 }
@@ -170,6 +178,7 @@ impl SlotFilter for &Filter {
 fn build_index(config: IndexConfig, rows: Rows, rows_per_tenant: usize) -> GenerationIndex {
     let index = GenerationIndex::new(config);
     index.enable_cells();
+    index.set_graph_threshold(usize::MAX);
     let pairs = Vec::from_iter((0..).zip(rows.components.chunks(rows.dimension)));
     (pairs.par_chunks(rows_per_tenant).enumerate()).for_each(|(tenant, pairs)| {
         for batch in pairs.chunks(ROWS_PER_APPEND) {
@@ -193,7 +202,21 @@ fn measure_tenants(arguments: &Arguments, row_count: usize) -> Result<()> {
         dimension,
         components,
     };
-    let index = build_index(config, rows, row_count);
+    let store = MemoryStore::default();
+    let root = (build_index(config, rows, row_count)
+        .capture(0)
+        .save(&store)?)
+    .encode_root();
+    let load_copy = |_| {
+        let index = GenerationIndex::load(config, 0, &root, &store, &rows)?;
+        index.enable_cells();
+        index.set_graph_threshold(usize::MAX);
+        while index.run_maintenance(&rows) {}
+        Ok(index)
+    };
+    let copies: Vec<_> = (0..arguments.copy_count)
+        .map(load_copy)
+        .collect::<Result<_>>()?;
     let queries = Vec::from_iter(
         (0..arguments.query_count).map(|index| sample_vector(&data, !(index as u64))),
     );
@@ -201,10 +224,11 @@ fn measure_tenants(arguments: &Arguments, row_count: usize) -> Result<()> {
     for &selectivity in &arguments.selectivities {
         let filter = Filter::new(row_count, selectivity, rng);
         let filter = (selectivity < 1.0).then_some(&filter as RowFilter);
+        let k = filter.map_or(arguments.k, |_| arguments.filtered_k);
         let start = get_thread_cpu_time();
         for query in &queries {
             let tenant = rng.random_range(0..tenant_count as u32);
-            index.search(tenant, query, arguments.k, &rows, filter)?;
+            copies[rng.random_range(0..copies.len())].search(tenant, query, k, &rows, filter)?;
         }
         let seconds = (get_thread_cpu_time() - start).as_secs_f64();
         println!(
@@ -212,15 +236,21 @@ fn measure_tenants(arguments: &Arguments, row_count: usize) -> Result<()> {
             seconds * 1e6 / queries.len() as f64
         );
     }
-    measure_load_and_purge(config, &index, &rows)
+    if arguments.measures_load {
+        measure_load_and_purge(config, &root, &store, &rows)?;
+    }
+    Ok(())
 }
 
-fn measure_load_and_purge(config: IndexConfig, index: &GenerationIndex, rows: &Rows) -> Result<()> {
-    let store = MemoryStore::default();
-    let root = index.capture(0).save(&store)?.encode_root();
+fn measure_load_and_purge(
+    config: IndexConfig,
+    root: &[u8],
+    store: &MemoryStore,
+    rows: &Rows,
+) -> Result<()> {
     for _ in 0..LOAD_COUNT {
         let start = Instant::now();
-        let loaded = GenerationIndex::load(config, 0, &root, &store, rows)?;
+        let loaded = GenerationIndex::load(config, 0, root, store, rows)?;
         let (load_duration, start) = (start.elapsed(), get_thread_cpu_time());
         while loaded.run_maintenance(rows) {}
         let (copy_time, start) = (get_thread_cpu_time() - start, get_thread_cpu_time());
