@@ -256,7 +256,7 @@ impl EncodedRow {
 pub(super) struct ByteVector {
     components: Vec<i8>,
     /// The value of one unit of a component.
-    step: f32,
+    pub step: f32,
     /// The product of `components` with the offset of the levels.
     level_offset: i32,
     bit_count: usize,

@@ -88,7 +88,7 @@ pub(super) struct SearchedTable<'a> {
 struct Reranker<'a, R> {
     search: ExactSearch<'a>,
     rows: &'a R,
-    read_count: usize,
+    compared_rows: Vec<u64>,
 }
 
 impl<R: RowSource> Reranker<'_, R> {
@@ -96,11 +96,40 @@ impl<R: RowSource> Reranker<'_, R> {
         check_cancellation(self.rows)?;
         if !rows.is_empty() {
             rows.sort_unstable();
-            self.read_count += rows.len();
             let visit = &mut |row, vector: &[f32]| self.search.offer_vector(row, vector);
             self.rows.read_vectors(&rows, visit)?;
+            self.compared_rows.append(&mut rows);
         }
         Ok(())
+    }
+
+    /// Like `read_rows`, for rows of which some may have been compared.
+    fn read_new_rows(&mut self, mut rows: Vec<u64>) -> Result<(), SearchError> {
+        self.compared_rows.sort_unstable();
+        rows.retain(|row| self.compared_rows.binary_search(row).is_err());
+        self.read_rows(rows)
+    }
+
+    /// Returns the exact k-th score so far, or the minimum.
+    fn find_kth_score(&mut self, query: &EncodedQuery) -> f32 {
+        let key = self.search.find_kth_sort_key();
+        key.map_or(f32::MIN, |key| {
+            query.conversion.convert_sort_key(key).max(f32::MIN)
+        })
+    }
+
+    /// Compares the rows of `ranking` that can be results.
+    fn read_candidates(
+        &mut self,
+        query: &EncodedQuery,
+        ranking: &mut Ranking,
+    ) -> Result<(), SearchError> {
+        // The exact scores of the best rows exclude more of the others than their estimates.
+        let (best_rows, median_estimate) = ranking.take_best_rows();
+        self.read_rows(best_rows)?;
+        // The other rows may share an error by which those were underestimated.
+        let limit = self.find_kth_score(query).min(median_estimate);
+        self.read_rows(ranking.list_rows_above(limit))
     }
 }
 
@@ -140,7 +169,7 @@ impl SearchedTable<'_> {
         let mut reranker = Reranker {
             search: ExactSearch::new(metric, request.vector, k),
             rows,
-            read_count: 0,
+            compared_rows: Vec::new(),
         };
         let known_slots = request.graph_results.map_or(&[][..], |graph| graph.slots);
         if let Some(graph) = request.graph_results {
@@ -166,19 +195,22 @@ impl SearchedTable<'_> {
                 reranker.read_rows(list_rows(cell))?;
             }
             cost = self.scan_cells(&query, &selection, request, &mut ranking, rows)?;
-            // The exact scores of the best rows exclude more of the others than their estimates.
-            let (best_rows, median_estimate) = ranking.take_best_rows();
-            reranker.read_rows(best_rows)?;
-            let kth_key = reranker.search.find_kth_sort_key();
-            let limit = kth_key.map_or(f32::MIN, |key| query.conversion.convert_sort_key(key));
-            // The other rows may share an error by which those were underestimated.
-            reranker.read_rows(ranking.list_rows_above(limit.min(median_estimate)))?;
+            reranker.read_candidates(&query, &mut ranking)?;
+            // Rows were excluded by an estimate of the k-th score. If that was too high, as it is if
+            // many rows have wide error bounds, the exact score replaces it (journal 1920).
+            let kth_score = reranker.find_kth_score(&query);
+            if ranking.get_kth_score() > kth_score {
+                let mut ranking = Ranking::new(&query, k, request.find_row, known_slots);
+                ranking.fix_kth_score(kth_score);
+                self.scan_cells(&query, &selection, request, &mut ranking, rows)?;
+                reranker.read_new_rows(ranking.list_rows_above(kth_score))?;
+            }
         } else {
             for cell in self.directory.iter_cells() {
                 reranker.read_rows(list_rows(cell))?;
             }
         }
-        cost.original_count = reranker.read_count;
+        cost.original_count = reranker.compared_rows.len();
         Ok(CellResults {
             neighbors: reranker.search.into_neighbors(),
             cost,

@@ -23,6 +23,9 @@ const MIN_DISTANT_RATIO: f32 = 10.0;
 const DISTANT_BOUND_FACTOR: f32 = 1.4;
 /// The rounding of the query and of a sketch's bias acts like this share of its squared norm.
 const QUERY_ROUNDING_SHARE: f32 = 0.005;
+/// A query and a centroid in almost one direction are rounded alike, and the centroid's error is part
+/// of every residual. This bounds the mean product of their errors, in steps (journal 1920).
+const SHARED_ROUNDING_ERROR: f32 = 1.0 / 8.0;
 /// The f32 error of a score, relative to the magnitude of its terms.
 const FLOAT_ERROR: f32 = 5e-7;
 /// The squared norm of a shorter residual underflows, so its scale is 0.
@@ -93,15 +96,15 @@ impl EncodedQuery {
         squared_distance / (squared_radius + TINY)
     }
 
-    /// `centroid_score` is exact, and the other arguments are those of the same cell.
+    /// `centroid_score` is exact, and `squared_centroid_norm` is also that of `cell`.
     #[inline(always)]
     pub fn compute_errors(
         &self,
+        cell: &Cell,
         centroid_score: f32,
         squared_centroid_norm: f32,
-        squared_radius: f32,
     ) -> CellErrors {
-        let squared_norm = self.tables.squared_norm;
+        let (squared_norm, squared_radius) = (self.tables.squared_norm, cell.header.squared_radius);
         let (squared_factor, magnitude) = match self.layout.metric {
             Metric::Dot => (squared_norm, squared_centroid_norm.sqrt()),
             metric => (
@@ -122,10 +125,13 @@ impl EncodedQuery {
             } else {
                 1.0
             };
+        let rounding_error = SHARED_ROUNDING_ERROR
+            * self.layout.dimension as f32
+            * (self.bytes.step * cell.centroid.scale);
         CellErrors {
             sketch: self.sketch_error * factor,
             code: self.code_error * factor,
-            constant: FLOAT_ERROR * magnitude + MIN_RESIDUAL_NORM * factor + TINY,
+            constant: rounding_error + FLOAT_ERROR * magnitude + MIN_RESIDUAL_NORM * factor + TINY,
         }
     }
 }

@@ -75,6 +75,8 @@ pub(super) struct Ranking<'a> {
     pub best_estimates: TopScores,
     /// The lowest of `best_scores`.
     kth_score: f32,
+    /// Set if `kth_score` is exact, and no estimate changes it.
+    is_kth_score_fixed: bool,
     /// Candidates whose estimate exceeded the k-th score.
     promising: Vec<Candidate>,
     /// Candidates for which only the bound did. The k-th score will exclude most of them.
@@ -101,6 +103,7 @@ impl<'a> Ranking<'a> {
             best_scores: TopScores::new(k),
             best_estimates: TopScores::new(k),
             kth_score: f32::MIN,
+            is_kth_score_fixed: false,
             promising: Vec::with_capacity(512),
             deferred: Vec::with_capacity(512),
             refined: Vec::with_capacity(128),
@@ -115,6 +118,13 @@ impl<'a> Ranking<'a> {
         self.best_scores.insert_score(score);
         self.best_estimates.insert_score(score);
         self.kth_score = self.best_scores.get_lowest();
+    }
+
+    /// Makes `score` the only limit by which rows are excluded.
+    pub fn fix_kth_score(&mut self, score: f32) {
+        self.best_scores.0.fill(score);
+        self.best_estimates.0.fill(score);
+        (self.kth_score, self.is_kth_score_fixed) = (score, true);
     }
 
     /// Iterates over the known slots, and the others that are among the best `k` so far.
@@ -253,7 +263,9 @@ impl<'a> Ranking<'a> {
         if self.known_slots.binary_search(&refined.slot).is_ok() {
             return;
         }
-        if refined.score > self.kth_score || sketch_estimate > self.best_estimates.get_lowest() {
+        let is_among_best =
+            refined.score > self.kth_score || sketch_estimate > self.best_estimates.get_lowest();
+        if is_among_best && !self.is_kth_score_fixed {
             self.tested_count += 1;
             refined.row = (self.find_row)(refined.slot);
             if refined.row.is_none() {

@@ -37,7 +37,7 @@ impl<'a> Visit<'a> {
         Self {
             cell,
             centroid_score,
-            errors: query.compute_errors(centroid_score, squared_centroid_norm, squared_radius),
+            errors: query.compute_errors(cell, centroid_score, squared_centroid_norm),
             mean,
             inverse_spread: (variance + TINY).sqrt().recip(),
             expected_count: 0.0,

@@ -1,5 +1,7 @@
 //! The recall promise, in tables of many cells.
 
+use rand::prelude::*;
+
 use super::fixture::{Filter, Fixture};
 use crate::cells::Placement;
 use crate::metric::Metric;
@@ -202,6 +204,32 @@ fn rows_of_a_rare_subject_are_found_in_the_cells_of_all_topics() {
                 &[subject_size / 2],
                 Filter::Indexed(&|row| row % 2 == 0),
             );
+        }
+    }
+}
+
+#[test]
+fn recall_holds_if_the_norms_of_one_table_span_many_orders_of_magnitude() {
+    for seed in list_seeds(32) {
+        for (metric, dimension, exponents) in [
+            (Metric::Euclidean, 32, -16.0..11.0),
+            (Metric::Euclidean, 32, -4.0..4.0),
+            (Metric::Euclidean, 384, -16.0..11.0),
+            (Metric::Euclidean, 8, -30.0..30.0),
+            (Metric::Dot, 32, -16.0..11.0),
+        ] {
+            let (mut generator, rng) = (
+                Generator::new(dimension, seed),
+                &mut SmallRng::seed_from_u64(seed),
+            );
+            let topics = generator.sample_gaussian(40);
+            let mut vectors = generator.sample_around(&topics, 10_200, 0.8);
+            for vector in &mut vectors {
+                let factor = 10f32.powf(rng.random_range(exponents.clone()));
+                vector.iter_mut().for_each(|value| *value *= factor);
+            }
+            let queries = vectors.split_off(10_000);
+            Fixture::build(metric, vectors).assert_recall(&queries, &[1, 10], Filter::None);
         }
     }
 }
