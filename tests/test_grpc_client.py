@@ -118,3 +118,19 @@ def test_hybrid_query_with_texts(api, cluster, collection):
     assert [hit.item.id.number for hit in result.hits] == [7, 0, 1]
     assert [hit.score for hit in result.hits] == pytest.approx([2 / 3, 1 / 2, 1 / 3])
     assert result.generation == "v1"
+
+
+def test_hybrid_query_whose_candidates_exceed_a_message(api, stubs, collection):
+    target = api.Target(collection=collection)
+    payloads = [b'{"%d": "%s"}' % (number, b"x" * 900_000) for number in range(270)]
+    for number, payload in enumerate(payloads):
+        item = api.Item(id={"number": number}, vectors=[pack_vector(number, 0)], payload=payload)
+        stubs[0].Write(api.WriteRequest(target=target, upsert={"items": [item]}))
+    query = api.Query(
+        prefetch=[{"vector": pack_vector(0, 0), "k": len(payloads)}],
+        ranking={"rank_fusion": {}},
+        k=4,
+        projection={"payload": True},
+    )
+    result = stubs[1].Read(api.ReadRequest(target=target, query=query)).query
+    assert [hit.item.payload for hit in result.hits] == payloads[:4]

@@ -66,6 +66,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".raftvec.v1.Query.sparse_vector")
         .boxed(".raftvec.v1.Query.view")
         .boxed(".raftvec.v1.SparseVector.document")
+        .boxed(".raftvec.v1.QueryResult.omitted_data")
         .boxed(".raftvec.v1.QueryResult.statistics")
         .boxed(".raftvec.v1.ShardCommand.kind.planned_write")
         .boxed(".raftvec.v1.Error.token")

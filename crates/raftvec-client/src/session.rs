@@ -380,6 +380,7 @@ impl Session {
         let get = Get {
             ids,
             projection: Some(projection),
+            position: None,
         };
         Ok(extract_page(self.read(ReadOperation::Get(get)).await?)?.items)
     }

@@ -4,14 +4,17 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use raftvec_api::formula_variable::Kind as VariableKind;
 use raftvec_api::{
-    Candidates, Filter, Formula, Hit, Item, ItemId, Metric, PayloadPath, Query, QueryResult,
-    Result, extract_formula_value,
+    Candidates, Filter, Formula, Hit, Item, ItemId, Metric, OmittedData, PayloadPath, Projection,
+    Query, QueryResult, Result, extract_formula_value,
 };
 use raftvec_resources::Deadline;
 
 use crate::read::check_deadline;
 use crate::rows::Location;
 use crate::view::View;
+
+/// Sending this much of the candidates' data costs about as much as a second request for the results'.
+const MAX_CANDIDATE_DATA_BYTES: usize = 64 << 10;
 
 /// The location of every hit so far. A view has no id map, so finding an id again may scan a segment.
 type Locations = HashMap<ItemId, Location>;
@@ -81,7 +84,7 @@ impl View {
         }
         let alias_projection =
             self.limit_projection_to_alias(query.projection.as_ref(), dense_vector);
-        let projection = alias_projection.as_ref().or(query.projection.as_ref());
+        let mut projection = alias_projection.as_ref().or(query.projection.as_ref());
         let locations = Vec::from_iter(
             result
                 .hits
@@ -89,11 +92,41 @@ impl View {
                 .filter_map(get_id)
                 .map(|id| locations[id]),
         );
+        if (query.view.as_ref()).is_some_and(|request| request.omitted_data_retention_ms > 0) {
+            let is_large = |projection: &mut &Projection| {
+                self.estimate_projected_bytes(&locations, projection) > MAX_CANDIDATE_DATA_BYTES
+            };
+            result.omitted_data = projection.take_if(is_large).map(|projection| {
+                Box::new(OmittedData {
+                    projection: Some(projection.clone()),
+                    ..OmittedData::default()
+                })
+            });
+        }
         let page = self.get_items(&locations, projection, deadline)?;
         for (hit, item) in std::iter::zip(&mut result.hits, page.items) {
             hit.item = Some(item);
         }
         Ok(result)
+    }
+
+    /// Returns an upper bound on the stored bytes that `projection` reads for the items at `locations`.
+    fn estimate_projected_bytes(&self, locations: &[Location], projection: &Projection) -> usize {
+        let mut byte_count = 0;
+        for &location in locations {
+            byte_count += usize::from(projection.payload) * self.items.get_payload_length(location)
+                + usize::from(projection.vectors)
+                    * self.items.get_record(location).get_section_bytes();
+        }
+        let generations = self.generations.iter().filter(|generation| {
+            projection.vectors
+                && (projection.has_generation(generation.get_name())
+                    || projection.has_generation("") && self.has_unnamed_alias(generation))
+        });
+        let value_count: usize = generations
+            .map(|generation| generation.metadata.spec.dimension as usize)
+            .sum();
+        byte_count + locations.len() * value_count * size_of::<f32>()
     }
 
     /// Returns the result of `part` as with `defers_ranking`. `ancestors` are the parts above it.

@@ -96,6 +96,9 @@ impl ReadRequest {
                 query.validate()
             }
             Operation::Get(get) => {
+                if get.position.is_some() {
+                    require_field("target.route", target.route.as_ref())?;
+                }
                 get.projection.iter().try_for_each(Projection::validate)?;
                 check_batch("ids", &get.ids, ItemId::validate)
             }

@@ -3,14 +3,16 @@
 //! Each shard answers all parts from one view, and the ranking follows the merge. The result
 //! therefore does not depend on the layout. See journal/1740-statistics-across-shards.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use futures::future::{Either, select, try_join_all};
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
+use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
-    Candidates, Query, QueryResult, ReadResponse, Result, SessionToken, SparseVector, ViewRequest,
+    Candidates, Get, Hit, Item, OmittedData, Query, QueryResult, ReadResponse, Result,
+    SessionToken, SparseVector, ViewRequest,
 };
 use raftvec_resources::Reservation;
 use raftvec_sparse::TermStatistics;
@@ -19,7 +21,7 @@ use tokio::time::{Instant, timeout};
 use crate::read::Reader;
 use crate::read::fan_out::{compute_shard_k, compute_shard_share, find_truncated_results};
 use crate::read::fan_out_memory::reserve_query_copies;
-use crate::read::merge::extract_query_result;
+use crate::read::merge::{extract_page, extract_query_result};
 use crate::read::term_weights::{
     apply_statistics, list_statistics, needs_statistics, select_prefetch, select_terms,
     sum_statistics,
@@ -29,6 +31,8 @@ use crate::transport::response_memory::reserve_shard_result;
 /// A view must outlast the slowest shard of its round, which may be slower than the previous round.
 const RETENTION_FACTOR: u32 = 4;
 const MIN_RETENTION: Duration = Duration::from_millis(100);
+/// Covers the slowest shard of a round, and a failover in it. It doubles whenever a view was lost.
+const INITIAL_DATA_RETENTION: Duration = Duration::from_millis(500);
 /// The replica with the view gets this much longer than it took before. Then another one is asked too.
 const REPLICA_WAIT_MARGIN: Duration = Duration::from_millis(10);
 
@@ -54,10 +58,29 @@ fn list_results(answers: &[ShardAnswer]) -> Vec<&QueryResult> {
 impl Reader<'_> {
     pub(super) async fn read_hybrid_query(&self, query: &Query) -> Result<ReadResponse> {
         let _reservation = reserve_query_copies(query, self.route.shard_indexes.len())?;
+        let mut data_retention = INITIAL_DATA_RETENTION;
+        loop {
+            if let Some(response) = self.search_and_load(query, data_retention).await? {
+                return Ok(response);
+            }
+            data_retention = data_retention.saturating_mul(2);
+        }
+    }
+
+    /// Returns `None` if a shard has omitted the data of a hit, and no longer has the state with it.
+    async fn search_and_load(
+        &self,
+        query: &Query,
+        data_retention: Duration,
+    ) -> Result<Option<ReadResponse>> {
         let spec = &self.route.collection.spec;
+        let view = ViewRequest {
+            omitted_data_retention_ms: data_retention.as_millis() as u64,
+            ..ViewRequest::default()
+        };
         let answers = match query.iter_parts().any(|part| needs_statistics(spec, part)) {
-            true if !query.only_statistics => self.search_with_statistics(query).await?,
-            _ => self.search_shards(query, None, &[]).await?,
+            true if !query.only_statistics => self.search_with_statistics(query, view).await?,
+            _ => self.search_shards(query, Some(view), &[]).await?,
         };
         let results = list_results(&answers);
         let has_statistics =
@@ -66,8 +89,11 @@ impl Reader<'_> {
             .then(|| sum_statistics(results))
             .transpose()?;
         let (mut candidates, mut token) = (Candidates::default(), SessionToken::default());
-        for answer in answers {
+        let mut omissions = Vec::new();
+        for (mut answer, &shard_index) in std::iter::zip(answers, &self.route.shard_indexes) {
             token.merge(&answer.token);
+            let omitted_data = answer.result.omitted_data.take();
+            omissions.extend(omitted_data.map(|data| (shard_index, answer.source, *data)));
             candidates.add_result(query, 0, answer.result)?;
         }
         let mut result = match query.defers_ranking {
@@ -76,31 +102,85 @@ impl Reader<'_> {
                 (candidates.into_ranked_result(query)).map_err(|error| error.add_token(&token))?
             }
         };
+        let load = self.load_omitted_data(omissions, &mut result.hits);
+        if !load.await.map_err(|error| error.add_token(&token))? {
+            return Ok(None);
+        }
         result.statistics = sum.map(|sum| {
             Box::new(raftvec_api::TermStatistics {
                 item_count: sum.row_count,
                 document_frequencies: sum.document_frequencies,
             })
         });
-        Ok(ReadResponse {
+        Ok(Some(ReadResponse {
             token: Some(token),
             result: Some(ReadResult::Query(result)),
             ..ReadResponse::default()
-        })
+        }))
+    }
+
+    /// Completes the items of `hits` from the states that were searched. Returns false if one is gone.
+    async fn load_omitted_data(
+        &self,
+        omissions: Vec<(u32, AnswerSource, OmittedData)>,
+        hits: &mut [Hit],
+    ) -> Result<bool> {
+        let mut items_by_shard = HashMap::<u32, Vec<&mut Item>>::new();
+        for item in hits.iter_mut().flat_map(|hit| &mut hit.item) {
+            if let Some(id) = item.id.as_ref().filter(|_| !omissions.is_empty()) {
+                let shard_index = get_item_shard(id, &self.route.shard_indexes);
+                items_by_shard.entry(shard_index).or_default().push(item);
+            }
+        }
+        let loads = (omissions.into_iter()).filter_map(|(shard_index, source, data)| {
+            let items = items_by_shard.remove(&shard_index)?;
+            Some(self.load_items(shard_index, source, data, items))
+        });
+        let reservations = try_join_all(Vec::from_iter(loads)).await?;
+        Ok(reservations.iter().all(|(is_complete, _)| *is_complete))
+    }
+
+    /// Returns whether the shard has returned all `items`, and the reservation of its response.
+    async fn load_items(
+        &self,
+        shard_index: u32,
+        source: AnswerSource,
+        data: OmittedData,
+        items: Vec<&mut Item>,
+    ) -> Result<(bool, Option<Reservation<'static>>)> {
+        let operation = Operation::Get(Get {
+            ids: items.iter().filter_map(|item| item.id.clone()).collect(),
+            projection: data.projection,
+            position: Some(data.position),
+        });
+        let (response, _) = (self.read_from_source(shard_index, &operation, Some(source))).await?;
+        let (response, reservation) = reserve_shard_result(Ok(response));
+        let loaded_items = extract_page(response?)?.items;
+        let mut is_complete = loaded_items.len() == items.len();
+        for (item, loaded_item) in std::iter::zip(items, loaded_items) {
+            is_complete &= (&item.id, item.version) == (&loaded_item.id, loaded_item.version);
+            *item = loaded_item;
+        }
+        Ok((is_complete, reservation))
     }
 
     /// Returns answers whose weights are exactly those of the views that they were read from.
-    async fn search_with_statistics(&self, query: &Query) -> Result<Vec<ShardAnswer>> {
+    async fn search_with_statistics(
+        &self,
+        query: &Query,
+        mut view: ViewRequest,
+    ) -> Result<Vec<ShardAnswer>> {
         let spec = &self.route.collection.spec;
         let mut start_time = Instant::now();
         let mut sums = self.read_statistics(query).await?;
         let mut sources = Vec::new();
         loop {
             let retention = MIN_RETENTION.max(RETENTION_FACTOR * start_time.elapsed());
+            view.retention_ms = retention.as_millis() as u64;
             start_time = Instant::now();
             let weighted_query = apply_statistics(spec, query, &sums)?;
             let answers = self
-                .search_shards(&weighted_query, Some(retention), &sources)
+                .search_shards(&weighted_query, Some(view), &sources)
                 .await?;
             let searched_sums = list_statistics(spec, query, &list_results(&answers))?;
             if searched_sums == sums {
@@ -154,17 +234,17 @@ impl Reader<'_> {
     async fn search_shards(
         &self,
         query: &Query,
-        retention: Option<Duration>,
+        view: Option<ViewRequest>,
         sources: &[AnswerSource],
     ) -> Result<Vec<ShardAnswer>> {
         let shard_count = self.route.shard_indexes.len();
         let search_shard = |index: usize, share_count| {
             let source = sources.get(index).copied();
             let mut query = build_shard_request(query, share_count);
-            query.view = retention.map(|retention| {
+            query.view = view.map(|view| {
                 Box::new(ViewRequest {
                     position: source.and_then(|source| source.position),
-                    retention_ms: retention.as_millis() as u64,
+                    ..view
                 })
             });
             self.search_shard(
@@ -198,12 +278,9 @@ impl Reader<'_> {
         source: Option<AnswerSource>,
     ) -> Result<ShardAnswer> {
         let start_time = Instant::now();
-        let (response, node_id) = match source.filter(|_| self.node_id.is_none()) {
-            Some(source) => {
-                Box::pin(self.read_preferred_replica(shard_index, &operation, source)).await?
-            }
-            None => self.read_replica(shard_index, &operation).await?,
-        };
+        let (response, node_id) = self
+            .read_from_source(shard_index, &operation, source)
+            .await?;
         let (response, reservation) = reserve_shard_result(Ok(response));
         let mut response = response?;
         let token = response.token.take().unwrap_or_default();
@@ -217,6 +294,20 @@ impl Reader<'_> {
             token,
             _reservation: reservation,
         })
+    }
+
+    async fn read_from_source(
+        &self,
+        shard_index: u32,
+        operation: &Operation,
+        source: Option<AnswerSource>,
+    ) -> Result<(ReadResponse, u64)> {
+        match source.filter(|_| self.node_id.is_none()) {
+            Some(source) => {
+                Box::pin(self.read_preferred_replica(shard_index, operation, source)).await
+            }
+            None => self.read_replica(shard_index, operation).await,
+        }
     }
 
     /// Asks the replica of `source`, and any other if that one fails or is late.

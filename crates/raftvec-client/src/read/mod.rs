@@ -10,6 +10,7 @@ pub(crate) mod merge;
 mod term_weights;
 
 use std::collections::HashSet;
+use std::sync::LazyLock;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -44,7 +45,16 @@ pub(crate) struct Reader<'a> {
     pub node_id: Option<u64>,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    fn for_linearizable_reads(route: &'a Route<'a>) -> Self {
+        static REQUEST: LazyLock<ReadRequest> = LazyLock::new(ReadRequest::default);
+        Self {
+            route,
+            request: &REQUEST,
+            node_id: None,
+        }
+    }
+
     pub async fn read(&self, operation: &Operation) -> Result<ReadResponse> {
         if matches!(operation, Operation::Describe(_)) && self.route.tenant.is_empty() {
             return merge_read_results(operation, Box::pin(self.read_all_tenants(operation)).await);
@@ -177,6 +187,7 @@ impl Reader<'_> {
                     Operation::Get(Get {
                         ids,
                         projection: get.projection.clone(),
+                        position: None,
                     })
                 },
             ),
@@ -278,11 +289,7 @@ pub(crate) async fn describe_shards(
     route: &Route<'_>,
     describe: Describe,
 ) -> Result<Vec<Description>> {
-    let reader = Reader {
-        route,
-        request: &ReadRequest::default(),
-        node_id: None,
-    };
+    let reader = Reader::for_linearizable_reads(route);
     let operation = Operation::Describe(describe);
     let reads = route
         .shard_indexes
@@ -296,11 +303,7 @@ pub(crate) async fn describe_each_shard(
     route: &Route<'_>,
     describe: Describe,
 ) -> Vec<Result<Description>> {
-    let reader = Reader {
-        route,
-        request: &ReadRequest::default(),
-        node_id: None,
-    };
+    let reader = Reader::for_linearizable_reads(route);
     let operation = Operation::Describe(describe);
     let reads = (route.shard_indexes.iter()).map(|&index| reader.read_shard(index, &operation));
     let results = join_all(reads).await;
@@ -326,11 +329,7 @@ pub(crate) async fn describe_all_tenants(
     route: &Route<'_>,
     describe: Describe,
 ) -> Result<Vec<Description>> {
-    let reader = Reader {
-        route,
-        request: &ReadRequest::default(),
-        node_id: None,
-    };
+    let reader = Reader::for_linearizable_reads(route);
     let results = reader
         .read_all_tenants(&Operation::Describe(describe))
         .await;
@@ -352,14 +351,11 @@ pub(crate) async fn find_existing_ids(
     route: &Route<'_>,
     ids: Vec<ItemId>,
 ) -> Result<HashSet<ItemId>> {
-    let reader = Reader {
-        route,
-        request: &ReadRequest::default(),
-        node_id: None,
-    };
+    let reader = Reader::for_linearizable_reads(route);
     let operation = Operation::Get(Get {
         ids,
         projection: Some(Projection::default()),
+        position: None,
     });
     let page = extract_page(reader.read(&operation).await?)?;
     Ok(page.items.into_iter().filter_map(|item| item.id).collect())
@@ -371,11 +367,7 @@ pub(crate) async fn count_matches(
     shard_index: u32,
     filter: Filter,
 ) -> Result<u64> {
-    let reader = Reader {
-        route,
-        request: &ReadRequest::default(),
-        node_id: None,
-    };
+    let reader = Reader::for_linearizable_reads(route);
     let operation = Operation::Count(Count {
         filter: Some(filter),
     });

@@ -152,3 +152,68 @@ async fn silent_replica_with_the_view_is_replaced() {
     assert_weights_are_for(&session, 30).await;
     assert!(start_time.elapsed() < Duration::from_millis(50));
 }
+
+#[tokio::test(start_paused = true)]
+async fn omitted_data_is_loaded_for_the_results_and_a_lost_view_repeats_the_search() {
+    let (cluster, session) = MockCluster::new(SHARD_COUNT)
+        .script_reads(|call| {
+            let shard_index = call.route.shard_index;
+            let id = (0_u64..)
+                .map(ItemId::from)
+                .find(|id| sharding::get_item_shard(id, &[0, 1]) == shard_index);
+            let item = Item {
+                id,
+                ..Item::default()
+            };
+            if let Some(Operation::Get(get)) = &call.request.operation {
+                // The position is the retention that the search requested.
+                let item = (get.position > Some(500)).then(|| Item {
+                    payload: format!("{shard_index}").into(),
+                    ..item
+                });
+                return Ok(read_response::Result::Page(ItemPage {
+                    items: Vec::from_iter(item),
+                    next_id: None,
+                }));
+            }
+            let result = QueryResult {
+                metric: Metric::Dot.into(),
+                hits: vec![Hit {
+                    item: Some(item),
+                    score: shard_index as f32,
+                    ..Hit::default()
+                }],
+                ..QueryResult::default()
+            };
+            let view = get_query(call).view.as_ref().unwrap();
+            Ok(read_response::Result::Query(QueryResult {
+                prefetch: vec![result.clone()],
+                omitted_data: Some(Box::new(OmittedData {
+                    position: view.omitted_data_retention_ms,
+                    projection: get_query(call).projection.clone(),
+                })),
+                ..result
+            }))
+        })
+        .open_session();
+    let part = Query {
+        vector: Some(Vector::new("", &[1.0])),
+        k: 2,
+        ..Query::default()
+    };
+    let query = Query {
+        prefetch: vec![part.clone()],
+        projection: Some(Projection::new(true, false)),
+        k: 1,
+        ..part
+    };
+    let hits = session.query(query).await.unwrap().hits;
+    assert_eq!(hits[0].item.as_ref().unwrap().payload, "1");
+    let reads = cluster.reads.lock();
+    assert_eq!(reads.len(), 6);
+    for round in reads.chunks(3) {
+        let search = round.iter().find(|call| call.route.shard_index == 1);
+        assert_eq!(round[2].route.shard_index, 1);
+        assert_eq!(round[2].node_id, search.unwrap().node_id);
+    }
+}

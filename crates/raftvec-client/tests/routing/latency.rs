@@ -36,6 +36,7 @@ fn build_read(index: u128) -> ReadRequest {
         operation: Some(Operation::Get(Get {
             ids: build_ids([1]),
             projection: None,
+            position: None,
         })),
         ..ReadRequest::default()
     }

@@ -353,6 +353,7 @@ impl Database for RaftvecDatabase {
         let get = ReadOperation::Get(Get {
             ids: ids.iter().map(|&id| self.encode_id(id)).collect(),
             projection: Some(Projection::new(true, true)),
+            position: None,
         });
         match self
             .send_read(tenant, true, Some(replica_index), get)

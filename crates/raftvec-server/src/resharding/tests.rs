@@ -103,6 +103,7 @@ impl TestCollection {
         let get = Get {
             ids: vec![1.into()],
             projection: Some(Projection::new(true, true)),
+            position: None,
         };
         match self.read(shard_index, TENANT, read_request::Operation::Get(get)) {
             Ok(read_response::Result::Page(mut page)) => page.items.remove(0),

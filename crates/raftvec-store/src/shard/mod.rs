@@ -110,18 +110,28 @@ impl Shard {
         deadline: &Deadline,
     ) -> Result<ReadResponse> {
         let scope = Scope::from_read(operation);
-        let view_request = match operation {
-            Operation::Query(query) => query.view.as_deref(),
+        let position = match operation {
+            Operation::Query(query) => query.view.as_ref().and_then(|request| request.position),
+            Operation::Get(get) => get.position,
             _ => None,
         };
-        let mut view = (view_request.and_then(|request| self.retained_views.find_view(request)))
+        let mut view = (position.and_then(|position| self.retained_views.find_view(position)))
             .map_or_else(|| self.published_view.load(), Guard::from_inner);
         let tenant = view.check_target(target, scope)?;
-        let result = match operation {
+        let mut result = match operation {
             Operation::Query(query) => ReadResult::Query(
                 view.select_view(tenant)?
                     .evaluate_query(tenant, query, deadline)?,
             ),
+            Operation::Get(get) if position.is_some() => {
+                let has_position = position == Some(view.applied_index);
+                let view = view.select_view(tenant)?;
+                let locations = match has_position {
+                    true => view.search_items(tenant, &get.ids, deadline)?,
+                    false => Vec::new(),
+                };
+                ReadResult::Page(view.get_items(&locations, get.projection.as_ref(), deadline)?)
+            }
             Operation::Get(get) => {
                 let mut locations;
                 (view, locations) = self.locate_items(target, &get.ids)?;
@@ -154,8 +164,15 @@ impl Shard {
         };
         // A filter that was stopped has returned arbitrary matches.
         check_deadline(deadline, 0)?;
-        if let Some(request) = view_request {
-            self.retained_views.retain_view(&view, request);
+        if let (Operation::Query(query), ReadResult::Query(result)) = (operation, &mut result)
+            && let Some(request) = &query.view
+        {
+            let mut retention_ms = request.retention_ms;
+            if let Some(omitted_data) = &mut result.omitted_data {
+                omitted_data.position = view.applied_index;
+                retention_ms = retention_ms.max(request.omitted_data_retention_ms);
+            }
+            self.retained_views.retain_view(&view, retention_ms);
         }
         Ok(ReadResponse {
             admission_limit: 0,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use raftvec_api::ViewRequest;
 
 use crate::view::View;
 
@@ -20,14 +19,16 @@ const MAX_VIEW_COUNT: usize = 256;
 pub(super) struct RetainedViews(Mutex<BTreeMap<u64, (Arc<View>, Instant)>>);
 
 impl RetainedViews {
-    pub fn find_view(&self, request: &ViewRequest) -> Option<Arc<View>> {
-        Some(self.0.lock().get(&request.position?)?.0.clone())
+    pub fn find_view(&self, position: u64) -> Option<Arc<View>> {
+        Some(self.0.lock().get(&position)?.0.clone())
     }
 
-    pub fn retain_view(&self, view: &Arc<View>, request: &ViewRequest) {
+    pub fn retain_view(&self, view: &Arc<View>, retention_ms: u64) {
+        if retention_ms == 0 {
+            return;
+        }
         self.release_expired_views();
-        let expiry_time =
-            Instant::now() + Duration::from_millis(request.retention_ms).min(MAX_RETENTION);
+        let expiry_time = Instant::now() + Duration::from_millis(retention_ms).min(MAX_RETENTION);
         let mut views = self.0.lock();
         if let Some((_, time)) = views.get_mut(&view.applied_index) {
             *time = expiry_time.max(*time);

@@ -48,6 +48,7 @@ fn check_reads(reader: &Reader) {
         Read::Get(Get {
             ids: (0..ITEM_COUNT).map(ItemId::from).collect(),
             projection: FULL_PROJECTION,
+            position: None,
         }),
     ] {
         let response = reader.read(operation).unwrap();

@@ -67,6 +67,7 @@ fn run_reads(replica: &mut Replica) {
             Read::Get(Get {
                 ids: (0..50).map(ItemId::from).collect(),
                 projection: FULL_PROJECTION,
+                position: None,
             }),
             Read::Count(Count {
                 filter: filter.clone(),

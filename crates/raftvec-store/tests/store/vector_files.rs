@@ -98,6 +98,7 @@ fn list_reads() -> [Read; 5] {
         Read::Get(Get {
             ids: vec![1.into(), 401.into()],
             projection: FULL_PROJECTION,
+            position: None,
         }),
         Read::Count(Count {
             filter: Some(Filter::match_any("group", [3_i64])),

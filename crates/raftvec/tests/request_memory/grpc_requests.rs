@@ -86,6 +86,7 @@ pub fn list_grpc_requests() -> Vec<GrpcRequest> {
         let get = Get {
             ids: (0..ELEMENT_COUNT).map(Into::into).collect(),
             projection: None,
+            position: None,
         };
         add_request(
             "ids",

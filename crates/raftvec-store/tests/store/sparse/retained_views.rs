@@ -18,6 +18,7 @@ fn create_hybrid_query(position: Option<u64>, retention_ms: u64) -> Query {
         view: Some(Box::new(ViewRequest {
             position,
             retention_ms,
+            omitted_data_retention_ms: 0,
         })),
         ..Query::default()
     }
@@ -42,5 +43,50 @@ fn view_outlives_deletes_only_while_it_is_retained() {
             read_result(&replica, position),
             if is_retained { first } else { newest }
         );
+    }
+}
+
+#[test]
+fn omitted_data_is_read_from_the_state_that_was_searched() {
+    for (payload_bytes, is_omitted) in [(100, false), (10_000, true)] {
+        let mut replica = Replica::from_config(create_sparse_config());
+        replica.write(upsert_items((0..100).map(|id| Item {
+            payload: format!(r#"{{"{id}":"{}"}}"#, "x".repeat(payload_bytes)).into(),
+            ..create_sparse_item(id, id)
+        })));
+        let read_result = |replica: &Replica, omitted_data_retention_ms| {
+            let mut query = create_hybrid_query(None, 0);
+            query.projection = Some(Projection::new(true, true));
+            query.view.as_mut().unwrap().omitted_data_retention_ms = omitted_data_retention_ms;
+            match replica.read(Read::Query(query)).unwrap().result {
+                Some(read_response::Result::Query(result)) => result,
+                other => panic!("unexpected result {other:?}"),
+            }
+        };
+        let (expected, result) = (read_result(&replica, 0), read_result(&replica, u64::MAX));
+        assert_eq!(expected.omitted_data, None);
+        assert_eq!(result.omitted_data.is_some(), is_omitted);
+        let Some(data) = result.omitted_data else {
+            assert_eq!(result, expected);
+            continue;
+        };
+        let items = Vec::from_iter(result.hits.into_iter().flat_map(|hit| hit.item));
+        assert!(items.iter().all(|item| item.payload.is_empty()));
+        replica.write(delete_ids(0..50));
+        replica.write(upsert_sparse_ids(50..100));
+        let load_items = |position| {
+            let get = Get {
+                ids: items.iter().filter_map(|item| item.id.clone()).collect(),
+                projection: data.projection.clone(),
+                position: Some(position),
+            };
+            match replica.read(Read::Get(get)).unwrap().result {
+                Some(read_response::Result::Page(page)) => page.items,
+                other => panic!("unexpected result {other:?}"),
+            }
+        };
+        let expected_items = Vec::from_iter(expected.hits.into_iter().flat_map(|hit| hit.item));
+        assert_eq!(load_items(data.position), expected_items);
+        assert_eq!(load_items(data.position + 1), []);
     }
 }

@@ -47,6 +47,7 @@ impl Reader {
         let get = Get {
             ids: ids.into_iter().map(Into::into).collect(),
             projection: FULL_PROJECTION,
+            position: None,
         };
         read_as!(self, Read::Get(get), Page).map(|page| page.items)
     }

@@ -144,6 +144,7 @@ pub fn encode_lookup(tenant: &Tenant, lookup: &Lookup) -> ReadOperation {
         Lookup::Get(ref keys) => ReadOperation::Get(api::Get {
             ids: keys.iter().map(|key| tenant.encode_id(key.id)).collect(),
             projection,
+            position: None,
         }),
         Lookup::Scroll {
             start_id,
