@@ -1,12 +1,14 @@
 //! State that all tenants of one index share.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftvec_resources::get_memory_budget;
 
+use crate::audit::AuditBudget;
 use crate::calibration::EARLY_START_AGES;
 use crate::config::{FileSizes, IndexConfig};
 use crate::graph_economy::GraphSizes;
@@ -19,6 +21,7 @@ pub(crate) struct Context {
     /// Whether new tables get cells. It is never cleared.
     pub uses_cells: AtomicBool,
     pub graph_sizes: GraphSizes,
+    pub audit_budget: Arc<AuditBudget>,
     /// The bits of the f32 that multiplies the calibrated margins.
     pub effort_factor: AtomicU32,
     pub file_sizes: FileSizes,
@@ -60,6 +63,7 @@ impl Context {
             cost_model: CostModel::new(config.dimension),
             uses_cells: AtomicBool::new(false),
             graph_sizes: GraphSizes::default(),
+            audit_budget: AuditBudget::get_shared(),
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use crate::audit::{AuditClass, SearchPlan};
 use crate::calibration::{Calibrations, QueryFeatures, SearchEffort};
 use crate::collector::{Collector, Scan};
 use crate::config::ResultCount;
@@ -52,6 +53,10 @@ pub(crate) struct RecordSearch<'a, R> {
     has_sketches: bool,
     /// Replaces the cost of a scan of the records as that of the alternative to the graph.
     pub scan_cost: Option<usize>,
+    /// If set, the table's audit decides whether the graph may answer, and raises the margin.
+    pub is_audited: bool,
+    /// The audit's decision, once a beam has reached the calibrated margin.
+    pub plan: Option<SearchPlan>,
     /// The work done so far, in the planner's unit.
     pub cost: usize,
 }
@@ -84,6 +89,8 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             cost_model,
             has_sketches,
             scan_cost: None,
+            is_audited: false,
+            plan: None,
             cost: 0,
         }
     }
@@ -195,7 +202,8 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         let effective_rank = self.compute_effective_rank(rank);
         let mut effort = get_effort(self.calibrations, effective_rank, features, change_count)?;
         effort.mean_width = effort.mean_width.max(rank as f32);
-        Some(effort.scale_margin(factor))
+        let audit_factor = self.plan.map_or(1.0, |plan| plan.margin_factor);
+        Some(effort.scale_margin(factor * audit_factor))
     }
 
     /// Returns how many of the nearest `rank` nodes hold the matches whose recall matters.
@@ -250,6 +258,17 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         is_complete.then_some(effort.rank)
     }
 
+    /// Returns `None` if the beam has fewer than `effective_k` matches.
+    fn classify_query(&self, search: &mut BeamSearch) -> Option<AuditClass> {
+        let last_index = (search.iter_match_indexes(|slot| self.filter.accepts_slot(slot)))
+            .nth(self.effective_k - 1)?;
+        Some(AuditClass::new(
+            self.effective_k,
+            self.filter.estimate_rows_per_match() != Some(1),
+            search.compute_tail_distance(last_index + 1),
+        ))
+    }
+
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
     /// is estimated to be cheaper.
     ///
@@ -291,6 +310,13 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
                     let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;
                     if search.reassess_query(near_index) {
                         continue;
+                    }
+                    if self.is_audited && self.plan.is_none() {
+                        let class = self.classify_query(&mut search)?;
+                        let plan = self.table.audit.plan_search(class)?;
+                        if self.plan.insert(plan).margin_factor > 1.0 {
+                            continue;
+                        }
                     }
                     let mut matches = search.list_possible_matches();
                     self.filter.remove_excluded_slots(&mut matches.untested);

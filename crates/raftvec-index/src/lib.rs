@@ -4,6 +4,7 @@
 //! graph to large tenants in the background, and reranks candidates on the original vectors. The
 //! caller's [`RowSource`] alone decides which rows are visible. `docs/index.md` describes the algorithms.
 
+mod audit;
 mod block_bitmap;
 mod bulk;
 mod calibration;

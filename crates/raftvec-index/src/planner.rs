@@ -2,6 +2,8 @@
 //!
 //! The unit of cost is the scan of one record, about 5 ns at 128 dimensions.
 
+use std::time::Duration;
+
 use crate::cells::SearchCost;
 
 /// A table without cells gets a graph once a search with this beam width is cheaper than a scan.
@@ -45,6 +47,8 @@ pub(crate) struct CostModel {
     pub filter_cost: f64,
     /// Cost of scanning one sketch.
     pub sketch_cost: f64,
+    /// The approximate CPU time of one unit of cost.
+    pub unit_nanoseconds: u64,
 }
 
 impl CostModel {
@@ -56,6 +60,7 @@ impl CostModel {
             expansion_cost: EXPANSION_COST,
             filter_cost: FILTER_COST_BYTES / dimension.max(128) as f64,
             sketch_cost: SKETCH_COST_RATIO,
+            unit_nanoseconds: 3 + 3 * chunk_count as u64,
         }
     }
 
@@ -105,6 +110,10 @@ impl CostModel {
             sketch_count: SUPPLEMENT_SKETCH_COUNT,
             ..SearchCost::default()
         })
+    }
+
+    pub fn convert_to_duration(self, cost: usize) -> Duration {
+        Duration::from_nanos(self.unit_nanoseconds.saturating_mul(cost as u64))
     }
 
     /// Returns the cost of a beam for the nearest `rank` nodes of a graph that has yet to be built.

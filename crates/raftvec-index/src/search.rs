@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::cells::{CellIndex, CellQuery, CellResults, GraphResults, UnlinkedRows};
+use crate::audit::compute_miss_share;
+use crate::cells::{CellIndex, CellQuery, CellResults, GraphResults};
 use crate::collector::Collector;
 use crate::config::ResultCount;
 use crate::filter::RowFilter;
@@ -15,12 +16,8 @@ use crate::table::Table;
 use crate::table_filter::TableFilter;
 use crate::table_state::SearchState;
 
-/// Beside a graph search, up to this many unlinked rows are scanned. The cells find those of a larger backlog.
-const MAX_SCANNED_UNLINKED_COUNT: u32 = 4096;
 /// A graph that lacks a greater share of the rows saves too little.
 const MAX_UNLINKED_SHARE: f32 = 0.25;
-/// Among a greater share of unlinked or unchecked rows, a new topic would not stand out.
-const MAX_UNCHECKED_SHARE: f32 = 0.4;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
@@ -81,25 +78,16 @@ impl<R: RowSource> TableSearch<'_, R> {
         let rows_per_match = self.filter.estimate_rows_per_match();
         let class = QueryClass::new(effective_k, rows_per_match);
         let expected_cost = economy.estimate_cell_cost(class, slot_count);
-        let (neighbors, mut cost) = match expected_cost.filter(|_| self.state.has_graph) {
-            Some(cell_cost) => self.try_without_cell_scan(
-                cells,
-                cell_cost * context.graph_sizes.get_graph_preference(),
-            )?,
-            None => (None, 0),
-        };
-        let (neighbors, cell_cost) = match neighbors.zip(expected_cost) {
-            Some(pair) => pair,
+        let beside_cells = expected_cost.filter(|_| self.state.has_graph);
+        let (neighbors, cost, cell_cost) = match beside_cells {
+            Some(cell_cost) => {
+                let (neighbors, cost) = self.search_beside_cells(cells, class, cell_cost)?;
+                (neighbors, cost, cell_cost)
+            }
             None => {
                 self.count_search(false);
-                let results = self.search_cells(cells, None)?;
-                let cell_cost = model.convert_cell_cost(results.cost);
-                // The queries for which a beam gave up are no sample of their class.
-                if cost == 0 {
-                    economy.record_cell_cost(class, slot_count, cell_cost);
-                }
-                cost += cell_cost;
-                (results.neighbors, cell_cost)
+                let (neighbors, cost) = self.search_cells_of_class(cells, class)?;
+                (neighbors, cost, cost)
             }
         };
         let needs_maintenance = if self.state.has_graph {
@@ -120,70 +108,96 @@ impl<R: RowSource> TableSearch<'_, R> {
         })
     }
 
-    /// Searches the graph, or scans the records that a filter selects, while that is expected to cost less
-    /// than `cell_cost`. Returns any results, and the work done.
-    fn try_without_cell_scan(
+    /// Searches the graph while that is expected to cost less than a scan, and scans if it does not or an
+    /// audit is due. A scan of the cells costs `cell_cost`. Returns the results, and the work done
+    /// apart from the audit of a trusted search, which only spare time may pay for.
+    fn search_beside_cells(
         &self,
         cells: &CellIndex,
+        class: QueryClass,
         cell_cost: usize,
-    ) -> Result<(Option<Vec<Neighbor>>, usize), SearchError> {
-        let (table, counters) = (self.table, self.table.state.get_counters());
-        let (model, contains_slot) = (table.context.cost_model, &|slot| {
-            table.unlinked.contains(slot)
-        });
-        let unlinked =
-            (counters.uncovered_count > MAX_SCANNED_UNLINKED_COUNT).then_some(UnlinkedRows {
-                share: counters.uncovered_count as f32 / counters.slot_count as f32,
-                edgeless_share: counters.slot_count.saturating_sub(counters.linked_count) as f32
-                    / counters.slot_count as f32,
-                contains_slot,
-            });
-        let uses_graph = self.may_search_graph()
-            && unlinked.is_none_or(|rows| {
-                rows.edgeless_share <= MAX_UNLINKED_SHARE && rows.share <= MAX_UNCHECKED_SHARE
-            });
-        let scanned_slots = match uses_graph && unlinked.is_none() {
-            true => table.unlinked.list_slots(),
-            false => Vec::new(),
-        };
-        let ((from_graph, from_scan), cost) = self.run_record_search(|search| {
-            let scan_cost = self
-                .filter
-                .candidate_scan
-                .map_or(usize::MAX, |_| search.get_scan_cost());
+    ) -> Result<(Vec<Neighbor>, usize), SearchError> {
+        let (table, context) = (self.table, &self.table.context);
+        let preferred_cost = cell_cost * context.graph_sizes.get_graph_preference();
+        let (model, counters) = (context.cost_model, table.state.get_counters());
+        let unlinked_share = counters.uncovered_count as f32 / counters.slot_count as f32;
+        let unlinked = (self.may_search_graph() && unlinked_share <= MAX_UNLINKED_SHARE)
+            .then(|| table.unlinked.list_slots());
+        let ((from_graph, plan, record_cost), graph_cost) = self.run_record_search(|search| {
+            let record_cost =
+                (self.filter.candidate_scan).map_or(usize::MAX, |_| search.get_scan_cost());
             let supplement_cost = model.estimate_supplement_cost(counters.slot_count);
-            search.scan_cost = Some(scan_cost.min(cell_cost).saturating_sub(supplement_cost));
-            let from_graph = uses_graph
-                .then(|| search.collect_from_graph(&scanned_slots))
-                .flatten();
-            search.scan_cost = None;
-            let scans_records = from_graph.is_none() && scan_cost < cell_cost;
-            (from_graph, scans_records.then(|| search.scan_records()))
+            search.scan_cost = Some(
+                record_cost
+                    .min(preferred_cost)
+                    .saturating_sub(supplement_cost),
+            );
+            search.is_audited = true;
+            let collector = unlinked.and_then(|slots| search.collect_from_graph(&slots));
+            (collector, search.plan, record_cost)
         });
-        if let Some(collector) = from_scan {
-            self.count_search(false);
-            return Ok((Some(self.rerank_candidates(&collector)?), cost));
-        }
-        let Some(collector) = from_graph else {
-            return Ok((None, cost));
+        let scan_rows = || {
+            if record_cost >= preferred_cost {
+                return self.search_cells_of_class(cells, class);
+            }
+            let (collector, cost) = self.run_record_search(|search| search.scan_records());
+            Ok((self.rerank_candidates(&collector)?, cost))
         };
-        self.count_search(true);
+        let Some((collector, plan)) = from_graph.zip(plan) else {
+            self.count_search(false);
+            return scan_rows().map(|(neighbors, cost)| (neighbors, graph_cost + cost));
+        };
+        self.count_search(plan.is_trusted);
+        let CellResults {
+            neighbors: found,
+            cost,
+        } = self.supplement_graph(cells, &collector)?;
+        let graph_cost = graph_cost + model.convert_cell_cost(cost);
+        let [search_time, scan_time] =
+            [graph_cost, record_cost.min(cell_cost)].map(|cost| model.convert_to_duration(cost));
+        let is_late = (context.are_queries_late)();
+        if !plan.is_audit_due(&context.audit_budget, is_late, search_time, scan_time) {
+            return Ok((found, graph_cost));
+        }
+        let (expected, scan_cost) = scan_rows()?;
+        let promised = &expected[..expected.len().min(self.request.count.effective_k)];
+        let miss_share = compute_miss_share(context.config.metric, &found, promised);
+        table.audit.record_audit(plan, miss_share);
+        let cost = graph_cost + usize::from(!plan.is_trusted) * scan_cost;
+        Ok((expected, cost))
+    }
+
+    /// Returns the results and their cost, which it records for `class`.
+    fn search_cells_of_class(
+        &self,
+        cells: &CellIndex,
+        class: QueryClass,
+    ) -> Result<(Vec<Neighbor>, usize), SearchError> {
+        let (table, results) = (self.table, self.search_cells(cells, None)?);
+        let cost = table.context.cost_model.convert_cell_cost(results.cost);
+        let slot_count = table.state.get_counters().slot_count;
+        (table.graph_economy).record_cell_cost(class, slot_count, cost);
+        Ok((results.neighbors, cost))
+    }
+
+    /// Completes the candidates of a graph search from a few cells.
+    fn supplement_graph(
+        &self,
+        cells: &CellIndex,
+        collector: &Collector,
+    ) -> Result<CellResults, SearchError> {
         let (mut slots, mut rows) = (Vec::from_iter(collector.iter_slots()), Vec::new());
         slots.sort_unstable();
         collector.append_rows(&mut rows);
         let (slots, rows) = (&slots[..], &rows[..]);
-        let results = self.search_cells(
+        self.search_cells(
             cells,
             Some(GraphResults {
                 slots,
                 rows,
-                unlinked,
+                unlinked: None,
             }),
-        )?;
-        Ok((
-            Some(results.neighbors),
-            cost + model.convert_cell_cost(results.cost),
-        ))
+        )
     }
 
     fn search_cells(
@@ -192,8 +206,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         graph_results: Option<GraphResults>,
     ) -> Result<CellResults, SearchError> {
         // One round has too few rows to repay a bitmap of the whole table.
-        let is_one_round = graph_results.is_some_and(|graph| graph.unlinked.is_none());
-        let candidate_slots = (!is_one_round)
+        let candidate_slots = (graph_results.is_none())
             .then(|| self.filter.select_candidate_slots())
             .flatten();
         let query = CellQuery {

@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use raftvec_priority::{PageFaultPermit, yield_if_due};
 use rand::prelude::*;
 
+use crate::audit::Audit;
 use crate::bulk::{BulkLinker, LinkedTable};
 use crate::cells::{CellIndex, Placement};
 use crate::context::Context;
@@ -82,6 +83,7 @@ pub(crate) struct Table {
     pub unlinked: UnlinkedSet,
     pub reuse_log: RwLock<ReuseLog>,
     pub workload: Workload,
+    pub audit: Audit,
     pub graph_economy: GraphEconomy,
 }
 
@@ -101,6 +103,7 @@ impl Table {
             unlinked: UnlinkedSet::new(),
             reuse_log: RwLock::default(),
             workload: Workload::default(),
+            audit: Audit::default(),
             graph_economy: GraphEconomy::default(),
         }
     }
@@ -371,5 +374,6 @@ impl Table {
             + state.removed_rows.allocation_size()
             + state.uncovered.get_memory_bytes()
             + self.workload.get_memory_bytes()
+            + self.audit.get_memory_bytes()
     }
 }

@@ -38,12 +38,6 @@ impl UnlinkedSet {
         is_deleted
     }
 
-    pub fn contains(&self, slot: u32) -> bool {
-        let (words, index) = (&self.0[0], slot >> WORD_SHIFT);
-        index < words.get_reserved_count()
-            && words.get(index)[0].load(Ordering::Acquire) >> (slot % u32::BITS) & 1 == 1
-    }
-
     fn update_words(&self, slot: u32, update_word: impl Fn(u32, u32) -> u32) {
         let mut index = slot;
         for level in &self.0 {

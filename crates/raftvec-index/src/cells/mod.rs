@@ -41,4 +41,4 @@ pub use index::CellIndex;
 pub(crate) use memory_estimate::estimate_cell_bytes;
 pub use partition::{CellCapture, Placement};
 pub use replacement::ReplacementStep;
-pub use search::{CellQuery, CellResults, GraphResults, SearchCost, UnlinkedRows};
+pub use search::{CellQuery, CellResults, GraphResults, SearchCost};

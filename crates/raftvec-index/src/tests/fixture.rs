@@ -4,10 +4,12 @@ use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use rand::prelude::*;
 
 use super::store::MemoryStore;
+use crate::audit::AuditBudget;
 use crate::calibration::MAX_AGE;
 use crate::config::FileSizes;
 use crate::context::Context;
@@ -26,6 +28,8 @@ pub const METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::Euclidean
 thread_local! {
     /// For the indexes that this thread creates.
     pub static CALIBRATION_START_AGE: Cell<f32> = const { Cell::new(MAX_AGE) };
+    /// Likewise. By default, audits get no idle time.
+    pub static QUERY_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// For the maintenance that this thread runs.
     pub static ARE_QUERIES_LATE: Cell<bool> = const { Cell::new(false) };
 }
@@ -97,6 +101,7 @@ pub fn create_context(config: IndexConfig) -> Context {
         sketch_cost: 1.0,
         ..default
     };
+    let query_interval = QUERY_INTERVAL.get();
     let file_sizes = FileSizes {
         block_slot_count: 64,
         target_file_bytes: 32 << 10,
@@ -104,7 +109,8 @@ pub fn create_context(config: IndexConfig) -> Context {
     Context {
         cost_model,
         file_sizes,
-        bulk_idle_timeout: std::time::Duration::MAX,
+        audit_budget: AuditBudget::new(move || query_interval),
+        bulk_idle_timeout: Duration::MAX,
         calibration_start_age: CALIBRATION_START_AGE.get(),
         are_queries_late: || ARE_QUERIES_LATE.get(),
         ..Context::new(config)

@@ -71,7 +71,7 @@ fn large_table_builds_a_graph_during_writes_that_only_its_own_counter_waits_for(
 }
 
 #[test]
-fn graph_search_finds_unlinked_rows_of_old_and_new_topics_through_the_cells() {
+fn graph_search_finds_unlinked_rows_of_old_and_new_topics() {
     let mut generator = Generator::new(DIMENSION, 2);
     let mut fixture = build_with_graph(Metric::Euclidean, &mut generator);
     let center = generator.sample_clustered(1);
@@ -153,7 +153,7 @@ fn dot_table_gets_a_graph_only_if_its_norms_are_equal() {
 }
 
 #[test]
-fn graph_search_finds_the_rows_of_rare_subjects_that_its_beam_does_not_enter() {
+fn rare_subjects_that_a_beam_does_not_enter_are_found_while_other_queries_keep_the_graph() {
     let mut generator = Generator::with_cluster_count(128, 1, 100);
     let subjects = generator.sample_gaussian(10);
     let sample_subjects = |generator: &mut Generator, count| {
@@ -172,5 +172,6 @@ fn graph_search_finds_the_rows_of_rare_subjects_that_its_beam_does_not_enter() {
     fixture.finish_maintenance();
     // These teach the table what its cells cost.
     fixture.assert_recall(&generator.sample_clustered(20), 5, None);
-    assert_graph_recall(&fixture, &sample_subjects(&mut generator, 60), 5);
+    fixture.assert_recall(&sample_subjects(&mut generator, 60), 5, None);
+    assert_graph_recall(&fixture, &generator.sample_clustered(60), 5);
 }

@@ -2,6 +2,7 @@
 //!
 //! They are inside the crate because most use a cost model under which small tables get a graph.
 
+mod audit;
 mod beam;
 mod blind_spots;
 mod calibration;

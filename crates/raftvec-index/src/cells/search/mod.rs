@@ -18,8 +18,8 @@ use routing::CellEstimates;
 use scan::Scan;
 use selection::Selection;
 use stopping::StoppingRule;
+pub use supplement::GraphResults;
 use supplement::{FIRST_ROUND_ROW_COUNT, MIN_UNLINKED_SHARE};
-pub use supplement::{GraphResults, UnlinkedRows};
 
 use super::cell::{Cell, CellKind, iter_positions};
 use super::directory::Directory;

@@ -1,0 +1,161 @@
+//! Compares a sample of a table's graph searches with scans, so that the graph answers only the classes of
+//! real queries for which it is verified to reach the promised recall (journal 1900).
+//!
+//! An audited query gets the scan's results. Nothing is saved: a loaded table starts with new classes.
+
+mod budget;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub(crate) use budget::AuditBudget;
+use budget::Urgency;
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+
+use crate::metric::{Metric, Neighbor};
+
+/// Each audit adds the share of the results that the graph missed to its class's *deficit*, and subtracts this.
+const PERMITTED_MISS_SHARE: f32 = 0.04;
+/// A new class has urgent audits until about 20 of them have found no miss.
+const INITIAL_DEFICIT: f32 = 1.25;
+/// Above this deficit, audits are urgent.
+const MAX_ROUTINE_DEFICIT: f32 = 0.5;
+/// Above this deficit, the class scans.
+const MAX_TRUSTED_DEFICIT: f32 = 2.5;
+/// The graph answers again after at least 100 audits. With fewer, chance would often readmit a class that fails.
+const MAX_DEFICIT: f32 = 6.5;
+/// A class that scans searches the graph too for one query in this many.
+const UNTRUSTED_AUDIT_INTERVAL: u32 = 4;
+/// The margin is steered to miss at most this share, so that the deficit stays low wherever a margin suffices.
+const TARGET_MISS_SHARE: f32 = 0.025;
+/// The change of the margin's exponent per missed share above the target.
+const MARGIN_GAIN: f32 = 0.25;
+/// The margin is multiplied by 2 to the power of the exponent if that is positive. The negative range absorbs noise.
+const MIN_MARGIN_EXPONENT: f32 = -0.5;
+const MAX_MARGIN_EXPONENT: f32 = 1.0;
+/// Routine audits that take longer are too rare to affect the p99 of a class's latency.
+const SLOW_SCAN_TIME: Duration = Duration::from_millis(20);
+const SLOW_AUDIT_INTERVAL: u32 = 200;
+const DISTANCE_CLASSES_PER_OCTAVE: f32 = 4.0;
+
+/// Queries whose recall is verified together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct AuditClass {
+    k_class: u8,
+    is_filtered: bool,
+    /// A search that has missed a whole cluster, or the one near row, ends with more distant results.
+    distance_class: i16,
+}
+
+impl AuditClass {
+    /// `distance` is that of the graph's last result whose recall is promised.
+    pub fn new(effective_k: usize, is_filtered: bool, distance: f32) -> Self {
+        Self {
+            k_class: effective_k.ilog2().div_ceil(2) as u8,
+            is_filtered,
+            distance_class: (DISTANCE_CLASSES_PER_OCTAVE * distance.log2()).floor() as i16,
+        }
+    }
+}
+
+struct ClassState {
+    deficit: f32,
+    margin_exponent: f32,
+    /// The queries since the last audit.
+    unaudited_count: u32,
+}
+
+impl Default for ClassState {
+    fn default() -> Self {
+        Self {
+            deficit: INITIAL_DEFICIT,
+            margin_exponent: MIN_MARGIN_EXPONENT,
+            unaudited_count: 0,
+        }
+    }
+}
+
+/// How a graph search continues once its class is known.
+#[derive(Clone, Copy)]
+pub(crate) struct SearchPlan {
+    class: AuditClass,
+    /// Multiplies the calibrated margin. At least 1.
+    pub margin_factor: f32,
+    /// If false, the search only serves an audit.
+    pub is_trusted: bool,
+    deficit: f32,
+    unaudited_count: u32,
+}
+
+impl SearchPlan {
+    /// Returns whether a scan that takes `scan_time` must follow the search, which took `search_time`.
+    pub fn is_audit_due(
+        self,
+        budget: &AuditBudget,
+        are_queries_late: bool,
+        search_time: Duration,
+        scan_time: Duration,
+    ) -> bool {
+        let charge_audit = |urgency| budget.try_charge_audit(urgency, search_time, scan_time);
+        if !self.is_trusted {
+            true
+        } else if self.deficit > MAX_ROUTINE_DEFICIT && !are_queries_late {
+            charge_audit(Urgency::Urgent)
+        } else {
+            (scan_time < SLOW_SCAN_TIME || self.unaudited_count >= SLOW_AUDIT_INTERVAL)
+                && charge_audit(Urgency::Routine)
+        }
+    }
+}
+
+/// Only searches take its lock.
+#[derive(Default)]
+pub(crate) struct Audit(Mutex<HashMap<AuditClass, ClassState>>);
+
+impl Audit {
+    /// Counts a query of `class`. Returns `None` if it must scan without an audit.
+    pub fn plan_search(&self, class: AuditClass) -> Option<SearchPlan> {
+        let mut classes = self.0.lock();
+        let state = classes.entry(class).or_default();
+        state.unaudited_count = state.unaudited_count.saturating_add(1);
+        let is_trusted = state.deficit <= MAX_TRUSTED_DEFICIT;
+        (is_trusted || state.unaudited_count >= UNTRUSTED_AUDIT_INTERVAL).then(|| SearchPlan {
+            class,
+            margin_factor: state.margin_exponent.max(0.0).exp2(),
+            is_trusted,
+            deficit: state.deficit,
+            unaudited_count: state.unaudited_count,
+        })
+    }
+
+    /// `miss_share` is the result of [`compute_miss_share`] for the search of `plan`.
+    pub fn record_audit(&self, plan: SearchPlan, miss_share: f32) {
+        let mut classes = self.0.lock();
+        let state = classes.entry(plan.class).or_default();
+        state.unaudited_count = 0;
+        state.deficit = (state.deficit + miss_share - PERMITTED_MISS_SHARE).clamp(0.0, MAX_DEFICIT);
+        state.margin_exponent = (state.margin_exponent
+            + MARGIN_GAIN * (miss_share - TARGET_MISS_SHARE))
+            .clamp(MIN_MARGIN_EXPONENT, MAX_MARGIN_EXPONENT);
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.0.lock().allocation_size()
+    }
+}
+
+/// Returns the share of `expected` that `actual` lacks. Both are sorted nearest first, and rows with equal
+/// scores are interchangeable.
+pub(crate) fn compute_miss_share(
+    metric: Metric,
+    actual: &[Neighbor],
+    expected: &[Neighbor],
+) -> f32 {
+    let mut actual = actual.iter().peekable();
+    let missed = expected.iter().filter(|expected| {
+        (actual.next_if(|found| !metric.is_nearer(expected.score, found.score))).is_none()
+    });
+    missed.count() as f32 / expected.len().max(1) as f32
+}

@@ -1,0 +1,105 @@
+//! Real queries that a calibrated graph fails, or whose results it lacks.
+
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use super::data::{Generator, list_seeds, map_components};
+use super::fixture::*;
+use crate::{Metric, normalize_vector};
+
+const DIMENSION: usize = 128;
+const LANGUAGE_COUNT: usize = 4;
+const PASSAGE_COUNT: usize = 40_000;
+
+/// A vector is a language's offset plus a passage's content, whose variance decays over the dimensions.
+struct Passages {
+    generator: Generator,
+    offsets: Vec<Vec<f32>>,
+    /// The language of a passage is its index modulo `LANGUAGE_COUNT`.
+    contents: Vec<Vec<f32>>,
+}
+
+fn sample_directions(generator: &mut Generator, count: usize, exponent: f32) -> Vec<Vec<f32>> {
+    let mut vectors = map_components(generator.sample_gaussian(count), |axis, value| {
+        value * (axis as f32 + 1.0).powf(-exponent / 2.0)
+    });
+    (vectors.iter_mut()).for_each(|vector| normalize_vector(vector));
+    vectors
+}
+
+impl Passages {
+    fn build_with_graph(seed: u64) -> (Self, Fixture) {
+        let mut generator = Generator::new(DIMENSION, seed);
+        let mut passages = Self {
+            offsets: sample_directions(&mut generator, LANGUAGE_COUNT, 0.0),
+            contents: sample_directions(&mut generator, PASSAGE_COUNT, 0.6),
+            generator,
+        };
+        let mut fixture = Fixture::with_cells(DIMENSION, Metric::Cosine);
+        fixture.index.set_graph_threshold(PASSAGE_COUNT / 4);
+        let vectors = (0..PASSAGE_COUNT).map(|index| passages.paraphrase_passage(index, 0));
+        fixture.append_vectors(vectors.collect());
+        fixture.finish_maintenance();
+        (passages, fixture)
+    }
+
+    /// The result's language is that of the passage plus `language_shift`.
+    fn paraphrase_passage(&mut self, index: usize, language_shift: usize) -> Vec<f32> {
+        let offset = &self.offsets[(index + language_shift) % LANGUAGE_COUNT];
+        let noise = sample_directions(&mut self.generator, 1, 0.0);
+        map_components(noise, |axis, value| {
+            offset[axis] + 1.5 * self.contents[index][axis] + 0.15 * value
+        })
+        .remove(0)
+    }
+
+    fn sample_queries(&mut self, count: usize, language_shift: usize) -> Vec<Vec<f32>> {
+        Vec::from_iter((0..count).map(|_| {
+            let index = self.generator.rng.random_range(0..PASSAGE_COUNT);
+            self.paraphrase_passage(index, language_shift)
+        }))
+    }
+}
+
+#[test]
+fn queries_in_another_language_are_answered_also_after_many_others_and_after_a_restart() {
+    QUERY_INTERVAL.set(Duration::from_secs(1) / 2500);
+    for seed in list_seeds(1) {
+        let (mut passages, fixture) = Passages::build_with_graph(seed);
+        let search_own_language = |passages: &mut Passages, count| {
+            let old_count = fixture.index.get_statistics().graph_search_count;
+            for query in passages.sample_queries(count, 0) {
+                fixture.search(&query, 1, None);
+            }
+            let graph_count = fixture.index.get_statistics().graph_search_count - old_count;
+            assert!(graph_count as usize > count * 9 / 10, "{graph_count}");
+        };
+        search_own_language(&mut passages, 3000);
+        let queries = passages.sample_queries(300, 1);
+        for k in [1, 3] {
+            fixture.assert_recall(&queries, k, None);
+        }
+        search_own_language(&mut passages, 300);
+        let restarted = fixture.reload();
+        restarted.index.set_graph_threshold(PASSAGE_COUNT / 4);
+        restarted.assert_recall(&queries, 1, None);
+    }
+}
+
+#[test]
+fn translations_that_the_graph_lacks_are_all_found() {
+    const TRANSLATION_COUNT: usize = 6000;
+    let (mut passages, mut fixture) = Passages::build_with_graph(2);
+    let translations = (0..TRANSLATION_COUNT).map(|index| passages.paraphrase_passage(index, 1));
+    fixture.append_vectors(translations.collect());
+    for index in (0..TRANSLATION_COUNT).step_by(20) {
+        let query = passages.paraphrase_passage(index, 0);
+        let neighbors = fixture.search(&query, 10, None);
+        let expected_row = (PASSAGE_COUNT + index) as u64;
+        let exact = fixture.search_exact(&query, 10, None);
+        let has_row = |rows: &[crate::Neighbor]| rows.iter().any(|hit| hit.row == expected_row);
+        assert!(has_row(&neighbors) || !has_row(&exact), "index={index}");
+    }
+    assert!(fixture.index.get_statistics().graph_search_count > 100);
+}
