@@ -53,7 +53,7 @@ EXAMPLES = [
     Example(None, "GET", "/livez"),
     Example(None, "GET", "/healthz"),
     Example(None, "GET", "/readyz"),
-    Example(ANY_KEY, "GET", "/"),
+    Example(None, "GET", "/"),
     Example(ADMIN, "PUT", C, {"vectors": PARAMETERS, "sharding_method": "custom"}),
     Example(ANY_KEY, "GET", "/collections"),
     Example(ANY_KEY, "GET", f"{C}/exists"),

@@ -129,7 +129,8 @@ def run_proxy(
     """Runs a proxy, without waiting for it."""
     with reserve_loopback_ip() as reservation:
         command = [binary, "proxy", *(f"--seeds={node.grpc_address}" for node in seeds), *arguments]
-        proxy = Server("proxy", reservation.getsockname()[0], directory, command)
+        ip = reservation.getsockname()[0]
+        proxy = Server("proxy", ip, directory, [*command, f"--grpc-addr={ip}:{GRPC_PORT}"])
         try:
             yield proxy
         finally:

@@ -155,7 +155,7 @@ def test_idempotency_key_is_separate_for_each_tenant(node, key_path, admin, othe
     write_key_file(key_path, f'{new_key} {{"role": "read-write", "tenants": ["third"]}}')
     body = {"points": [{"id": 1, "vector": [1, 0]}]}
     with node.connect(new_key) as third_tenant:
-        wait_until(lambda: third_tenant.get("/").is_success)
+        wait_until(lambda: third_tenant.get("/collections").is_success)
         for client in [other_tenant, third_tenant]:
             client.put(f"{path}/points", json=body, headers={"idempotency-key": "1"})
     assert admin.get(path).json()["result"]["points_count"] == 2
@@ -207,7 +207,7 @@ def test_rate_limit_refuses_only_its_own_key(node, key_path, admin, path):
     new_key = f"{KEY_PREFIX}-limited"
     write_key_file(key_path, f'{new_key} {{"role": "read-write", "max_requests_per_s": 1}}')
     with node.connect(new_key) as client:
-        wait_until(lambda: client.get("/").is_success)
+        wait_until(lambda: client.get("/collections").is_success)
         start_time = time.monotonic()
         for accepted_count in range(100):
             body = {"shard_key": TENANT, "points": [{"id": accepted_count, "vector": [1, 0]}]}

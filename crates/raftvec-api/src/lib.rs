@@ -44,6 +44,7 @@ mod token;
 mod unique_keys;
 mod validation;
 mod version;
+mod wire_format;
 mod write_id;
 
 pub use alternatives::Alternatives;
@@ -72,6 +73,7 @@ pub use version::{
     FULL_STOP_UPGRADE_STEP, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION, check_cluster_version,
     check_min_cluster_version, create_old_program_error,
 };
+pub use wire_format::take_delimited_field;
 pub use write_id::{ALLOCATED_ID_PREFIX, scope_to_tenant};
 
 /// gRPC metadata key and HTTP header that carry the API key.

@@ -14,6 +14,7 @@ paths:
     get:
       operationId: get_version
       summary: The version of raftvec, and of the Qdrant API that it follows
+      security: []
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,9 +1,13 @@
 //! The files that are embedded in the binary.
 
-use axum::Router;
 use axum::http::header;
 use axum::response::Redirect;
 use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+
+/// The release of Qdrant's REST API that the routes follow. Qdrant's clients compare it with theirs.
+const QDRANT_API_VERSION: &str = "1.21.0";
 
 /// The path, content type and text of each file.
 const ASSETS: [(&str, &str, &str); 9] = [
@@ -59,12 +63,18 @@ const ASSETS: [(&str, &str, &str); 9] = [
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-/// Builds the routes of the dashboard and the OpenAPI document. They hold no data of the cluster,
-/// so they need no API key.
+pub(crate) fn describe_version() -> Value {
+    json!({"title": "raftvec", "version": QDRANT_API_VERSION, "raftvec_version": env!("CARGO_PKG_VERSION")})
+}
+
+/// Builds the routes of the version, the dashboard and the OpenAPI document. They hold no data
+/// of the cluster, so they need no API key.
 pub fn build_asset_routes() -> Router {
     // The page's relative URLs resolve only without the trailing slash.
     let redirect = get(Redirect::permanent("../dashboard"));
-    let router = Router::new().route("/dashboard/", redirect);
+    let router = Router::new()
+        .route("/", get(Json(describe_version())))
+        .route("/dashboard/", redirect);
     ASSETS
         .into_iter()
         .fold(router, |router, (path, content_type, text)| {

@@ -4,25 +4,28 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::{HeaderMap, Method, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method};
+use axum::response::Response;
+use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, Result, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session, run_by_size};
 use raftvec_mutation::Mutation;
+use raftvec_qdrant::Route;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{HttpError, HttpResult};
 use crate::json::ShardKey;
 use crate::json::body::JsonBody;
-use crate::json::output::write_json;
 use crate::keyed_request::KeyedRequest;
 use crate::model_header::{MODEL_HEADER, ModelNames};
 use crate::refusal_layer::RequestTarget;
-use crate::response_writer::ResponseWriter;
+use crate::response_format::{PointsResult, ResponseFormat};
 use crate::session_header::{merge_request_tokens, register_session};
 
 const TENANT_HEADER: &str = "x-raftvec-tenant";
@@ -50,10 +53,10 @@ pub(crate) struct PathParameters {
 
 /// Qdrant's `wait`, `ordering` and `consistency` are ignored: the strongest setting always applies.
 #[derive(Deserialize)]
-struct QueryParameters {
+pub(crate) struct QueryParameters {
     /// In seconds.
-    timeout: Option<NonZeroU64>,
-    max_staleness_ms: Option<u64>,
+    pub timeout: Option<NonZeroU64>,
+    pub max_staleness_ms: Option<u64>,
 }
 
 /// One HTTP request. Routes reach the cluster only through its methods, which check the API key.
@@ -69,7 +72,7 @@ pub(crate) struct Context {
     keyed_request: Option<Box<KeyedRequest>>,
     /// Such a request has no effect, so its response may be refused.
     is_get_request: bool,
-    start_time: Instant,
+    format: ResponseFormat,
 }
 
 impl FromRequest<Arc<RouterState>> for Context {
@@ -78,10 +81,50 @@ impl FromRequest<Arc<RouterState>> for Context {
     async fn from_request(request: Request, state: &Arc<RouterState>) -> Result<Self, HttpError> {
         let start_time = Instant::now();
         let (mut parts, body) = request.into_parts();
-        let caller = Caller::from_extensions(&parts.extensions)?;
         let Path(path) = Path::<PathParameters>::from_request_parts(&mut parts, state)
             .await
             .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
+            .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        let request = ApiRequest {
+            path,
+            parameters,
+            body: read_body(body).await?,
+            call: None,
+            start_time,
+        };
+        Ok(Self::new(state, parts, request)?)
+    }
+}
+
+/// What a request has besides its headers, in HTTP or in gRPC.
+pub(crate) struct ApiRequest {
+    pub path: PathParameters,
+    pub parameters: QueryParameters,
+    pub body: Bytes,
+    /// The route and the dense vectors of a gRPC call, whose translation `body` is.
+    pub call: Option<(Route, Vec<Bytes>)>,
+    pub start_time: Instant,
+}
+
+pub(crate) async fn read_body(body: Body) -> Result<Bytes> {
+    (axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await).map_err(|error| {
+        Error::invalid_argument(format!(
+            "cannot read a body of at most {MAX_MESSAGE_BYTES} bytes: {error}"
+        ))
+    })
+}
+
+impl Context {
+    pub fn new(state: &Arc<RouterState>, mut parts: Parts, request: ApiRequest) -> Result<Self> {
+        let ApiRequest {
+            path,
+            parameters,
+            body: text,
+            call,
+            start_time,
+        } = request;
+        let caller = Caller::from_extensions(&parts.extensions)?;
         let target: Arc<RequestTarget> = parts.extensions.remove().unwrap_or_default();
         target.set_collection(&path.collection);
         caller.count_request().inspect_err(|_| {
@@ -93,16 +136,16 @@ impl FromRequest<Arc<RouterState>> for Context {
                 }
             }
         })?;
-        let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES)
-            .await
-            .map_err(|error| {
-                Error::invalid_argument(format!(
-                    "cannot read a body of at most {MAX_MESSAGE_BYTES} bytes: {error}"
-                ))
-            })?;
-        target.set_request(parts.uri.path(), &body);
-        let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
-            .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        let (mut body, mut identity, mut grpc_route) =
+            (JsonBody::new(text.clone()), vec![text], None);
+        if let Some((route, dense_vectors)) = call {
+            // The path of a method has neither name, and the JSON has no vector.
+            let lengths = Vec::from_iter(dense_vectors.iter().map(Bytes::len));
+            identity.push(format!("{:?}", (&path.collection, &path.name, lengths)).into());
+            identity.extend(dense_vectors.iter().cloned());
+            (grpc_route, body.dense_vectors) = (Some(route), Some(dense_vectors));
+        }
+        target.set_request(parts.uri.path(), &identity);
         let session = match parameters.timeout {
             Some(_) => state.client.open_session(&path.collection),
             None => (state.client.with_extended_write_timeouts()).open_session(&path.collection),
@@ -110,8 +153,12 @@ impl FromRequest<Arc<RouterState>> for Context {
         let session = apply_headers(state, session, &parts.headers)?;
         register_session(&parts.extensions, &session);
         Ok(Self {
+            format: ResponseFormat {
+                grpc_route,
+                start_time,
+            },
             is_get_request: parts.method == Method::GET,
-            session: apply_query_parameters(&session, &parameters, body.len()),
+            session: apply_query_parameters(&session, &parameters, body.get_byte_count()),
             models: ModelNames::parse(get_header(&parts.headers, MODEL_HEADER)?)?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
@@ -119,20 +166,17 @@ impl FromRequest<Arc<RouterState>> for Context {
                     key: key.to_owned(),
                     method: parts.method,
                     uri: parts.uri,
-                    body: body.clone(),
+                    body: identity,
                 })
             }),
             state: state.clone(),
             caller,
             target,
             path,
-            body: JsonBody::new(body),
-            start_time,
+            body,
         })
     }
-}
 
-impl Context {
     /// Returns the client, for a call of the `Admin` service that takes `action`.
     pub fn get_client(&self, action: Action) -> Result<&Client> {
         self.caller.check_action(action)?;
@@ -259,52 +303,18 @@ impl Context {
 
     /// Wraps `result` in Qdrant's envelope.
     pub fn build_response(&self, result: impl Serialize) -> Response {
-        format_envelope(result, self.start_time, self.is_get_request)
+        self.format.format_result(result, self.is_get_request)
     }
 
     /// Like [`Self::build_response`], for a read result with `byte_count` of payloads and vectors.
     pub async fn build_large_response(
         &self,
         byte_count: usize,
-        result: impl Serialize + Send + 'static,
+        result: impl PointsResult,
     ) -> HttpResult {
-        let start_time = self.start_time;
-        let response = run_by_size(byte_count, move || {
-            Ok(format_envelope(result, start_time, true))
-        });
+        let format = self.format;
+        let response = run_by_size(byte_count, move || Ok(format.format_points(result)));
         Ok(response.await?)
-    }
-}
-
-fn format_envelope(result: impl Serialize, start_time: Instant, is_read: bool) -> Response {
-    #[derive(Serialize)]
-    struct Envelope<T> {
-        result: T,
-        status: &'static str,
-        time: f64,
-    }
-    let envelope = Envelope {
-        result,
-        status: "ok",
-        time: start_time.elapsed().as_secs_f64(),
-    };
-    let mut body = ResponseWriter::default();
-    let result = write_json(&mut body, &envelope).map_err(std::io::Error::from);
-    match result.and_then(|()| {
-        if is_read {
-            body.reserve_chunk()
-        } else {
-            Ok(())
-        }
-    }) {
-        Ok(()) => ([(header::CONTENT_TYPE, "application/json")], body).into_response(),
-        Err(error) if error.kind() == std::io::ErrorKind::OutOfMemory => {
-            HttpError(Error::overloaded(error.to_string())).into_response()
-        }
-        Err(error) => HttpError(Error::outcome_unknown(format!(
-            "cannot format the result: {error}"
-        )))
-        .into_response(),
     }
 }
 

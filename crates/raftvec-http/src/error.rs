@@ -14,6 +14,7 @@ const MAX_MESSAGE_TEXT_BYTES: usize = 32 << 10;
 pub(crate) type HttpResult = Result<Response, HttpError>;
 
 /// An error as an HTTP response. A refusal is 4xx or 503, and an unknown outcome is 504.
+/// The response also has the error as an extension, from which a gRPC call gets its status.
 #[derive(Debug)]
 pub struct HttpError(pub Error);
 
@@ -46,7 +47,7 @@ impl IntoResponse for HttpError {
         let message_bytes = error.message.floor_char_boundary(MAX_MESSAGE_TEXT_BYTES);
         error.message.truncate(message_bytes);
         let refusal = RefusalDetail::from_error(&error, "", "").map(Extension);
-        let code = error.code();
+        let (code, grpc_error) = (error.code(), Extension(error.clone()));
         let mut status = json!({"error": error.message, "code": code.as_name()});
         if code == ErrorCode::GenerationIncomplete {
             status["missing_count"] = error.missing_count.into();
@@ -60,6 +61,7 @@ impl IntoResponse for HttpError {
             get_status_code(code),
             retry_after,
             refusal,
+            grpc_error,
             Json(json!({"status": status})),
         )
             .into_response()

@@ -12,7 +12,7 @@ pub(crate) struct KeyedRequest {
     pub method: Method,
     /// Nested routers have removed the collection from its path.
     pub uri: Uri,
-    pub body: Bytes,
+    pub body: Vec<Bytes>,
 }
 
 impl KeyedRequest {
@@ -53,7 +53,7 @@ impl KeyedRequest {
             hasher.update(&(field.len() as u64).to_le_bytes());
             hasher.update(field.as_bytes());
         }
-        hasher.update(&self.body);
+        self.body.iter().for_each(|part| hasher.update(part));
         Bytes::copy_from_slice(&hasher.digest128().to_le_bytes())
     }
 }

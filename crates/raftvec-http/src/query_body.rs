@@ -268,7 +268,7 @@ fn parse_query(
         }
     } else {
         let model = get_model()?;
-        Scoring::Vector(parse_vector(generation, context.body.expand(nearest))?.with_model(model))
+        Scoring::Vector(parse_vector(&context.body, generation, nearest)?.with_model(model))
     };
     let mmr = mmr.map(|mmr| Mmr {
         diversity: mmr.diversity,

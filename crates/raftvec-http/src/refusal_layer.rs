@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use axum::response::Response;
+use bytes::Bytes;
 use raftvec_api::{HTTP_REFUSALS, RefusalDetail};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -25,8 +26,9 @@ impl RequestTarget {
         self.collection.get_or_init(|| collection.to_owned());
     }
 
-    pub fn set_request(&self, path: &str, body: &[u8]) {
-        (self.request_hash).get_or_init(|| xxh3_64_with_seed(body, xxh3_64(path.as_bytes())));
+    pub fn set_request(&self, path: &str, body: &[Bytes]) {
+        let add_part = |hash, part: &Bytes| xxh3_64_with_seed(part, hash);
+        (self.request_hash).get_or_init(|| body.iter().fold(xxh3_64(path.as_bytes()), add_part));
     }
 
     /// The caller's API key must cover `tenant`, so that no caller can put another's name on the dashboard.

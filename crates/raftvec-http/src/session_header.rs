@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use raftvec_api::{Result, SessionToken};
 use raftvec_client::Session;
 
-const SESSION_HEADER: &str = "x-raftvec-session";
+pub(crate) const SESSION_HEADER: &str = "x-raftvec-session";
 /// These bound the tokens of other collections, and so the size of the header.
 const MAX_OTHER_TOKEN_COUNT: usize = 16;
 const MAX_OTHER_POSITION_COUNT: usize = 128;

@@ -43,6 +43,7 @@ mod write;
 pub use config::NodeConfig;
 pub use ingress::credentials::{
     CA_CERTIFICATE_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE, read_api_key, read_credential_file,
+    select_tls_provider,
 };
 pub use node::run_node;
 pub use proxy::{ProxyConfig, run_proxy};

@@ -276,7 +276,12 @@ impl Node {
         }
         let http_routes = http_routes.merge(self.build_public_routes());
         let http_routes = add_draining_layer(http_routes, self.shutdown_request.clone());
-        let grpc_routes = self.build_grpc_routes(credentials.api_keys.clone(), stop);
+        let grpc_routes = self
+            .build_grpc_routes(credentials.api_keys.clone(), stop)
+            .merge(
+                self.build_qdrant_grpc_routes(credentials.api_keys.clone())
+                    .reset_fallback(),
+            );
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.
         let peer_routes = self.build_grpc_routes(None, stop);
@@ -339,6 +344,16 @@ impl Node {
         let routes = routes.merge(backup_routes.reset_fallback());
         let routes = routes.merge(stream_routes.reset_fallback());
         add_authentication_layer(routes, keys)
+    }
+
+    fn build_qdrant_grpc_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {
+        let cluster = self.cluster.clone();
+        let routes = raftvec_http::build_grpc_router(self.data_service.router.clone(), move || {
+            cluster.get_node_id()
+        });
+        raftvec_http::add_grpc_status_layer(
+            HttpIngress::new(self.scheduler.clone()).add_node_layer(routes, keys),
+        )
     }
 
     fn build_http_routes(&self, keys: Option<Arc<KeyStore>>) -> Router {

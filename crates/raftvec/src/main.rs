@@ -76,6 +76,7 @@ async fn main() -> ExitCode {
 }
 
 async fn run_command() -> anyhow::Result<()> {
+    raftvec_server::select_tls_provider();
     // Threads inherit their priority, so a background thread must not be the first to use the pool.
     rayon::ThreadPoolBuilder::new()
         .thread_name(|index| format!("parallel-{index}"))

@@ -22,6 +22,8 @@ const MIN_CUT_BYTES: usize = 64;
 
 pub struct JsonBody {
     pub text: Bytes,
+    /// If the text is the translation of a gRPC message, it has `[index]` for each of these.
+    pub dense_vectors: Option<Vec<Bytes>>,
     outline: OnceLock<Outline>,
 }
 
@@ -36,8 +38,20 @@ impl JsonBody {
         }
         Self {
             text,
+            dense_vectors: None,
             outline: OnceLock::new(),
         }
+    }
+
+    /// Returns the size of the text and of the dense vectors beside it.
+    pub fn get_byte_count(&self) -> usize {
+        self.text.len()
+            + self
+                .dense_vectors
+                .iter()
+                .flatten()
+                .map(Bytes::len)
+                .sum::<usize>()
     }
 
     /// Parses the body. A raw value in the result is incomplete until it is [expanded](Self::expand).

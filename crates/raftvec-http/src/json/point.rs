@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use super::body::JsonBody;
 use super::bounded::BoundedList;
 use super::sparse::parse_sparse_vector;
-use super::{PointId, describe_mismatch};
+use super::{PointId, describe_mismatch, parse_json};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -102,8 +102,9 @@ impl PointBatch<'_> {
             check_column_length("batch.vectors", vectors.len(), items.len())?;
             for (item, vector) in items.iter_mut().zip(vectors) {
                 add_vector(
+                    body,
                     generation.clone(),
-                    body.expand(vector),
+                    vector,
                     &mut item.vectors,
                     &mut item.sparse_vectors,
                 )
@@ -186,8 +187,9 @@ fn parse_item_vectors(body: &JsonBody, id: &ItemId, json: &RawValue) -> Result<N
         let mut named = NamedVectors::default();
         for (name, values) in split_by_generation(json)? {
             add_vector(
+                body,
                 name,
-                body.expand(values),
+                values,
                 &mut named.vectors,
                 &mut named.sparse_vectors,
             )?;
@@ -199,18 +201,19 @@ fn parse_item_vectors(body: &JsonBody, id: &ItemId, json: &RawValue) -> Result<N
 
 /// An object is a sparse vector, and anything else a dense one.
 fn add_vector(
+    body: &JsonBody,
     name: String,
-    json: &[u8],
+    json: &RawValue,
     vectors: &mut Vec<Vector>,
     sparse_vectors: &mut Vec<SparseVector>,
 ) -> Result<()> {
     // A list would otherwise start with the capacity for four.
-    if json.starts_with(b"{") {
+    if json.get().starts_with('{') {
         sparse_vectors.reserve_exact(usize::from(sparse_vectors.is_empty()));
-        sparse_vectors.push(parse_sparse_vector(name, json)?);
+        sparse_vectors.push(parse_sparse_vector(name, body.expand(json))?);
     } else {
         vectors.reserve_exact(usize::from(vectors.is_empty()));
-        vectors.push(parse_vector(name, json)?);
+        vectors.push(parse_vector(body, name, json)?);
     }
     Ok(())
 }
@@ -240,8 +243,12 @@ pub fn split_by_generation(json: &RawValue) -> Result<Vec<(String, &RawValue)>> 
 }
 
 /// Parses a list of numbers straight into packed float32 values.
-pub fn parse_vector(generation: String, json: &[u8]) -> Result<Vector> {
-    match pack_numbers(json) {
+pub fn parse_vector(body: &JsonBody, generation: String, json: &RawValue) -> Result<Vector> {
+    let values = match &body.dense_vectors {
+        None => pack_numbers(body.expand(json)),
+        Some(vectors) => Ok(vectors[parse_json::<[usize; 1]>(json.get().as_bytes())?[0]].clone()),
+    };
+    match values {
         Ok(values) => Ok(Vector {
             generation,
             values,
@@ -289,8 +296,14 @@ fn pack_numbers(json: &[u8]) -> Result<Bytes, String> {
 mod tests {
     use super::*;
 
-    fn parse_text(text: &str) -> Result<Vec<f32>> {
-        parse_vector(String::new(), text.as_bytes()).map(|vector| vector.to_floats())
+    fn parse_text(text: &str) -> Result<Vec<f32>, String> {
+        pack_numbers(text.as_bytes()).map(|values| {
+            Vector {
+                values,
+                ..Vector::default()
+            }
+            .to_floats()
+        })
     }
 
     #[test]

@@ -1,9 +1,12 @@
 //! Points in responses, and the selectors that choose their parts.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use raftvec_api::{Hit, Item, ItemPage, KeySelection, Projection, StoredPayload};
+use raftvec_qdrant::Point;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
@@ -146,6 +149,27 @@ pub struct Record {
     shard_key: Option<Arc<Value>>,
 }
 
+impl Record {
+    pub fn select_payload(&self) -> Cow<'_, [u8]> {
+        let payload = self.payload.as_ref();
+        payload.map_or_else(Cow::default, |payload| {
+            payload.projection.select_payload(&payload.json)
+        })
+    }
+
+    /// `payload` is the result of [`Self::select_payload`].
+    pub fn to_grpc_point<'a>(&'a self, payload: &'a [u8]) -> Point<'a> {
+        Point {
+            id: self.id.as_ref().map(|id| &id.0),
+            version: self.version,
+            score: self.score,
+            payload,
+            vectors: self.vector.as_ref().map(|vectors| &*vectors.0),
+            shard_key: self.shard_key.as_deref(),
+        }
+    }
+}
+
 fn serialize_shard_key<S: Serializer>(
     key: &Option<Arc<Value>>,
     serializer: S,
@@ -167,11 +191,11 @@ pub fn measure_records(records: &[Record]) -> usize {
 #[derive(Serialize)]
 pub struct RecordPage {
     pub points: Vec<Record>,
-    next_page_offset: Option<PointId>,
+    pub next_page_offset: Option<PointId>,
 }
 
 struct SelectedPayload {
-    json: bytes::Bytes,
+    json: Bytes,
     projection: Arc<Projection>,
 }
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod collections;
 mod generations;
+mod grpc;
 mod payload_indexes;
 mod payloads;
 mod query;
@@ -15,17 +16,14 @@ use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{delete, get, post, put};
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
 use raftvec_api::Error;
 use raftvec_client::Client;
-use serde_json::{Value, json};
 
+pub use self::grpc::add_grpc_status_layer;
 use crate::HttpError;
 use crate::context::{Context, RouterState};
 use crate::session_header::attach_token;
-
-/// The release of Qdrant's REST API that the routes follow. Qdrant's clients compare it with theirs.
-const QDRANT_API_VERSION: &str = "1.21.0";
 
 /// Builds the HTTP API over `client`. `get_node_id` returns this node's id once it has joined a
 /// cluster, for `x-raftvec-routing: local`.
@@ -34,7 +32,6 @@ pub fn build_router(
     get_node_id: impl Fn() -> Option<u64> + Send + Sync + 'static,
 ) -> Router {
     Router::new()
-        .route("/", get(get_version))
         .route("/collections", get(collections::list_collections))
         .nest("/collections/{collection}", build_qdrant_routes())
         .nest(
@@ -51,11 +48,35 @@ pub fn build_router(
                 refuse_route(method, uri).await,
             )
         })
-        .with_state(Arc::new(RouterState {
-            // `copy_payload` checks the keys, on a blocking thread if the body is large.
-            client: client.without_payload_key_check(),
-            get_node_id: Box::new(get_node_id),
-        }))
+        .with_state(create_state(client, get_node_id))
+}
+
+/// Like [`build_router`], for Qdrant's gRPC API. The caller's layers remove the frame header from
+/// each request, and [`add_grpc_status_layer`] wraps them.
+pub fn build_grpc_router(
+    client: Client,
+    get_node_id: impl Fn() -> Option<u64> + Send + Sync + 'static,
+) -> Router {
+    let services = ["Points", "Collections", "Qdrant", "Snapshots"];
+    let router = services.into_iter().fold(Router::new(), |router, service| {
+        router.route(
+            &format!("/qdrant.{service}/{{method}}"),
+            post(grpc::serve_call),
+        )
+    });
+    (router.route_layer(middleware::from_fn(attach_token)))
+        .with_state(create_state(client, get_node_id))
+}
+
+fn create_state(
+    client: Client,
+    get_node_id: impl Fn() -> Option<u64> + Send + Sync + 'static,
+) -> Arc<RouterState> {
+    Arc::new(RouterState {
+        // `copy_payload` checks the keys, on a blocking thread if the body is large.
+        client: client.without_payload_key_check(),
+        get_node_id: Box::new(get_node_id),
+    })
 }
 
 /// Serves `GET /points/{name}` for the ids that another route's static path would shadow.
@@ -158,12 +179,6 @@ fn build_cluster_routes() -> Router<Arc<RouterState>> {
         .route("/placement", post(cluster::configure_placement))
         .route("/nodes/{name}", delete(cluster::remove_node))
         .route("/nodes/{name}/drain", post(cluster::drain_node))
-}
-
-async fn get_version() -> Json<Value> {
-    Json(
-        json!({"title": "raftvec", "version": QDRANT_API_VERSION, "raftvec_version": env!("CARGO_PKG_VERSION")}),
-    )
 }
 
 async fn refuse_route(method: Method, uri: Uri) -> HttpError {

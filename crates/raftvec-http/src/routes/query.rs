@@ -1,10 +1,12 @@
 //! Nearest-neighbor queries. The `search` routes are those of older Qdrant clients.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Instant;
 
 use axum::response::{AppendHeaders, IntoResponse};
 use raftvec_api::Result;
+use raftvec_qdrant::encode_group_id;
 use raftvec_query::{
     GroupId, MAX_SEARCH_COUNT, Search, SearchResult, TenantHit, check_batch_hit_count,
     check_result_size,
@@ -17,10 +19,12 @@ use crate::error::HttpResult;
 use crate::json::bounded::BoundedList;
 use crate::json::record::{Record, Selection, ShardKeyJson, measure_records};
 use crate::query_body::QueryBody;
+use crate::response_format::{PointsResult, write_records};
+use crate::response_writer::ResponseWriter;
 use crate::tenant_session::TenantSession;
 
 /// Its value is given as bytes, because a header value made from a `str` must be ASCII.
-const GENERATION_HEADER: &str = "x-raftvec-generation";
+pub const GENERATION_HEADER: &str = "x-raftvec-generation";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,6 +53,25 @@ struct GroupsResponse {
     /// Absent if the request has no query.
     #[serde(skip_serializing_if = "Option::is_none")]
     generation: Option<String>,
+}
+
+impl PointsResult for QueryResponse {
+    fn write_fields(&self, output: &mut ResponseWriter) -> io::Result<()> {
+        self.points.write_fields(output)
+    }
+}
+
+impl PointsResult for RecordGroup {
+    fn write_fields(&self, output: &mut ResponseWriter) -> io::Result<()> {
+        output.write_field(1, &encode_group_id(&self.id))?;
+        write_records(2, &self.hits, output)
+    }
+}
+
+impl PointsResult for GroupsResponse {
+    fn write_fields(&self, output: &mut ResponseWriter) -> io::Result<()> {
+        output.write_message(1, |output| self.groups.write_fields(output))
+    }
 }
 
 /// Converts the hits of one search to records.
@@ -139,7 +162,7 @@ fn build_generation_header(generation: Option<&str>) -> Option<(&'static str, Ve
     Some((GENERATION_HEADER, generation?.into()))
 }
 
-async fn execute_search<T: Serialize + Send + 'static>(
+async fn execute_search<T: PointsResult>(
     context: Context,
     format_result: fn(QueryResponse) -> T,
 ) -> HttpResult {
@@ -168,7 +191,7 @@ fn parse_searches(context: &Context) -> Result<(Vec<Search>, Vec<HitFormat>)> {
     Ok((searches, formats))
 }
 
-async fn execute_batch<T: Serialize + Send + 'static>(
+async fn execute_batch<T: PointsResult>(
     context: Context,
     format_result: fn(QueryResponse) -> T,
 ) -> HttpResult {

@@ -61,6 +61,7 @@ pub(crate) struct TlsIdentity {
 
 impl TlsIdentity {
     pub fn load(directory: &Path) -> anyhow::Result<Self> {
+        select_tls_provider();
         Ok(Self {
             ca_certificate: read_credential_file(&directory.join(CA_CERTIFICATE_FILE))?,
             certificate: read_credential_file(&directory.join(NODE_CERTIFICATE_FILE))?,
@@ -85,6 +86,12 @@ impl TlsIdentity {
         )
         .await
     }
+}
+
+/// Makes aws-lc the TLS provider of the process, unless it has one. `qdrant-client` also compiles in
+/// ring, which tonic would prefer, and with two providers rustls has no default.
+pub fn select_tls_provider() {
+    _ = tokio_rustls::rustls::crypto::aws_lc_rs::default_provider().install_default();
 }
 
 /// Reads a certificate or key, without the byte order mark that some editors add.

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod authentication;
+mod body_encoding;
 pub(crate) mod connection_backlog;
 pub(crate) mod connection_eviction;
 pub(crate) mod connection_monitor;

@@ -12,8 +12,11 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use raftvec_api::{Error, Result, catch_future_panic};
 use raftvec_auth::Caller;
+use raftvec_qdrant::{CallTarget, estimate_decoded_bytes, is_qdrant_path};
 
+use crate::grpc_framing::GRPC_FRAME_HEADER_BYTES;
 use crate::ingress::admission::Protocol;
+use crate::ingress::body_encoding::{decode_body, is_compressed};
 use crate::ingress::tenant_hint::TenantHint;
 use crate::memory::json_size::estimate_json_element_bytes;
 use crate::memory::request_class::RequestClass;
@@ -75,8 +78,16 @@ async fn run_request<F: Future<Output = Response> + Send + 'static>(
     let (head, body) = request.into_parts();
     let chunks = collect_chunks(body).await?;
     let mut large_request_tenant = None;
-    if chunks.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BODY_BYTES {
+    let first_chunk = chunks.iter().find(|chunk| !chunk.is_empty());
+    if chunks.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BODY_BYTES
+        || is_compressed(&head, first_chunk.unwrap_or(&Bytes::new()))?
+    {
+        let target;
         let hint = match protocol {
+            Protocol::Http if is_qdrant_path(head.uri.path()) => {
+                target = CallTarget::from_chunks(&chunks, GRPC_FRAME_HEADER_BYTES);
+                TenantHint::from_qdrant_call(&head, &target)
+            }
             Protocol::Grpc => TenantHint::from_grpc_body(&chunks),
             Protocol::Http => TenantHint::from_http_request(&head, &chunks),
         };
@@ -106,8 +117,15 @@ async fn run_handler<F: Future<Output = Response>>(
         Ok([chunk]) => chunk,
         Err(chunks) => chunks.concat().into(),
     };
-    let _reservation = RequestClass::from_head(&head).reserve_memory(match protocol {
-        Protocol::Grpc => estimate_grpc_element_bytes(head.uri.path(), &body)?,
+    let (class, path) = (RequestClass::from_head(&head), head.uri.path());
+    let mut decompression = class.reserve_memory(0)?;
+    let body = match protocol {
+        Protocol::Grpc => body,
+        Protocol::Http => decode_body(&head, body, &mut decompression)?,
+    };
+    let _reservation = class.reserve_memory(match protocol {
+        Protocol::Grpc => estimate_grpc_element_bytes(path, &body)?,
+        Protocol::Http if is_qdrant_path(path) => estimate_decoded_bytes(path, &body),
         Protocol::Http => estimate_json_element_bytes(&body),
     })?;
     Ok(handle(Request::from_parts(head, Body::from(body))).await)

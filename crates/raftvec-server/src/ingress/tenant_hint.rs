@@ -9,6 +9,7 @@ use prost::Message;
 use prost::encoding::decode_varint;
 use raftvec_api::{Error, REPLICA_REFUSALS};
 use raftvec_auth::{Action, Caller};
+use raftvec_qdrant::CallTarget;
 
 use crate::grpc_framing::GRPC_FRAME_HEADER_BYTES;
 use crate::scheduler::{Scheduler, TenantKey};
@@ -16,6 +17,7 @@ use crate::scheduler::{Scheduler, TenantKey};
 /// The tags of length-delimited protobuf fields 1 and 2.
 const FIRST_FIELD_TAG: u8 = 0x0a;
 const SECOND_FIELD_TAG: u8 = 0x12;
+const TENANT_HEADER: &str = "x-raftvec-tenant";
 const SHARD_KEY_FIELD: &[u8] = b"\"shard_key\"";
 
 #[derive(Debug, Default, PartialEq)]
@@ -53,13 +55,22 @@ impl<'a> TenantHint<'a> {
             .skip_while(|&segment| segment != "collections");
         let header = head
             .headers
-            .get("x-raftvec-tenant")
+            .get(TENANT_HEADER)
             .map(|value| value.as_bytes());
         let mut outer_chunks = chunks.last().into_iter().chain(chunks.first());
         let tenant = header.or_else(|| outer_chunks.find_map(|chunk| find_shard_key(chunk)));
         Self {
             collection: segments.nth(1).unwrap_or_default(),
             tenant: decode_text(tenant.unwrap_or_default()),
+        }
+    }
+
+    /// Reads the tenant header, or else takes the tenant of `target`.
+    pub fn from_qdrant_call(head: &'a Parts, target: &'a CallTarget) -> Self {
+        let header = head.headers.get(TENANT_HEADER);
+        Self {
+            collection: &target.collection,
+            tenant: header.map_or(&target.tenant, |value| decode_text(value.as_bytes())),
         }
     }
 

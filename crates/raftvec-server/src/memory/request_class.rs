@@ -8,8 +8,22 @@ use raftvec_resources::{MAX_SMALL_REQUEST_BYTES, Reservation, get_memory_budget}
 use crate::memory::create_overload_error;
 
 /// The ends of the paths of the `POST` requests, in gRPC and HTTP, that wait for a shard's write pacer.
-const WRITE_PATH_SUFFIXES: [&str; 5] =
-    [".Data/Write", "/delete", "/payload", "/clear", "/backfill"];
+const WRITE_PATH_SUFFIXES: &[&str] = &[
+    ".Data/Write",
+    "/delete",
+    "/payload",
+    "/clear",
+    "/backfill",
+    "/points/batch",
+    "/Upsert",
+    "/Delete",
+    "/UpdateVectors",
+    "/UpdateBatch",
+    "Payload",
+    "FieldIndex",
+    "VectorName",
+    "ShardKey",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum RequestClass {
@@ -20,10 +34,10 @@ pub enum RequestClass {
 
 impl RequestClass {
     pub fn from_head(head: &Parts) -> Self {
-        let has_suffix = |suffix| head.uri.path().ends_with(suffix);
+        let has_suffix = |suffix: &&str| head.uri.path().ends_with(suffix);
         match head.method {
             Method::PUT | Method::DELETE => Self::Write,
-            Method::POST if WRITE_PATH_SUFFIXES.into_iter().any(has_suffix) => Self::Write,
+            Method::POST if WRITE_PATH_SUFFIXES.iter().any(has_suffix) => Self::Write,
             _ => Self::Read,
         }
     }
@@ -67,6 +81,8 @@ mod tests {
         for (method, path, expected) in [
             ("POST", "/raftvec.v1.Data/Write", Write),
             ("POST", "/raftvec.v1.Data/Read", Read),
+            ("POST", "/qdrant.Points/SetPayload", Write),
+            ("POST", "/qdrant.Points/Query", Read),
             ("PUT", "/collections/a/points", Write),
             ("POST", "/collections/a/points", Read),
             ("POST", "/collections/a/points/delete?wait=true", Write),

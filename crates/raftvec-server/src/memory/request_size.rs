@@ -5,11 +5,10 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use memchr::memchr_iter;
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use prost_reflect::{DescriptorPool, FieldDescriptor, Kind, MessageDescriptor, MethodDescriptor};
 use raftvec_api::payload_edit::Change;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, FILE_DESCRIPTOR_SET, Filter, PayloadEdit, Result};
+use raftvec_api::{Error, FILE_DESCRIPTOR_SET, Filter, PayloadEdit, Result, take_delimited_field};
 use raftvec_store::Shard;
 
 use crate::grpc_framing::MessageFraming;
@@ -130,19 +129,6 @@ fn estimate_message_bytes(index: usize, mut message: &[u8], depth: usize) -> usi
         };
     }
     byte_count
-}
-
-/// Returns the number and the value of the next length-delimited field.
-fn take_delimited_field<'a>(message: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
-    while !message.is_empty() {
-        let (number, wire_type) = decode_key(message).ok()?;
-        if wire_type == WireType::LengthDelimited {
-            let length = usize::try_from(decode_varint(message).ok()?).ok()?;
-            return Some((number, message.split_off(..length)?));
-        }
-        skip_field(wire_type, number, message, DecodeContext::default()).ok()?;
-    }
-    None
 }
 
 /// Returns what each replica that evaluates `filter` allocates for its conditions, values and ids.

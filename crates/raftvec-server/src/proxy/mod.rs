@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Router;
-use futures::future::OptionFuture;
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join};
 use raftvec_client::{Client, GrpcConfig, GrpcConnector};
 use raftvec_resources::enable_memory_budget;
 use tokio_util::sync::CancellationToken;
@@ -27,8 +28,11 @@ use crate::get_core_count;
 use crate::ingress::authentication::is_loopback_host;
 use crate::ingress::credentials::{CA_CERTIFICATE_FILE, TlsIdentity, read_credential_file};
 use crate::ingress::draining::add_draining_layer;
+use crate::ingress::grpc_server::serve_grpc;
 use crate::ingress::http_ingress::HttpIngress;
-use crate::ingress::listeners::{bind_listener, raise_descriptor_limit, serve_http};
+use crate::ingress::listeners::{
+    DescriptorShare, accept_connections, bind_listener, raise_descriptor_limit, serve_http,
+};
 use crate::metrics::monitoring_routes::build_probe_routes;
 use crate::node::DRAIN_TIMEOUT;
 use crate::scheduler::Scheduler;
@@ -43,6 +47,9 @@ pub struct ProxyConfig {
     /// Address of the proxy's HTTP API
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6333")]
     pub http_addr: String,
+    /// Address of the proxy's Qdrant gRPC API, which uses --http-tls-dir too [default: none]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub grpc_addr: Option<String>,
     /// Directory with the cluster's ca.pem, if the nodes use TLS
     #[arg(long, value_name = "DIR")]
     pub tls_dir: Option<PathBuf>,
@@ -94,17 +101,27 @@ pub async fn run_proxy(
         .transpose()
         .context("the certificate or key in --http-tls-dir is invalid")?;
     raise_descriptor_limit();
-    let listener = bind_listener("--http-addr", &config.http_addr, |address| {
-        ensure!(
-            address.ip().is_loopback() || tls.is_some(),
-            "--http-addr {address} is not a loopback address, so --http-tls-dir is required; \
-             `raftvec certs` creates it"
-        );
-        Ok(())
-    })?;
-    let is_public = !listener.local_addr()?.ip().is_loopback();
+    let mut is_public = false;
+    let mut bind = |flag: &str, address: &str| {
+        bind_listener(flag, address, |address| {
+            ensure!(
+                address.ip().is_loopback() || tls.is_some(),
+                "{flag} {address} is not a loopback address, so --http-tls-dir is required; \
+                 `raftvec certs` creates it"
+            );
+            is_public |= !address.ip().is_loopback();
+            Ok(())
+        })
+    };
+    let listener = bind("--http-addr", &config.http_addr)?;
+    let grpc_listener = (config
+        .grpc_addr
+        .as_deref()
+        .map(|address| bind("--grpc-addr", address)))
+    .transpose()?;
     let (shutdown_request, stop) = (CancellationToken::new(), CancellationToken::new());
-    let routes = build_routes(&config, connector, is_public, shutdown_request.clone());
+    let (routes, grpc_routes) =
+        build_routes(&config, connector, is_public, shutdown_request.clone());
     let routes = add_draining_layer(routes, shutdown_request.clone());
     tracing::info!(http = config.http_addr, seeds = ?config.seeds, "proxy is listening");
 
@@ -116,18 +133,32 @@ pub async fn run_proxy(
         tokio::time::sleep(DRAIN_TIMEOUT).await;
         tracing::warn!("closing connections that are still open after {DRAIN_TIMEOUT:?}");
     };
+    let grpc_server = OptionFuture::from(grpc_listener.map(|listener| {
+        let tls = tls.as_ref().map(|config| config.get_inner().into());
+        serve_grpc(
+            accept_connections(listener, DescriptorShare::Client),
+            grpc_routes,
+            tls,
+            stop.clone(),
+        )
+    }));
+    let servers = try_join(
+        serve_http(listener, routes, tls, stop.clone()),
+        grpc_server.map(Option::transpose),
+    );
     tokio::select! {
-        result = serve_http(listener, routes, tls, stop.clone()) => result,
+        result = servers => result.map(drop),
         () = shut_down => Ok(()),
     }
 }
 
+/// Returns the routes of HTTP, and those of gRPC.
 fn build_routes(
     config: &ProxyConfig,
     connector: GrpcConnector,
     is_public: bool,
     shutdown_request: CancellationToken,
-) -> Router {
+) -> (Router, Router) {
     let connector = Arc::new(ProxyConnector::new(connector));
     let client = Client::with_connector(&config.seeds, connector.clone());
     let plaintext_address = config
@@ -137,18 +168,20 @@ fn build_routes(
     let keys = ApiKeyCache::new(client.clone(), connector, is_public, plaintext_address);
     let metrics = ProxyMetrics::new();
 
-    let layer = RequestLayer {
+    let layer = Arc::new(RequestLayer {
         client: client.clone(),
         keys: keys.clone(),
         ingress: HttpIngress::new(Scheduler::new(get_core_count())),
         metrics: metrics.clone(),
-    };
+    });
+    let grpc_routes = layer.wrap_router(raftvec_http::build_grpc_router(client.clone(), || None));
     let routes = layer.wrap_router(raftvec_http::build_router(client.clone(), || None));
-    add_authentication_layer(metrics.build_route(), keys)
+    let routes = add_authentication_layer(metrics.build_route(), keys)
         .merge(routes)
         .merge(raftvec_http::build_asset_routes())
         .merge(build_probe_routes(
             build_readiness_check(client),
             shutdown_request,
-        ))
+        ));
+    (routes, raftvec_http::add_grpc_status_layer(grpc_routes))
 }

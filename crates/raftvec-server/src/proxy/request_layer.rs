@@ -24,8 +24,8 @@ pub struct RequestLayer {
 }
 
 impl RequestLayer {
-    pub fn wrap_router(self, router: Router) -> Router {
-        router.layer(from_fn_with_state(Arc::new(self), Self::run_request))
+    pub fn wrap_router(self: &Arc<Self>, router: Router) -> Router {
+        router.layer(from_fn_with_state(self.clone(), Self::run_request))
     }
 
     async fn run_request(State(layer): State<Arc<Self>>, request: Request, next: Next) -> Response {

@@ -12,6 +12,7 @@ mod load_generator;
 mod models;
 mod paging;
 mod points;
+mod qdrant_grpc;
 mod routing;
 mod selection;
 mod split_tenants;

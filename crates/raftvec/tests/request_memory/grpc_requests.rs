@@ -18,11 +18,20 @@ pub struct GrpcRequest {
     pub expected_code: Code,
 }
 
-fn format_header(length: usize) -> Vec<u8> {
+impl GrpcRequest {
+    pub fn get_path(&self) -> String {
+        match self.method.starts_with("qdrant.") {
+            true => format!("/{}", self.method),
+            false => format!("/raftvec.v1.{}", self.method),
+        }
+    }
+}
+
+pub fn format_header(length: usize) -> Vec<u8> {
     [&[0][..], &(length as u32).to_be_bytes()].concat()
 }
 
-fn encode_frame(message: &impl Message) -> Vec<u8> {
+pub fn encode_frame(message: &impl Message) -> Vec<u8> {
     [
         format_header(message.encoded_len()),
         message.encode_to_vec(),

@@ -7,6 +7,7 @@
 mod allocator;
 mod grpc_requests;
 mod http_requests;
+mod qdrant_requests;
 
 use std::future::poll_fn;
 use std::time::Duration;
@@ -162,12 +163,23 @@ async fn no_request_allocates_more_than_it_reserves() -> Result<()> {
         }
     }
     let channel = build_channel(&cluster.nodes[0].grpc_address.to_string(), None, None)?;
-    for request in grpc_requests::list_grpc_requests() {
-        let body = tonic::codegen::Bytes::from(request.body);
+    for request in grpc_requests::list_grpc_requests()
+        .into_iter()
+        .chain(qdrant_requests::list_qdrant_requests())
+    {
+        let body = tonic::codegen::Bytes::from(request.body.clone());
         let description = format!("{}: {}", request.name, request.method);
         let send_request = async || {
             wait_until(TIMEOUT, || async {
-                let call = http::Request::post(format!("/raftvec.v1.{}", request.method))
+                let call = http::Request::post(request.get_path())
+                    .header(
+                        "grpc-encoding",
+                        if body.first() == Some(&1) {
+                            "gzip"
+                        } else {
+                            "identity"
+                        },
+                    )
                     .body(tonic::body::Body::new(reqwest::Body::from(body.clone())))?;
                 let mut channel = channel.clone();
                 poll_fn(|context| channel.poll_ready(context)).await?;

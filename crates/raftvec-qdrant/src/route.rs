@@ -1,0 +1,33 @@
+//! The routes of the REST API that serve gRPC calls.
+
+/// A route of the REST API. It also determines the message of the response.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[expect(missing_docs, reason = "docs/http-api.md describes each route")]
+pub enum Route {
+    GetVersion,
+    ListCollections,
+    CreateCollection,
+    GetCollection,
+    CheckExistence,
+    DeleteCollection,
+    CreateShardKey,
+    ListShardKeys,
+    DeleteShardKey,
+    CreateIndex,
+    DropIndex,
+    AddVector,
+    DropVector,
+    Upsert,
+    UpdateVectors,
+    Delete,
+    SetPayload,
+    OverwritePayload,
+    DeletePayloadKeys,
+    ClearPayload,
+    Retrieve,
+    Scroll,
+    Count,
+    Query,
+    QueryBatch,
+    QueryGroups,
+}
