@@ -71,7 +71,7 @@ fn large_table_builds_a_graph_during_writes_that_only_its_own_counter_waits_for(
 }
 
 #[test]
-fn graph_search_finds_unlinked_rows_of_old_and_new_topics() {
+fn graph_search_finds_unlinked_rows_of_old_and_new_topics_through_the_cells() {
     let mut generator = Generator::new(DIMENSION, 2);
     let mut fixture = build_with_graph(Metric::Euclidean, &mut generator);
     let center = generator.sample_clustered(1);
