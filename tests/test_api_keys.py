@@ -207,7 +207,8 @@ def test_rate_limit_refuses_only_its_own_key(node, key_path, admin, path):
     new_key = f"{KEY_PREFIX}-limited"
     write_key_file(key_path, f'{new_key} {{"role": "read-write", "max_requests_per_s": 1}}')
     with node.connect(new_key) as client:
-        wait_until(lambda: client.get("/collections").is_success)
+        # An unknown route checks the key, and does not count against its rate.
+        wait_until(lambda: client.get("/unknown").status_code == 404)
         start_time = time.monotonic()
         for accepted_count in range(100):
             body = {"shard_key": TENANT, "points": [{"id": accepted_count, "vector": [1, 0]}]}
