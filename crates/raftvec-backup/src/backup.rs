@@ -1,4 +1,4 @@
-//! Copies one snapshot of each shard to a directory.
+//! Copies one snapshot of each shard to a directory or a bucket.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -7,16 +7,15 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use prost::Message;
-use raftvec_api::{Collection, check_min_cluster_version};
+use raftvec_api::Collection;
 use raftvec_snapshot::{Manifest, SnapshotFile};
 use raftvec_store::ShardMetadata;
 
 use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard};
-use crate::directory::BackupRecord;
-use crate::messages::access_repository;
+use crate::record::{BackupKind, BackupRecord, format_record_name};
 use crate::replica::{PinnedSnapshot, RemoteReplica};
 use crate::source_selector::SourceSelector;
-use crate::{BackupDirectory, CONCURRENT_FILE_COUNT, CONCURRENT_SHARD_COUNT, ClusterConnection};
+use crate::{BackupStore, CONCURRENT_FILE_COUNT, ClusterConnection};
 
 /// The result of [`create_backup`].
 #[derive(Debug)]
@@ -25,28 +24,29 @@ pub struct BackupReport {
     pub backup_id: String,
     /// Size of the files that the backup lists.
     pub total_bytes: u64,
-    /// Size of the files that the directory lacked.
+    /// Size of the files that the store lacked.
     pub copied_bytes: u64,
     /// The position of each shard.
     pub log_indexes: Vec<u64>,
 }
 
-/// Adds a backup of `collection` to `directory`. `progress` counts bytes.
+/// Adds a backup of `collection` to `store`. `progress` counts bytes.
 ///
 /// The backup is the state of all shards at one instant during the call. An interruption leaves the
 /// earlier backups intact, and the next call reuses its files.
 pub async fn create_backup(
     connection: &ClusterConnection,
     collection: &Collection,
-    directory: &BackupDirectory,
+    store: &BackupStore,
     progress: &ProgressBar,
 ) -> Result<BackupReport> {
     let spec = collection.spec.clone().unwrap_or_default();
-    let backup_id = directory.create_backup_id(&spec.name)?;
+    let newest_id = store.check_addition(collection, BackupKind::Manual).await?;
+    let backup_id = store.create_backup_id(jiff::Timestamp::now(), newest_id.as_deref())?;
     let topology = connection.client.refresh_topology().await?;
-    check_min_cluster_version(topology.get_cluster_version())?;
+    store.check_cluster_version(topology.get_cluster_version())?;
     let backup = Backup {
-        directory,
+        store,
         progress,
         copied_bytes: AtomicU64::new(0),
     };
@@ -54,7 +54,7 @@ pub async fn create_backup(
     // Any topology may be outdated, so the captured states decide whether the capture is complete.
     let manifests = loop {
         let manifests = backup.copy_collection(connection, &collection).await?;
-        let shards = directory.load_metadata(&manifests)?;
+        let shards = store.load_metadata(&manifests).await?;
         let shard_counts = shards.iter().map(ShardMetadata::get_min_shard_count);
         let shard_count = shard_counts.max().unwrap_or(0);
         if shard_count <= manifests.len() {
@@ -68,9 +68,12 @@ pub async fn create_backup(
         collection_uuid: collection.uuid.clone(),
         spec: spec.encode_to_vec(),
         manifests,
-        is_point_in_time: true,
+        kind: BackupKind::Manual,
     };
-    directory.write_record(&backup_id, &record)?;
+    (store
+        .storage
+        .write_record(&format_record_name(&backup_id), &record, None))
+    .await?;
     Ok(BackupReport {
         backup_id,
         total_bytes: record.get_total_bytes(),
@@ -85,7 +88,7 @@ pub async fn create_backup(
 }
 
 struct Backup<'a> {
-    directory: &'a BackupDirectory,
+    store: &'a BackupStore,
     progress: &'a ProgressBar,
     copied_bytes: AtomicU64,
 }
@@ -134,7 +137,7 @@ impl Backup<'_> {
             .map(async |(index, (source, snapshot))| {
                 name_shard(index, self.copy_snapshot(source, snapshot).await)
             })
-            .buffered(CONCURRENT_SHARD_COUNT)
+            .buffered(self.store.storage.get_concurrent_shard_count())
             .try_collect();
         manifests.await
     }
@@ -144,15 +147,10 @@ impl Backup<'_> {
         replica: &RemoteReplica,
         snapshot: PinnedSnapshot,
     ) -> Result<Manifest> {
-        let repository = &self
-            .directory
-            .open_snapshot(replica.route.shard_index, &snapshot.manifest)?;
+        let files =
+            (self.store.storage).open_snapshot(replica.route.shard_index, &snapshot.manifest)?;
         let copy_file = async |SnapshotFile { file, .. }| {
-            // A reused file is verified, so that damage does not spread to new backups.
-            let verification =
-                access_repository(repository, move |repository| repository.verify_file(&file));
-            if verification.await.is_err() {
-                replica.download_file(file, repository).await?;
+            if files.store_file(file, replica).await? {
                 self.copied_bytes.fetch_add(file.length, Ordering::Relaxed);
             }
             self.progress.inc(file.length);

@@ -1,26 +1,31 @@
-//! Backs up a collection to a directory, and restores it into any cluster.
+//! Backs up a collection to a directory or an S3 bucket, and restores it into any cluster.
 //!
 //! A backup is one snapshot of each shard, all of one instant, graphs included. Snapshot files are
-//! named by their content, so a backup copies only the files that its directory lacks.
-//! `docs/data.md` describes the directory and the guarantees.
+//! named by their content, so a backup copies only the files that are not stored yet.
+//! `docs/data.md` describes the layout and the guarantees.
 
 mod backup;
+mod bucket;
 mod capture;
 mod directory;
 pub mod file_stream;
 pub mod messages;
 mod paced_call;
+mod record;
 mod replica;
 mod restore;
 mod restore_memory;
+mod retention;
 mod source_selector;
+mod storage;
+mod store;
 
 pub use backup::{BackupReport, create_backup};
-pub use directory::BackupDirectory;
+pub use bucket::{Bucket, BucketUrl, TRANSFER_MEMORY_BYTES};
+pub use record::ShardFile;
 pub use replica::ClusterConnection;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use store::BackupStore;
 
-/// Shards that are copied at a time. One transfers while another is verified or loaded.
-const CONCURRENT_SHARD_COUNT: usize = 2;
 /// Files of one shard that are copied at a time.
 const CONCURRENT_FILE_COUNT: usize = 4;

@@ -1,7 +1,7 @@
 //! Converts between a repository and the messages of the `Backup` service. Both ends use it.
 
 use raftvec_api::{Error, ErrorCode, FileId, Result, ShardSnapshot};
-use raftvec_snapshot::{FileRef, Manifest, Repository};
+use raftvec_snapshot::{FileRef, MAX_CONTENT_BYTES, Manifest, Repository};
 use raftvec_transport::{decode_message, encode_message};
 
 /// Returns the message for `manifest`, which the collection `source_uuid` saved, without a route.
@@ -33,6 +33,11 @@ pub fn decode_file_id(id: Option<FileId>) -> Result<FileRef> {
     let hash = hash[..].try_into().map_err(|_| {
         Error::invalid_argument(format!("file.hash has {} bytes; expected 16", hash.len()))
     })?;
+    if length > MAX_CONTENT_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "file.length is {length}; the limit is {MAX_CONTENT_BYTES}"
+        )));
+    }
     Ok(FileRef {
         hash: u128::from_be_bytes(hash),
         length,

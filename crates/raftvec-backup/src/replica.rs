@@ -8,14 +8,15 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftvec_api::backup_client::BackupClient;
 use raftvec_api::{
-    CaptureRequest, CaptureResponse, Collection, Error, FileChunk, GetTopologyRequest, Node,
-    PauseWritesResponse, RestoreMemoryRequest, RestoreState, ShardRoute, ShardSnapshot,
+    BucketFile, CaptureRequest, CaptureResponse, Collection, Error, FileChunk, GetTopologyRequest,
+    Node, PauseWritesResponse, RestoreMemoryRequest, RestoreState, ShardRoute, ShardSnapshot,
 };
 use raftvec_client::{Client, GrpcChannel, GrpcConfig, GrpcConnector, NodeConnector};
 use raftvec_snapshot::{FileRef, Manifest, Repository};
 use raftvec_transfer::UploadPacer;
 use tonic::{Response, Streaming};
 
+use crate::bucket::BucketUrl;
 use crate::file_stream::{FileSink, FileSource, get_stream_bytes};
 use crate::messages::{decode_manifest, encode_file_id};
 use crate::paced_call::PacedCall;
@@ -132,6 +133,9 @@ pub(crate) struct RemoteReplica {
     pacer: UploadPacer,
 }
 
+/// Says why a stored file cannot be used.
+pub(crate) struct Damage(pub String);
+
 /// A snapshot whose files the replica keeps until this is dropped.
 pub(crate) struct PinnedSnapshot {
     pub manifest: Manifest,
@@ -235,12 +239,35 @@ impl RemoteReplica {
         .await
     }
 
+    pub async fn upload_to_bucket(&self, file: FileRef, url: &BucketUrl) -> Result<()> {
+        let request = self.build_bucket_file(file, url);
+        extract_body(self.service.clone().upload_to_bucket(request).await).map(drop)
+    }
+
+    pub async fn download_from_bucket(
+        &self,
+        file: FileRef,
+        url: &BucketUrl,
+    ) -> Result<Option<Damage>> {
+        let request = self.build_bucket_file(file, url);
+        let response = extract_body(self.service.clone().download_from_bucket(request).await)?;
+        Ok(response.damage.map(Damage))
+    }
+
     pub async fn begin_restore(&self, snapshot: ShardSnapshot) -> Result<RestoreState> {
         extract_body(self.service.clone().begin_restore(snapshot).await)
     }
 
     pub async fn finish_restore(&self, snapshot: ShardSnapshot) -> Result<()> {
         extract_body(self.service.clone().finish_restore(snapshot).await).map(drop)
+    }
+
+    fn build_bucket_file(&self, file: FileRef, url: &BucketUrl) -> BucketFile {
+        BucketFile {
+            route: Some(self.route.clone()),
+            file: Some(encode_file_id(file)),
+            url: url.to_string(),
+        }
     }
 
     fn build_header(&self, file: FileRef) -> FileChunk {

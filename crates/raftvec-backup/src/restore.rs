@@ -11,17 +11,17 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use raftvec_api::{
-    Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot,
-    check_cluster_version, check_min_cluster_version,
+    Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot, check_cluster_version,
 };
-use raftvec_snapshot::{Manifest, Repository, SnapshotFile};
+use raftvec_snapshot::{Manifest, SnapshotFile};
 use raftvec_store::{ShardMetadata, plan_repairs};
 
-use crate::directory::BackupRecord;
-use crate::messages::{access_repository, encode_file_id, encode_snapshot};
-use crate::replica::RemoteReplica;
+use crate::messages::{encode_file_id, encode_snapshot};
+use crate::record::BackupRecord;
+use crate::replica::{Damage, RemoteReplica};
 use crate::restore_memory::RestoreMemory;
-use crate::{BackupDirectory, CONCURRENT_FILE_COUNT, CONCURRENT_SHARD_COUNT, ClusterConnection};
+use crate::storage::SnapshotFiles;
+use crate::{BackupStore, CONCURRENT_FILE_COUNT, ClusterConnection};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Attempts to reach a replica that is still being opened, or whose node restarts.
@@ -51,23 +51,24 @@ pub struct RestoreReport {
     pub repairs: Vec<ShardRepair>,
 }
 
-/// Creates a collection from a backup in `directory`, and waits until it serves. `progress` counts
+/// Creates a collection from a backup in `store`, and waits until it serves. `progress` counts
 /// bytes. After an interruption, a call with the same backup resumes the restore.
 pub async fn restore_backup(
     connection: &ClusterConnection,
-    directory: &BackupDirectory,
+    store: &BackupStore,
     options: RestoreOptions,
     progress: &ProgressBar,
 ) -> Result<RestoreReport> {
-    let backup_id = options
-        .backup_id
-        .map_or_else(|| directory.find_newest_id(), Ok)?;
-    let record = directory.read_record(&backup_id)?;
+    let backup_id = match options.backup_id {
+        Some(backup_id) => backup_id,
+        None => store.find_newest_id().await?,
+    };
+    let record = store.read_record(&backup_id).await?;
     let mut source = record.decode_spec()?;
-    let metadata = directory.load_metadata(&record.manifests)?;
+    let metadata = store.load_metadata(&record.manifests).await?;
     check_all_shards_present(&backup_id, &metadata)?;
     let topology = connection.client.refresh_topology().await?;
-    check_min_cluster_version(topology.get_cluster_version())?;
+    store.check_cluster_version(topology.get_cluster_version())?;
     for shard in &metadata {
         shard.recover_storage_options(&mut source);
         check_cluster_version(
@@ -83,7 +84,7 @@ pub async fn restore_backup(
     let shard_bytes = (metadata.iter().zip(&record.manifests))
         .map(|(shard, manifest)| shard.estimate_resident_bytes(manifest))
         .collect();
-    let repairs = plan_repairs(&source, metadata, record.is_point_in_time);
+    let repairs = plan_repairs(&source, metadata, record.is_point_in_time());
     let spec = CollectionSpec {
         name: options.collection.unwrap_or_else(|| source.name.clone()),
         replication_factor: options
@@ -97,7 +98,7 @@ pub async fn restore_backup(
     let collection = &connection.client.create_collection(spec.clone()).await?;
     let restore = Restore {
         connection,
-        directory,
+        store,
         progress,
         record,
         repairs,
@@ -141,7 +142,7 @@ fn check_all_shards_present(backup_id: &str, shards: &[ShardMetadata]) -> Result
 
 struct Restore<'a> {
     connection: &'a ClusterConnection,
-    directory: &'a BackupDirectory,
+    store: &'a BackupStore,
     progress: &'a ProgressBar,
     record: BackupRecord,
     repairs: Vec<ShardRepair>,
@@ -167,7 +168,7 @@ impl Restore<'_> {
                 let result = self.upload_snapshot(shard).await;
                 result.with_context(|| shard.replica.description.clone())
             })
-            .buffer_unordered(CONCURRENT_SHARD_COUNT)
+            .buffer_unordered(self.store.storage.get_concurrent_shard_count())
             .try_collect::<()>()
             .await?;
         self.progress.set_message("waiting for all replicas");
@@ -197,7 +198,7 @@ impl Restore<'_> {
                 snapshot: ShardSnapshot {
                     route: Some(replica.route.clone()),
                     repair: Some(self.repairs[shard_index as usize].clone()),
-                    keeps_write_ids: self.record.is_point_in_time,
+                    keeps_write_ids: self.record.is_point_in_time(),
                     max_item_version: self.max_item_version,
                     ..encode_snapshot(&self.record.collection_uuid, manifest)
                 },
@@ -214,9 +215,12 @@ impl Restore<'_> {
             return Ok(());
         };
         let shard_index = shard.replica.route.shard_index;
-        let repository = self.directory.open_snapshot(shard_index, shard.manifest)?;
+        let source = self
+            .store
+            .storage
+            .open_snapshot(shard_index, shard.manifest)?;
         stream::iter(files)
-            .map(|entry| self.upload_file(&shard.replica, &repository, entry))
+            .map(|entry| self.upload_file(&shard.replica, &source, entry))
             .buffer_unordered(CONCURRENT_FILE_COUNT)
             .try_collect::<()>()
             .await?;
@@ -232,13 +236,13 @@ impl Restore<'_> {
     async fn upload_file(
         &self,
         replica: &RemoteReplica,
-        repository: &Repository,
+        source: &SnapshotFiles<'_>,
         SnapshotFile { file, is_derived }: SnapshotFile,
     ) -> Result<()> {
-        match access_repository(repository, move |repository| repository.verify_file(&file)).await {
-            Ok(_) => replica.upload_file(file, repository).await?,
-            Err(_) if is_derived => _ = self.skipped_file_count.fetch_add(1, Ordering::Relaxed),
-            Err(error) => anyhow::bail!("the backup is damaged or unreadable: {}", error.message),
+        match source.restore_file(file, replica).await? {
+            None => {}
+            Some(_) if is_derived => _ = self.skipped_file_count.fetch_add(1, Ordering::Relaxed),
+            Some(Damage(reason)) => anyhow::bail!("the backup is damaged or unreadable: {reason}"),
         }
         self.progress.inc(file.length);
         Ok(())

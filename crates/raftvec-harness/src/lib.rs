@@ -36,7 +36,7 @@ pub use dataset::{Dataset, Distribution, Generation};
 pub use http_client::build_http_client;
 pub use http_database::HttpDatabase;
 pub use local::{
-    ClusterOptions, DiskCopy, LocalCluster, LocalNode, MemoryUsage, find_raftvec_binary,
+    ClusterOptions, DiskCopy, LocalCluster, LocalNode, LocalS3, MemoryUsage, find_raftvec_binary,
     list_allowed_cores, pin_current_thread,
 };
 pub use migration::{Migration, MigrationProgress};

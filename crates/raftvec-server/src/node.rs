@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
+use crate::backup::bucket_transfers::BucketTransfers;
 use crate::backup::service::build_backup_routes;
 use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::{add_authentication_layer, add_host_check_layer};
@@ -92,6 +93,7 @@ pub async fn run_node(
         transport,
         log_store.clone(),
         config.payloads_on_disk,
+        BucketTransfers::new(bulk_runtime.handle.clone()),
     )?;
 
     let stop = CancellationToken::new();
@@ -198,6 +200,7 @@ struct Node {
     metrics: Arc<RequestMetrics>,
     data_service: DataService,
     scheduler: Arc<Scheduler>,
+    bucket_transfers: Arc<BucketTransfers>,
     /// Cancelled once the node is about to stop.
     shutdown_request: CancellationToken,
 }
@@ -209,6 +212,7 @@ impl Node {
         transport: TcpTransport,
         log_store: LogStore,
         keeps_payloads_on_disk: bool,
+        bucket_transfers: Arc<BucketTransfers>,
     ) -> anyhow::Result<Self> {
         let peer_address = config.peer_address.clone();
         let peers = GrpcConnector::new(peer_config)?;
@@ -251,6 +255,7 @@ impl Node {
                 connector,
             },
             scheduler,
+            bucket_transfers,
             shutdown_request: CancellationToken::new(),
         })
     }
@@ -340,7 +345,8 @@ impl Node {
             self.scheduler.clone(),
             stop.clone(),
         );
-        let backup_routes = build_backup_routes(self.cluster.clone());
+        let backup_routes =
+            build_backup_routes(self.cluster.clone(), self.bucket_transfers.clone());
         let routes = routes.merge(backup_routes.reset_fallback());
         let routes = routes.merge(stream_routes.reset_fallback());
         add_authentication_layer(routes, keys)

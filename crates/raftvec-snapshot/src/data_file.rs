@@ -21,10 +21,11 @@ pub const BLOCK_BYTES: usize = 1 << 20;
 /// Hashing this much takes about 100 µs.
 const BYTES_PER_YIELD: usize = 256 << 10;
 /// Largest content length, which keeps offset arithmetic from overflowing.
-pub(crate) const MAX_CONTENT_BYTES: u64 = 1 << 40;
-pub(crate) const CHECKSUM_BYTES: usize = size_of::<u64>();
+pub const MAX_CONTENT_BYTES: u64 = 1 << 40;
+/// Length of a block's checksum.
+pub const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// Magic and format version (little-endian u32).
-pub(crate) const TRAILER: &[u8] = b"RVBLOCKS\x01\x00\x00\x00";
+pub const TRAILER: &[u8] = b"RVBLOCKS\x01\x00\x00\x00";
 
 /// Identity of a data file, determined by its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,11 +58,18 @@ impl FileRef {
         self.get_block_range(block_index).len()
     }
 
-    pub(crate) fn get_block_count(&self) -> u64 {
+    /// Returns the length of the file on disk.
+    pub fn get_stored_length(&self) -> u64 {
+        self.get_trailer_offset() + TRAILER.len() as u64
+    }
+
+    /// Returns the number of blocks.
+    pub fn get_block_count(&self) -> u64 {
         self.length.div_ceil(BLOCK_BYTES as u64)
     }
 
-    pub(crate) fn get_block_offset(&self, block_index: u64) -> u64 {
+    /// Returns the offset of a block, or the content's length if `block_index` is past the end.
+    pub fn get_block_offset(&self, block_index: u64) -> u64 {
         block_index
             .saturating_mul(BLOCK_BYTES as u64)
             .min(self.length)
@@ -138,7 +146,7 @@ pub struct Block {
 
 impl Block {
     /// Returns whether this is block `block_index` of `file`.
-    pub(crate) fn is_valid(&self, file: &FileRef, block_index: u64) -> bool {
+    pub fn is_valid(&self, file: &FileRef, block_index: u64) -> bool {
         block_index < file.get_block_count()
             && self.data.len() == file.get_block_length(block_index)
             && self.checksum == file.compute_checksum(block_index, &self.data)

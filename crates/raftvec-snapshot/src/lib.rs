@@ -13,14 +13,17 @@ mod manifest;
 mod record;
 mod repository;
 
-pub use data_file::{BLOCK_BYTES, Block, FileRef};
+pub use data_file::{BLOCK_BYTES, Block, CHECKSUM_BYTES, FileRef, MAX_CONTENT_BYTES, TRAILER};
 pub use error::{Error, Result};
 pub use file_system::{
     BUFFER_ALIGNMENT, CrashMode, FileSystem, HUGE_PAGE_BYTES, OsFileSystem, ReadableFile,
     SimulatedFileSystem, WritableFile, confirm_loaded_files,
 };
 pub use manifest::{Manifest, SnapshotContents, SnapshotFile};
-pub use record::{has_record_magic, read_record, write_record};
+pub use record::{
+    RECORD_MAGIC, decode_record, encode_record, has_record_magic, read_record, write_record,
+};
 pub use repository::{
-    FileHandle, LoadedFile, OpenFile, PartialFile, PreloadedFile, Repository, ScrubReport, Snapshot,
+    FileHandle, LoadedFile, OpenFile, PartialFile, PreloadedFile, Repository, ScrubReport,
+    Snapshot, format_data_file_name, parse_data_file_name,
 };

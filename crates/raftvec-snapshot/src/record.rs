@@ -15,7 +15,8 @@ use crate::error::WithPath;
 use crate::file_system::remove_or_warn;
 use crate::{Error, FileSystem, Result};
 
-const MAGIC: &[u8; 8] = b"RVRECORD";
+/// The first bytes of a record.
+pub const RECORD_MAGIC: &[u8; 8] = b"RVRECORD";
 
 /// Extension of a file that has not been renamed to its final name yet.
 pub(crate) const TEMPORARY_EXTENSION: &str = "tmp";
@@ -54,7 +55,10 @@ pub fn read_record<T: DeserializeOwned>(
 
 /// Returns whether the file at `path` starts like a record, without reading the rest.
 pub fn has_record_magic(file_system: &dyn FileSystem, path: &Path) -> Result<bool> {
-    Ok(file_system.read_at(path, 0, MAGIC.len()).with_path(path)? == MAGIC)
+    Ok(file_system
+        .read_at(path, 0, RECORD_MAGIC.len())
+        .with_path(path)?
+        == RECORD_MAGIC)
 }
 
 fn replace_file(
@@ -72,14 +76,16 @@ fn replace_file(
     file_system.sync_directory(path.parent().unwrap_or(path))
 }
 
-fn encode_record<T: Serialize>(version: u32, value: &T) -> io::Result<Vec<u8>> {
+/// Returns the bytes that [`write_record`] stores.
+pub fn encode_record<T: Serialize>(version: u32, value: &T) -> io::Result<Vec<u8>> {
     let payload = postcard::to_stdvec(value).map_err(io::Error::other)?;
-    let mut bytes = [MAGIC.as_slice(), &version.to_le_bytes(), &payload].concat();
+    let mut bytes = [RECORD_MAGIC.as_slice(), &version.to_le_bytes(), &payload].concat();
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     Ok(bytes)
 }
 
-fn decode_record<T: DeserializeOwned>(
+/// Verifies and decodes the bytes of a record. `path` names it in errors.
+pub fn decode_record<T: DeserializeOwned>(
     path: &Path,
     supported_version: u32,
     bytes: &[u8],
@@ -90,7 +96,7 @@ fn decode_record<T: DeserializeOwned>(
         .filter(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(**checksum))
         .ok_or_else(|| Error::damaged(path, "checksum mismatch"))?;
     let (version, payload) = body
-        .strip_prefix(MAGIC)
+        .strip_prefix(RECORD_MAGIC)
         .and_then(<[u8]>::split_first_chunk)
         .ok_or_else(|| Error::damaged(path, "invalid record header"))?;
     let version = u32::from_le_bytes(*version);

@@ -1,22 +1,26 @@
 //! `raftvec backup` and `raftvec restore`.
 
+use std::ffi::{OsStr, OsString};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use indicatif::HumanBytes;
 use raftvec_api::{Deactivation, ShardRepair};
-use raftvec_backup::{BackupDirectory, RestoreOptions, create_backup, restore_backup};
+use raftvec_backup::{
+    BackupStore, Bucket, BucketUrl, RestoreOptions, create_backup, restore_backup,
+};
 
 use crate::admin_client::{AdminClient, find_collection};
+use crate::local_path::check_local_path;
 use crate::output::{create_byte_progress, print_line};
 
 #[derive(clap::Args)]
 pub struct BackupCommand {
     /// Name of the collection
     collection: String,
-    /// Directory on this machine for the collection's backups
-    directory: PathBuf,
+    /// Directory on this machine, or s3://BUCKET/PREFIX, for the collection's backups
+    location: OsString,
     /// Afterwards remove all but this many of the newest backups [default: keep all]
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
@@ -26,9 +30,9 @@ pub struct BackupCommand {
 
 #[derive(clap::Args)]
 pub struct RestoreCommand {
-    /// Directory that `raftvec backup` wrote
-    directory: PathBuf,
-    /// Name of an ID.backup file in the directory, without the extension [default: the newest]
+    /// Directory or s3://BUCKET/PREFIX that holds the backups
+    location: OsString,
+    /// Name of an ID.backup file, without the extension [default: the newest]
     #[arg(long, value_name = "ID")]
     backup_id: Option<String>,
     /// Name of the new collection, which must not exist [default: the original name]
@@ -41,25 +45,48 @@ pub struct RestoreCommand {
     client: AdminClient,
 }
 
+/// clap does not parse it, because its error would repeat a URL that has a secret.
+enum Location {
+    Directory(PathBuf),
+    Bucket(Bucket),
+}
+
+impl Location {
+    fn parse(text: &OsStr) -> Result<Self> {
+        let url = text.to_string_lossy();
+        if BucketUrl::has_scheme(&url) {
+            return Ok(Self::Bucket(Bucket::open(url.parse()?)?));
+        }
+        let path = check_local_path(text.into()).map_err(|reason| {
+            let shown_url = url.rsplit('@').next().unwrap_or_default();
+            anyhow!("the location is {shown_url:?}: {reason}, or s3://BUCKET/PREFIX")
+        });
+        path.map(Self::Directory)
+    }
+
+    fn open_store(self, open_directory: fn(&Path) -> Result<BackupStore>) -> Result<BackupStore> {
+        match self {
+            Self::Directory(path) => open_directory(&path),
+            Self::Bucket(bucket) => Ok(BackupStore::from_bucket(bucket)),
+        }
+    }
+}
+
 pub async fn run_backup(command: BackupCommand) -> Result<()> {
+    let location = Location::parse(&command.location)?;
     let connection = command.client.connect_grpc().await?;
     let collection = find_collection(&connection.client, &command.collection).await?;
-    let directory = BackupDirectory::open_for_writing(&command.directory)?;
-    let report = create_backup(
-        &connection,
-        &collection,
-        &directory,
-        &create_byte_progress(),
-    )
-    .await?;
+    let store = location.open_store(BackupStore::open_directory_for_writing)?;
+    let report = create_backup(&connection, &collection, &store, &create_byte_progress()).await?;
     print_line(format!(
         "Created backup {}: {}, of which {} were copied.",
         report.backup_id,
         HumanBytes(report.total_bytes),
         HumanBytes(report.copied_bytes)
     ))?;
-    let damaged_ids = directory
+    let damaged_ids = store
         .remove_old_backups(command.keep.unwrap_or(NonZeroUsize::MAX))
+        .await
         .context("the backup is complete, but obsolete files were not removed")?;
     for id in damaged_ids {
         eprintln!(
@@ -70,14 +97,15 @@ pub async fn run_backup(command: BackupCommand) -> Result<()> {
 }
 
 pub async fn run_restore(command: RestoreCommand) -> Result<()> {
-    let directory = BackupDirectory::open_for_reading(&command.directory)?;
+    let store =
+        Location::parse(&command.location)?.open_store(BackupStore::open_directory_for_reading)?;
     let connection = command.client.connect_grpc().await?;
     let options = RestoreOptions {
         backup_id: command.backup_id,
         collection: command.collection,
         replication_factor: command.replication_factor,
     };
-    let report = restore_backup(&connection, &directory, options, &create_byte_progress()).await?;
+    let report = restore_backup(&connection, &store, options, &create_byte_progress()).await?;
     if report.skipped_file_count > 0 {
         eprintln!(
             "warning: {} index files of the backup are damaged; the nodes rebuild those indexes",

@@ -17,7 +17,7 @@ pub fn refuse_urls(command: Command) -> Command {
     })
 }
 
-fn check_local_path(path: PathBuf) -> Result<PathBuf, String> {
+pub fn check_local_path(path: PathBuf) -> Result<PathBuf, String> {
     match find_url_scheme(path.to_string_lossy().trim_start()) {
         Some(scheme) => Err(format!(
             "{scheme}:// URLs are not supported; expected a path on this machine (start it with ./ if it is one)"

@@ -54,7 +54,7 @@ enum Command {
     Import(bulk::ImportCommand),
     /// Write the items of a collection to a JSON Lines or .npy file
     Export(bulk::ExportCommand),
-    /// Add an incremental backup of a collection to a directory
+    /// Add an incremental backup of a collection to a directory or an S3 bucket
     Backup(backup::BackupCommand),
     /// Create a collection from a backup
     Restore(backup::RestoreCommand),

@@ -3,6 +3,7 @@
 mod disk;
 mod node;
 mod resources;
+mod s3;
 mod supervisor;
 mod tls;
 
@@ -17,6 +18,7 @@ use raftvec_client::Client;
 pub use self::disk::DiskCopy;
 pub use self::node::LocalNode;
 pub use self::resources::{MemoryUsage, list_allowed_cores, pin_current_thread};
+pub use self::s3::LocalS3;
 use self::supervisor::Supervisor;
 use crate::wait_until;
 

@@ -264,7 +264,7 @@ impl Drop for LocalNode {
     }
 }
 
-fn reserve_loopback_ip() -> Result<TcpListener> {
+pub(super) fn reserve_loopback_ip() -> Result<TcpListener> {
     loop {
         let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..u8::MAX));
         let ip = Ipv4Addr::new(127, second, third, fourth);

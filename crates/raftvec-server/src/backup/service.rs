@@ -12,15 +12,16 @@ use futures::stream::{self, BoxStream, StreamExt};
 use raftvec_api::backup_server::{Backup, BackupServer};
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::{
-    CaptureRequest, CaptureResponse, FileChunk, FinishRestoreResponse, PauseWritesResponse,
-    RestoreMemoryRequest, RestoreMemoryResponse, RestoreState, Result, ShardRoute, ShardSnapshot,
-    create_old_program_error, require_field,
+    BucketFile, BucketFileResponse, CaptureRequest, CaptureResponse, ErrorCode, FileChunk,
+    FinishRestoreResponse, PauseWritesResponse, RestoreMemoryRequest, RestoreMemoryResponse,
+    RestoreState, Result, ShardRoute, ShardSnapshot, create_old_program_error, require_field,
 };
 use raftvec_auth::{Action, Caller};
 use raftvec_backup::file_stream::{FileSink, FileSource};
 use raftvec_backup::messages::{
     access_repository, decode_file_id, decode_manifest, encode_file_id,
 };
+use raftvec_backup::{Bucket, ShardFile};
 use raftvec_replication::Seed;
 use raftvec_resources::Reservation;
 use raftvec_snapshot::Manifest;
@@ -30,6 +31,7 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::backup::bucket_transfers::BucketTransfers;
 use crate::backup::capture::{BackupCapture, get_repository};
 use crate::backup::restore_memory::reserve_restore_memory;
 use crate::ingress::admission::{BodyReservation, Protocol, add_admission_layer};
@@ -48,11 +50,12 @@ type ChunkStream = BoxStream<'static, tonic::Result<FileChunk>>;
 
 pub struct BackupService {
     cluster: ClusterNode,
+    transfers: Arc<BucketTransfers>,
 }
 
 /// Refuses a caller that is not an administrator before admission reads a message.
-pub fn build_backup_routes(cluster: ClusterNode) -> Router {
-    let server = BackupServer::new(BackupService { cluster });
+pub fn build_backup_routes(cluster: ClusterNode, transfers: Arc<BucketTransfers>) -> Router {
+    let server = BackupServer::new(BackupService { cluster, transfers });
     let routes = Routes::new(server.max_decoding_message_size(MAX_MESSAGE_BYTES));
     let routes = add_admission_layer(add_element_layer(routes.into_axum_router()), Protocol::Grpc);
     routes.layer(map_request(async |request: axum::extract::Request| {
@@ -75,6 +78,13 @@ fn build_chunk_response(
 
 fn reserve_manifest(snapshot: &ShardSnapshot) -> Result<Reservation<'static>> {
     reserve_request(snapshot.manifest.len() * MEMORY_PER_MANIFEST_BYTE)
+}
+
+fn decode_shard_file(shard: &ShardReplica, id: Option<raftvec_api::FileId>) -> Result<ShardFile> {
+    Ok(ShardFile {
+        shard_index: shard.shard_index,
+        file: decode_file_id(id)?,
+    })
 }
 
 /// An old command reserves no memory on the other voters. Its collection stays hidden.
@@ -229,6 +239,37 @@ impl Backup for BackupService {
             Ok(Some((FileChunk::default(), (requests, sink))))
         });
         Ok(build_chunk_response(responses.boxed(), reservation))
+    }
+
+    async fn upload_to_bucket(
+        &self,
+        request: Request<BucketFile>,
+    ) -> GrpcResult<BucketFileResponse> {
+        let BucketFile { route, file, url } = request.into_inner();
+        let url = url.parse()?;
+        let shard = self.find_serving_shard(require_field("route", route.as_ref())?)?;
+        let (file, repository) = (decode_shard_file(&shard, file)?, get_repository(&shard)?);
+        let upload = async move |bucket: Bucket| bucket.upload_file(file, &repository).await;
+        self.transfers.run_transfer(url, upload).await?;
+        Ok(BucketFileResponse::default().into())
+    }
+
+    async fn download_from_bucket(
+        &self,
+        request: Request<BucketFile>,
+    ) -> GrpcResult<BucketFileResponse> {
+        let BucketFile { route, file, url } = request.into_inner();
+        let url = url.parse()?;
+        let Some(shard) = self.find_unstarted_shard(&route)? else {
+            return Ok(BucketFileResponse::default().into());
+        };
+        let (file, repository) = (decode_shard_file(&shard, file)?, get_repository(&shard)?);
+        let download = async move |bucket: Bucket| bucket.download_file(file, &repository).await;
+        let damage = match self.transfers.run_transfer(url, download).await {
+            Err(error) if error.code() == ErrorCode::NotFound => Some(error.message),
+            result => result.map(|()| None)?,
+        };
+        Ok(BucketFileResponse { damage }.into())
     }
 
     async fn finish_restore(

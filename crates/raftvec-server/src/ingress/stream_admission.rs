@@ -55,20 +55,22 @@ pub async fn receive_message<T>(requests: &mut Streaming<T>) -> tonic::Result<Op
 pub async fn reserve_file_stream<T>(
     requests: &mut Streaming<T>,
 ) -> tonic::Result<Reservation<'static>> {
-    let wait_for_memory = async {
-        loop {
-            match reserve_response(FILE_STREAM_BYTES) {
-                Ok(reservation) => return reservation,
-                Err(_) => sleep(RESERVATION_POLL_INTERVAL).await,
-            }
-        }
-    };
     tokio::select! {
         biased;
-        reservation = wait_for_memory => Ok(reservation),
+        reservation = wait_for_memory(FILE_STREAM_BYTES) => Ok(reservation),
         _ = receive_message(requests) => Err(Error::overloaded(format!(
             "the node lacks the {FILE_STREAM_BYTES} bytes of memory for the copy of a file"
         )).into()),
+    }
+}
+
+/// Reserves the buffers of a transfer as soon as they fit.
+pub async fn wait_for_memory(byte_count: usize) -> Reservation<'static> {
+    loop {
+        match reserve_response(byte_count) {
+            Ok(reservation) => return reservation,
+            Err(_) => sleep(RESERVATION_POLL_INTERVAL).await,
+        }
     }
 }
 

@@ -30,3 +30,16 @@ impl Repository {
         self.commit_file(&path, &self.pin_file(*file))
     }
 }
+
+/// Returns the name of `file` in a repository's directory.
+pub fn format_data_file_name(file: FileRef) -> String {
+    FileName::Data(file).to_string()
+}
+
+/// Reverses [`format_data_file_name`].
+pub fn parse_data_file_name(name: &str) -> Option<FileRef> {
+    match FileName::parse(name)? {
+        FileName::Data(file) => Some(file),
+        _ => None,
+    }
+}

@@ -26,6 +26,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
+pub use self::backup::{format_data_file_name, parse_data_file_name};
 pub use self::download::PartialFile;
 use self::file_name::{FileName, ManifestId};
 pub use self::open_file::OpenFile;

@@ -1,5 +1,7 @@
 //! Stores a [`StoredState`] as a base file and a chain of deltas, one for each later snapshot.
 
+use std::path::PathBuf;
+
 use raftvec_api::CLUSTER_VERSION_4;
 use raftvec_snapshot::{Error, FileHandle, FileRef, Repository, Result};
 
@@ -17,6 +19,23 @@ pub(crate) struct SavedState {
     /// The base, and then the deltas.
     pub(super) files: Vec<FileRef>,
     pub(super) purged_files: PurgedFiles,
+}
+
+/// Applies the deltas to the base. `contents` have passed their checksums.
+pub(super) fn decode_chain(
+    contents: &[&[u8]],
+    get_path: impl Fn(usize) -> PathBuf,
+) -> Result<StoredState> {
+    let create_error = |(index, reason)| Error::UnsupportedContent {
+        path: get_path(index),
+        reason,
+    };
+    let deltas = decode_states(contents).map_err(create_error)?;
+    let mut state = StoredState::default();
+    for (index, delta) in deltas.into_iter().enumerate() {
+        state = (state.apply_delta(delta)).map_err(|reason| create_error((index, reason)))?;
+    }
+    Ok(state)
 }
 
 impl SavedState {
@@ -41,19 +60,10 @@ impl SavedState {
     }
 
     pub(super) fn load(repository: &Repository, files: Vec<FileRef>) -> Result<Self> {
-        // The files have passed their checksums.
-        let create_error = |(index, reason): (usize, _)| Error::UnsupportedContent {
-            path: repository.get_file_path(&files[index]),
-            reason,
-        };
         let loaded_files = repository.load_files(&files).into_iter();
         let loaded_files = loaded_files.collect::<Result<Vec<_>>>()?;
         let contents = Vec::from_iter(loaded_files.iter().map(|file| &file.bytes[..]));
-        let deltas = decode_states(&contents).map_err(create_error)?;
-        let mut state = StoredState::default();
-        for (index, delta) in deltas.into_iter().enumerate() {
-            state = (state.apply_delta(delta)).map_err(|reason| create_error((index, reason)))?;
-        }
+        let state = decode_chain(&contents, |index| repository.get_file_path(&files[index]))?;
         Ok(Self {
             state,
             files,

@@ -2,7 +2,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::Result;
-use raftvec_api::{Node, ShardRoute, ShardSnapshot};
+use raftvec_api::{BucketFile, Node, ShardRoute, ShardSnapshot};
 use raftvec_client::{GrpcConfig, GrpcConnector};
 use raftvec_harness::{ClusterOptions, LocalCluster, wait_until};
 
@@ -73,10 +73,18 @@ async fn every_backup_call_needs_an_admin_key_for_all_tenants() -> Result<()> {
                 .finish_restore(ShardSnapshot::default())
                 .await
                 .unwrap_err(),
+            service
+                .upload_to_bucket(BucketFile::default())
+                .await
+                .unwrap_err(),
+            service
+                .download_from_bucket(BucketFile::default())
+                .await
+                .unwrap_err(),
         ];
         assert_eq!(
             statuses.map(|status| status.code()),
-            [tonic::Code::PermissionDenied; 8]
+            [tonic::Code::PermissionDenied; 10]
         );
     }
     Ok(())

@@ -38,6 +38,9 @@ fn url_is_refused_in_place_of_each_path() {
             "serve --data-dir URL",
             "serve --runtime-dir URL",
         ] {
+            if url == "s3://bucket/x" && ["backup c URL", "restore URL"].contains(&arguments) {
+                continue;
+            }
             assert_refused(
                 Command::new(BINARY).args(arguments.replace("URL", url).split(' ')),
                 url,

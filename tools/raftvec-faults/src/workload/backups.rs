@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::{Describe, ReadRequest};
 use raftvec_backup::{
-    BackupDirectory, BackupReport, ClusterConnection, RestoreOptions, create_backup, restore_backup,
+    BackupReport, BackupStore, ClusterConnection, RestoreOptions, create_backup, restore_backup,
 };
 use raftvec_client::RequestOptions;
 use raftvec_history::{Backup, Event, Generation, Interval, Lookup, RestoredTenant};
@@ -35,7 +35,7 @@ const READ_DECLARED_TENANT_COUNT: u32 = 4;
 pub struct BackupClient {
     context: Arc<Context>,
     connection: ClusterConnection,
-    directory: BackupDirectory,
+    directory: BackupStore,
 }
 
 impl BackupClient {
@@ -44,7 +44,9 @@ impl BackupClient {
         Ok(Self {
             context: context.clone(),
             connection: ClusterConnection::new(endpoints.addresses, endpoints.config)?,
-            directory: BackupDirectory::open_for_writing(&context.recorder.get_path("backups"))?,
+            directory: BackupStore::open_directory_for_writing(
+                &context.recorder.get_path("backups"),
+            )?,
         })
     }
 
@@ -120,7 +122,7 @@ impl BackupClient {
         let report =
             create_backup(&self.connection, &collection, &self.directory, &progress).await?;
         let interval = self.context.recorder.end_interval(start);
-        self.directory.remove_old_backups(NonZeroUsize::MIN)?;
+        self.directory.remove_old_backups(NonZeroUsize::MIN).await?;
         Ok((interval, report))
     }
 

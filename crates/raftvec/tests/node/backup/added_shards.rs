@@ -1,7 +1,7 @@
 //! A backup has every shard that holds items, whatever topology its command has.
 
 use indicatif::ProgressBar;
-use raftvec_backup::{BackupDirectory, ClusterConnection, create_backup};
+use raftvec_backup::{BackupStore, ClusterConnection, create_backup};
 use raftvec_client::GrpcConfig;
 use raftvec_snapshot::{OsFileSystem, read_record, write_record};
 
@@ -37,7 +37,7 @@ async fn backup_with_an_outdated_topology_has_the_added_shards() -> Result<()> {
         topology: Some((*topology).clone()),
         ..Default::default()
     })?;
-    let directory = BackupDirectory::open_for_writing(fixture.directory.path())?;
+    let directory = BackupStore::open_directory_for_writing(fixture.directory.path())?;
     let (collection, progress) = (&topology.collections[0], ProgressBar::hidden());
     let report = create_backup(&connection, collection, &directory, &progress).await?;
     assert_eq!(report.log_indexes.len(), 2);

@@ -1,4 +1,5 @@
 mod added_shards;
+mod bucket;
 mod concurrent_changes;
 mod connector;
 mod consistency;

@@ -1,0 +1,194 @@
+//! The backups of one collection, in a directory or a bucket.
+//!
+//! A backup exists once its record does, and the record is written after all its files are
+//! durable. A file is removed only after every record that lists it.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
+use raftvec_api::{
+    CLUSTER_VERSION_4, Collection, check_cluster_version, check_min_cluster_version,
+};
+use raftvec_snapshot::{Error, Manifest};
+use raftvec_store::ShardMetadata;
+
+use crate::bucket::Bucket;
+use crate::directory::Directory;
+use crate::record::{
+    BackupKind, BackupRecord, RECORD_SUFFIX, find_backup_id, format_backup_id, format_record_name,
+    is_backup_id,
+};
+use crate::storage::Storage;
+
+/// The backups of one collection.
+pub struct BackupStore {
+    pub(crate) storage: Storage,
+}
+
+impl BackupStore {
+    /// Opens or creates a directory for backups, which excludes every other use of it.
+    pub fn open_directory_for_writing(path: &Path) -> Result<Self> {
+        let storage = Storage::Directory(Directory::open_for_writing(path)?);
+        Ok(Self { storage })
+    }
+
+    /// Opens a directory for restores.
+    pub fn open_directory_for_reading(path: &Path) -> Result<Self> {
+        let storage = Storage::Directory(Directory::open_for_reading(path)?);
+        Ok(Self { storage })
+    }
+
+    /// Uses `bucket` for backups and restores. Other processes may use it meanwhile.
+    pub fn from_bucket(bucket: Bucket) -> Self {
+        let storage = Storage::Bucket(bucket);
+        Self { storage }
+    }
+
+    /// Refuses a cluster whose nodes may lack the calls that this store needs.
+    pub(crate) fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
+        check_min_cluster_version(cluster_version)?;
+        if let Storage::Bucket(_) = self.storage {
+            check_cluster_version("a bucket", CLUSTER_VERSION_4, cluster_version)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the ids of the complete backups, oldest first. Other programs use the suffix too.
+    pub async fn list_backup_ids(&self) -> Result<Vec<String>> {
+        let mut names = self.list_record_names().await?;
+        names.retain(|name| is_backup_id(name));
+        Ok(names)
+    }
+
+    pub(crate) async fn list_record_names(&self) -> Result<Vec<String>> {
+        let names = self.storage.list_names().await?;
+        let names = names
+            .iter()
+            .flat_map(|name| name.strip_suffix(RECORD_SUFFIX));
+        Ok(names.map(str::to_owned).collect())
+    }
+
+    /// Reads those of `names` that an operator has chosen. They are never removed.
+    pub(crate) async fn read_renamed_records(
+        &self,
+        names: &[String],
+    ) -> Result<Vec<(String, BackupRecord)>> {
+        let mut records = Vec::new();
+        for name in names {
+            if !is_backup_id(name) && self.storage.is_record(&format_record_name(name)).await? {
+                records.push((name.clone(), self.read_record(name).await?));
+            }
+        }
+        Ok(records)
+    }
+
+    /// Checks that a backup of `collection` may be added, and returns the id of the newest one.
+    pub(crate) async fn check_addition(
+        &self,
+        collection: &Collection,
+        kind: BackupKind,
+    ) -> Result<Option<String>> {
+        let (mut ids, location) = (self.list_backup_ids().await?, &self.storage);
+        for id in ids.iter().rev() {
+            let Some(record) = self.read_intact_record(id).await? else {
+                continue;
+            };
+            let name = record.decode_spec()?.name;
+            let new_name = collection.spec.as_ref().map_or("", |spec| &spec.name);
+            ensure!(
+                name == new_name,
+                "{location} holds backups of collection {name:?}; use another directory or prefix for {new_name:?}"
+            );
+            // The retention of one kind would remove the other.
+            match [record.kind, kind].map(|kind| kind == BackupKind::Continuous) {
+                [true, false] => {
+                    bail!("{location} holds a continuous backup; use another directory or prefix")
+                }
+                [false, true] => {
+                    bail!("{location} holds backups of `raftvec backup`; use another prefix")
+                }
+                [true, true] if record.collection_uuid != collection.uuid => bail!(
+                    "{location} holds the continuous backup of another collection with the name {name:?}; use another prefix"
+                ),
+                _ => break,
+            }
+        }
+        Ok(ids.pop())
+    }
+
+    /// Returns the id for `time`, which must follow `newest_id`. Otherwise the new backup would
+    /// count as an old one.
+    pub(crate) fn create_backup_id(
+        &self,
+        time: Timestamp,
+        newest_id: Option<&str>,
+    ) -> Result<String> {
+        let id = format_backup_id(time);
+        if let Some(newest_id) = newest_id {
+            ensure!(
+                *id > *newest_id,
+                "{} holds backup {newest_id}, which is later than the current time {id}",
+                self.storage
+            );
+        }
+        Ok(id)
+    }
+
+    /// Reads the state files of `manifests`, which are in shard index order.
+    pub(crate) async fn load_metadata(&self, manifests: &[Manifest]) -> Result<Vec<ShardMetadata>> {
+        let load_shard = async |(shard_index, manifest)| {
+            let snapshot = self.storage.open_snapshot(shard_index, manifest)?;
+            let files = ShardMetadata::list_files(manifest)?.into_iter();
+            let contents = try_join_all(files.map(|file| snapshot.read_file(file))).await?;
+            anyhow::Ok(ShardMetadata::decode(manifest, &contents)?)
+        };
+        let shards = stream::iter((0..).zip(manifests)).map(&load_shard);
+        let shards = shards.buffered(crate::CONCURRENT_FILE_COUNT).try_collect();
+        shards.await.context("the backup is damaged or unreadable")
+    }
+
+    pub(crate) async fn read_record(&self, id: &str) -> Result<BackupRecord> {
+        let name = format_record_name(id);
+        let mut kind = BackupKind::default();
+        let mut result = self.storage.read_record(&name, kind as u32).await;
+        if let Err(error) = &result
+            && let Some(Error::UnsupportedVersion { version, .. }) = error.downcast_ref()
+            && let Some(stored_kind) = BackupKind::from_version(*version)
+        {
+            kind = stored_kind;
+            result = self.storage.read_record(&name, kind as u32).await;
+        }
+        let record = result?.with_context(|| format!("{} has no backup {id:?}", self.storage))?;
+        Ok(BackupRecord { kind, ..record })
+    }
+
+    /// Returns `None` if the record is damaged. A failed read is an error.
+    pub(crate) async fn read_intact_record(&self, id: &str) -> Result<Option<BackupRecord>> {
+        match self.read_record(id).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged { .. })) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the name of the newest backup. It fails if a renamed one cannot be ordered.
+    pub(crate) async fn find_newest_id(&self) -> Result<String> {
+        let names = self.list_record_names().await?;
+        let renamed_records = self.read_renamed_records(&names).await?;
+        let renamed_names = renamed_records.iter().map(|(name, _)| name.clone());
+        let newest_name = renamed_names
+            .chain(names.into_iter().filter(|name| is_backup_id(name)))
+            .max_by_key(|name| find_backup_id(name).map(str::to_owned))
+            .with_context(|| format!("{} has no complete backup", self.storage))?;
+        let newest_record = self.read_record(&newest_name).await?;
+        for (name, record) in &renamed_records {
+            ensure!(
+                find_backup_id(name).is_some() || newest_record.covers_record(record),
+                "backup {name:?} may be newer than backup {newest_name:?}; select one with --backup-id"
+            );
+        }
+        Ok(newest_name)
+    }
+}
