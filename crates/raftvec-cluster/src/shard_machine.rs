@@ -14,12 +14,6 @@ pub trait ShardMachine: StateMachine {
     /// It is called on async threads.
     fn describe_contents(&self) -> raftvec_api::ReplicaStatus;
 
-    /// Returns whether reads are slow until a restored state has been loaded into memory. The replica
-    /// serves meanwhile, but its node is not ready.
-    fn is_cold(&self) -> bool {
-        false
-    }
-
     /// Returns whether the state has yet to recover from the override with `epoch`.
     fn is_override_pending(&self, _epoch: u64) -> bool {
         false

@@ -43,6 +43,9 @@ pub struct ReplicationConfig {
     /// The replicas that may start at a time. A group is active until its new replica serves, and too
     /// many active groups keep each other from getting there.
     pub max_starting_count: usize,
+    /// The size of the executor's thread pool. Changes of state machines, which may wait for a save, take
+    /// at most a third of it. So do the captures that wait for them, and saves take a quarter.
+    pub max_blocking_thread_count: usize,
     /// Delay before each pass that verifies a group's snapshot files.
     pub scrub_interval: Duration,
     /// Limit of the snapshots that this node downloads plus the missed entries that it sends.
@@ -66,6 +69,7 @@ impl Default for ReplicationConfig {
             irrevocable_demotion_delay: Duration::from_secs(15),
             quiescence_delay: Duration::from_secs(5),
             max_starting_count: STARTING_REPLICAS_PER_CORE,
+            max_blocking_thread_count: 512,
             scrub_interval: Duration::from_secs(60),
             max_transfer_bytes_per_s: None,
             random_seed: 0,

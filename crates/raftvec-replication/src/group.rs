@@ -8,7 +8,7 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use raftvec_snapshot::Repository;
 use raftvec_transfer::{Fetcher, Progress};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -97,6 +97,8 @@ pub(crate) struct Group {
     pub needs_rebuild: watch::Sender<bool>,
     /// Set while the requested rebuild needs the operator override.
     pub may_hold_only_copy: AtomicBool,
+    /// Set while the caught-up replica leaves the reads to its peers, because its state is cold.
+    pub is_warming: AtomicBool,
     pub stop_token: CancellationToken,
     pub supervisor: TaskTracker,
     blocking_work: TaskTracker,
@@ -141,6 +143,7 @@ impl Group {
             stall_detector: Mutex::default(),
             needs_rebuild: watch::Sender::new(false),
             may_hold_only_copy: AtomicBool::new(false),
+            is_warming: AtomicBool::new(false),
             stop_token: CancellationToken::new(),
             supervisor: create_closed_tracker(),
             blocking_work: create_closed_tracker(),
@@ -221,6 +224,20 @@ impl Group {
             work()
         };
         self.host.executor.run(tracked_work).await
+    }
+
+    /// Like [`Self::run_blocking`], once `work` has one of `permits`.
+    pub async fn run_bounded<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let permit = permits.clone().acquire_owned().await;
+        let bounded_work = move || {
+            let _permit = permit;
+            work()
+        };
+        self.run_blocking(bounded_work).await
     }
 
     /// Returns a fetcher whose file operations count as blocking work.

@@ -176,6 +176,7 @@ impl Instance {
                 header: self.group.create_header(source),
                 vote: self.get_confirmed_vote(),
             }),
+            RaftRequest::GetColdUtilization => encode_message(&self.group.get_cold_utilization()),
             RaftRequest::WatchLeader(vote) => encode_message(&self.watch_leadership(vote).await),
             RaftRequest::RequestSnapshot(log_id) => {
                 self.handle_snapshot_request(log_id).await?;

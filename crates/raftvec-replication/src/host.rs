@@ -20,6 +20,7 @@ use crate::group::{Group, Placement};
 use crate::handler::RaftHandler;
 use crate::node_watch::NodeWatch;
 use crate::quiescence::MAX_IDLE_ACTIVE_COUNT;
+use crate::warm_up::estimate_cold_utilization;
 use crate::{GroupId, HostOptions, NodeId, Replica, ReplicationError, StateMachine, lifecycle};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,6 +47,11 @@ pub(crate) struct HostServices {
     pub start_permits: Arc<Semaphore>,
     /// Held while a scrub reads a file and pauses, so that the rate is that of the whole node.
     pub scrub_lock: tokio::sync::Mutex<()>,
+    /// See [`ReplicaHost::set_node_read_load`].
+    pub cold_utilization: Mutex<f32>,
+    /// See [`crate::ReplicationConfig::max_blocking_thread_count`].
+    pub state_change_permits: Arc<Semaphore>,
+    pub save_permits: Arc<Semaphore>,
     start_time: Instant,
 }
 
@@ -116,6 +122,7 @@ impl ReplicaHost {
     /// Creates a host without replicas. It requires a tokio runtime.
     pub fn new(options: HostOptions) -> Self {
         let options = Arc::new(options);
+        let thread_count = options.config.max_blocking_thread_count;
         let services = Arc::new(HostServices {
             donor: Arc::new(Donor::new(options.executor)),
             fetcher: Fetcher::new(options.transport.clone(), options.executor)
@@ -129,6 +136,9 @@ impl ReplicaHost {
             demotion_permits: Semaphore::new(MAX_IDLE_ACTIVE_COUNT),
             start_permits: Arc::new(Semaphore::new(options.config.max_starting_count)),
             scrub_lock: tokio::sync::Mutex::new(()),
+            cold_utilization: Mutex::default(),
+            state_change_permits: Arc::new(Semaphore::new(thread_count.div_ceil(3))),
+            save_permits: Arc::new(Semaphore::new(thread_count.div_ceil(4))),
             start_time: Instant::now(),
         });
         tokio::spawn(HostServices::sample_disk_health(Arc::downgrade(&services)));
@@ -256,6 +266,13 @@ impl ReplicaHost {
     /// Sets the CPU that the reads of a replica take. Returning nodes fetch the busiest groups first.
     pub fn set_read_load(&self, group_id: GroupId, cpu_cores: f32) {
         self.services.donor.set_read_load(group_id, cpu_cores);
+    }
+
+    /// Sets the reads of all replicas, for each of the node's cores. A returning peer estimates from
+    /// them what part of its own cores the reads would take while its state is cold.
+    pub fn set_node_read_load(&self, cpu_fraction: f32, reads_per_core_s: f32) {
+        *self.services.cold_utilization.lock() =
+            estimate_cold_utilization(cpu_fraction, reads_per_core_s);
     }
 
     /// Returns the free space of this node's disk.

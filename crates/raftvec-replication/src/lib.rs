@@ -41,6 +41,7 @@ mod stall;
 mod state_machine;
 mod status;
 mod stopped_replica;
+mod warm_up;
 
 pub use config::{AddressResolver, HostOptions, ReplicationConfig, STARTING_REPLICAS_PER_CORE};
 pub use demotion::DemotionArbiter;

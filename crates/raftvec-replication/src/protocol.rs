@@ -105,6 +105,9 @@ pub(crate) enum RaftRequest {
     },
     /// The response is a [`CurrentVote`]. Since cluster version 4.
     GetVote,
+    /// The response is an `Option<f32>`: if the replica serves, its node's
+    /// [cold utilization](crate::ReplicaHost::set_node_read_load). Since cluster version 4.
+    GetColdUtilization,
 }
 
 #[derive(Serialize, Deserialize)]

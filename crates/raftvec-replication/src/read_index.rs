@@ -221,6 +221,9 @@ impl Instance {
         loop {
             let epoch = gate.get_epoch();
             let refresh = async {
+                if !gate.is_open() {
+                    self.group.wait_until_warm().await;
+                }
                 gate.open(epoch, self.reduce_lag().await);
                 self.group.record_phase(self.group.get_phase());
                 self.group.services.wait_for_tick(REFRESH_INTERVAL).await;

@@ -98,6 +98,12 @@ impl Replica {
         self.group.gate.is_serving()
     }
 
+    /// Returns whether the replica waits for its state to become [warm](crate::StateMachine::is_cold)
+    /// before it serves.
+    pub fn is_warming(&self) -> bool {
+        self.group.is_warming.load(Ordering::Relaxed)
+    }
+
     /// Returns whether the replica has caught up since its start, and lacks only a leader to serve.
     pub fn is_waiting_for_leader(&self) -> bool {
         self.group.gate.is_waiting_for_leader()

@@ -36,6 +36,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Returns to the empty state and releases all files.
     fn reset(&self);
 
+    /// Returns whether reads are slow until a restored state has been loaded into memory. The replica
+    /// leaves the reads to busy peers meanwhile, and its node is not ready.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
     /// Estimates the derived work that a restart from the last snapshot would repeat.
     fn estimate_recovery_work(&self) -> RecoveryWork {
         RecoveryWork::default()

@@ -132,6 +132,7 @@ impl NodeConfig {
                     .and_then(|mbit_s| NonZeroU64::new(u64::from(mbit_s) * 1_000_000 / 8)),
                 max_starting_count: STARTING_REPLICAS_PER_CORE
                     * raftvec_resources::get_core_count(),
+                max_blocking_thread_count: raftvec_resources::get_max_blocking_thread_count(),
                 ..ReplicationConfig::default()
             },
         })

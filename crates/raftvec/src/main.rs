@@ -64,9 +64,13 @@ enum Command {
     Certs(certificates::CertificateOptions),
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
-    match run_command().await {
+fn main() -> ExitCode {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .max_blocking_threads(raftvec_resources::get_max_blocking_thread_count())
+        .enable_all()
+        .build()
+        .expect("cannot start the runtime");
+    match runtime.block_on(run_command()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             log_writer::write_final_line(&format!("error: {error:#}"));

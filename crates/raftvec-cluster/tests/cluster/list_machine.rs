@@ -94,13 +94,13 @@ impl StateMachine for ListMachine {
         };
         self.entries.lock().iter().map(add_entry).collect()
     }
-}
 
-impl ShardMachine for ListMachine {
     fn is_cold(&self) -> bool {
         *self.is_cold.lock()
     }
+}
 
+impl ShardMachine for ListMachine {
     fn measure_resident_bytes(&self) -> u64 {
         0
     }

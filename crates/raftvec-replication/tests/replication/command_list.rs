@@ -23,6 +23,7 @@ pub struct CommandList {
     /// Derived data that differs between replicas.
     pub index: Mutex<Option<Bytes>>,
     pub recovery_work: Arc<Mutex<RecoveryWork>>,
+    pub is_cold: Mutex<bool>,
     /// While a test holds it, nothing is applied.
     pub apply_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -106,6 +107,10 @@ impl StateMachine for CommandList {
             }
         }
         Ok(())
+    }
+
+    fn is_cold(&self) -> bool {
+        *self.is_cold.lock()
     }
 
     fn estimate_recovery_work(&self) -> RecoveryWork {

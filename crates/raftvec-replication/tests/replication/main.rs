@@ -21,4 +21,5 @@ mod repair;
 mod replaced_machines;
 mod resources;
 mod snapshots;
+mod warm_up;
 mod writes;

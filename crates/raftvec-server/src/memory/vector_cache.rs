@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use raftvec_cluster::ReplicaScan;
 use raftvec_priority::{ThreadPriority, lower_thread_priority, release_reserved_core};
+use raftvec_replication::StateMachine;
 use raftvec_resources::get_memory_budget;
 use tokio_util::sync::CancellationToken;
 
@@ -14,6 +15,11 @@ use crate::memory::edit_pressure::evict_payloads_for_edits;
 use crate::{ClusterNode, ShardReplica};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The time to serve of a warming replica includes up to two of these.
+const COLD_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A disk needs several outstanding reads for its throughput. A replica that serves gets one, because
+/// the reads of its queries would wait behind the others.
+const WARMING_READER_COUNT: usize = 4;
 /// Vectors leave memory above this percentage of the usage at which writes are refused.
 const EVICTION_PERCENT: u64 = 75;
 /// They are loaded only if the usage stays below this percentage.
@@ -41,11 +47,16 @@ pub fn start_vector_cache(cluster: &ClusterNode, stop: &CancellationToken) -> st
             let mut scan = ReplicaScan::new(&cluster);
             while !stop.is_cancelled() {
                 let mut shards = scan.list_replicas();
-                while !stop.is_cancelled() && load_vectors(shards) {
+                while !stop.is_cancelled() && load_vectors(&mut shards) {
                     shards = cluster.list_replicas();
                 }
+                let has_cold_replica = shards.iter().any(|shard| shard.machine.is_cold());
+                drop(shards);
                 release_reserved_core();
-                sleep(CHECK_INTERVAL);
+                sleep(match has_cold_replica {
+                    true => COLD_CHECK_INTERVAL,
+                    false => CHECK_INTERVAL,
+                });
             }
         })?;
     Ok(())
@@ -89,14 +100,20 @@ fn evict_vectors(cluster: &ClusterNode, mut shards: Vec<Arc<ShardReplica>>) {
 }
 
 /// Returns whether there was any work.
-fn load_vectors(mut shards: Vec<Arc<ShardReplica>>) -> bool {
-    let (used_bytes, threshold_bytes) = measure_memory(&shards, LOADING_PERCENT);
+fn load_vectors(shards: &mut [Arc<ShardReplica>]) -> bool {
+    let (used_bytes, threshold_bytes) = measure_memory(shards, LOADING_PERCENT);
     let mut available_bytes = threshold_bytes.saturating_sub(used_bytes);
-    // A recovering replica needs the disk and the cores more.
-    shards.retain(|shard| shard.replica.is_serving());
+    // Cold replicas that serve come first, because their reads are slow. Warm ones only merge segments.
+    shards.sort_by_cached_key(|shard| (!shard.machine.is_cold(), shard.replica.is_warming()));
     shards.iter().any(|shard| {
-        let machine = &shard.machine;
-        let did_work = machine.shard.cache_vectors(&mut available_bytes);
+        let (machine, replica) = (&shard.machine, &shard.replica);
+        let reader_count = match replica.is_warming() {
+            true => WARMING_READER_COUNT,
+            false if replica.is_serving() => 1,
+            // A recovering replica needs the disk and the cores more.
+            false => return false,
+        };
+        let did_work = (machine.shard).cache_vectors(&mut available_bytes, reader_count);
         if !did_work
             && machine.is_cold.load(Relaxed)
             && !machine.shard.is_index_in_files()

@@ -131,6 +131,10 @@ impl StateMachine for ShardMachine {
         self.shard.reset();
     }
 
+    fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+
     fn estimate_recovery_work(&self) -> RecoveryWork {
         RecoveryWork {
             unsaved_duration: self.shard.estimate_unsaved_link_duration()
@@ -188,10 +192,6 @@ fn convert_usage(usage: Usage) -> ReadTotals {
 }
 
 impl raftvec_cluster::ShardMachine for ShardMachine {
-    fn is_cold(&self) -> bool {
-        self.is_cold.load(Relaxed)
-    }
-
     fn measure_resident_bytes(&self) -> u64 {
         let statistics = self.shard.get_statistics();
         statistics

@@ -1,9 +1,9 @@
 //! Reading files into the page cache, without copying them.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
@@ -13,6 +13,17 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2};
 const PREFETCH_THREAD_COUNT: usize = 8;
 /// One file in this many is checked to decide whether the cache is cold.
 const SAMPLING_INTERVAL: usize = 32;
+
+/// All restores of the process share the threads.
+static PREFETCH_QUEUE: Mutex<PrefetchQueue> = Mutex::new(PrefetchQueue {
+    paths: VecDeque::new(),
+    thread_count: 0,
+});
+
+struct PrefetchQueue {
+    paths: VecDeque<PathBuf>,
+    thread_count: usize,
+}
 
 /// Page faults would read `file` into new huge pages, which in a virtual machine takes up to four
 /// times as long as this (journal 041).
@@ -29,13 +40,24 @@ pub(super) fn spawn_prefetch(paths: Vec<PathBuf>) {
     if 2 * sample.clone().filter(|path| is_uncached(path)).count() <= sample.len() {
         return;
     }
-    let queue = Arc::new(Mutex::new(paths.into_iter()));
-    for _ in 0..PREFETCH_THREAD_COUNT {
-        let queue = queue.clone();
-        let files = std::iter::from_fn(move || queue.lock().next()).flat_map(File::open);
+    let mut queue = PREFETCH_QUEUE.lock();
+    queue.paths.extend(paths);
+    while queue.thread_count < PREFETCH_THREAD_COUNT.min(queue.paths.len()) {
+        let files = std::iter::from_fn(take_queued_path).flat_map(File::open);
         let builder = thread::Builder::new().name("file-prefetch".into());
-        _ = builder.spawn(|| files.for_each(|file| _ = fill_page_cache(&file)));
+        if (builder.spawn(|| files.for_each(|file| _ = fill_page_cache(&file)))).is_err() {
+            return;
+        }
+        queue.thread_count += 1;
     }
+}
+
+/// Returns `None` if the calling thread must exit.
+fn take_queued_path() -> Option<PathBuf> {
+    let mut queue = PREFETCH_QUEUE.lock();
+    let path = queue.paths.pop_front();
+    queue.thread_count -= usize::from(path.is_none());
+    path
 }
 
 /// Returns whether reading the file's first byte would wait for the disk.

@@ -9,12 +9,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::partition::{Entry, KEY_HASH_BITS, Partition, ROW_NUMBER_MODULUS};
 use crate::item::{Id, ItemRecord, ItemTable, Key};
+use crate::prefetch::prefetch_element;
 use crate::rows::{Location, TableSegment};
 
 /// Partitions are built in parallel, and each grows on its own, so a resize is a short pause.
 const PARTITION_COUNT: usize = 256;
 /// Segments whose entries a restore buffers at a time. New memory is the main cost of a restore.
 const BUFFERED_SEGMENT_COUNT: usize = 8;
+const KEY_PREFETCH_DISTANCE: usize = 16;
 /// A map of this many rows is built in about a millisecond.
 const MAX_REBUILT_ROW_COUNT: usize = 1 << 16;
 
@@ -160,6 +162,11 @@ impl IdMap {
         let mut entries =
             Vec::from_iter((0..PARTITION_COUNT).map(|_| Vec::with_capacity(capacity)));
         for offset in segment.iter_live_offsets() {
+            // String ids lie between the payloads, too far apart for the hardware prefetcher.
+            if offset + KEY_PREFETCH_DISTANCE < segment.rows.get_row_count() {
+                let data = (segment.rows).get_resident_data(offset + KEY_PREFETCH_DISTANCE);
+                prefetch_element(data, 0);
+            }
             let (partition_index, key_hash) = self.hash_key(segment.rows.get_key(offset));
             entries[partition_index]
                 .push(Entry::new(segment.rows.row_numbers.get(offset), key_hash));

@@ -2,11 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
+use raftvec_priority::{ThreadPriority, lower_thread_priority, release_reserved_core};
 use raftvec_snapshot::{FileRef, Repository, Result};
 
 use super::storage::{FileData, Storage};
 use super::{FileAccess, Record, Segment, Table};
+
+/// The caller measures the memory again after about this many loads of each thread.
+const SEGMENTS_PER_READER: usize = 4;
 
 /// Data is evicted only to these files. Any other would keep its space after a save that fails on a
 /// full disk.
@@ -40,7 +47,13 @@ impl<R: Record> Segment<R> {
         let storage = self.load_storage().map(arc_swap::Guard::into_inner);
         let bytes = match storage.as_deref() {
             Some(Storage::File(file)) => file.load_column(self.get_data_bytes())?,
-            _ => self.collect_data()?,
+            Some(Storage::Sources(sources)) => {
+                // Reading their live rows one run at a time would take several times as long.
+                let mut uncached = sources.iter().filter(|source| !source.is_in_memory());
+                uncached.try_for_each(|source| source.cache_data())?;
+                self.collect_data()?
+            }
+            _ => return Ok(()),
         };
         self.replace_storage(Storage::Memory(bytes));
         Ok(())
@@ -91,20 +104,36 @@ impl<R: Record> Table<R> {
         evictable.map(|segment| segment.get_data_bytes()).sum()
     }
 
-    /// Gives one segment its own copy of its data in memory, and returns whether any needed that.
-    /// Unless `reads_files` is set, it only merges the sources of a compacted segment that are in
-    /// memory, which frees their dead rows.
-    pub fn cache_next_segment(&self, reads_files: bool) -> bool {
-        let mut segments = self.segments.iter().map(|segment| &segment.rows);
-        segments.any(|segment| {
-            let is_due = if segment.is_in_memory() {
-                segment.has_sources()
-            } else {
-                reads_files
-            };
-            // An error has quarantined the file, which starts its repair.
-            is_due && segment.cache_data().is_ok()
-        })
+    /// Gives a few segments their own copy of their data in memory, and returns whether any got one.
+    /// Without a `reader_count`, it only merges the sources of a compacted segment that are in memory,
+    /// which frees their dead rows. Otherwise it first reads files, on that many threads.
+    pub fn cache_next_segments(&self, reader_count: usize) -> bool {
+        let segments = self.segments.iter().map(|segment| &segment.rows);
+        let queue = Mutex::new(segments.clone().filter(|segment| !segment.is_in_memory()));
+        // An error has quarantined the file, which starts its repair.
+        let loaded_count = AtomicUsize::new(0);
+        let load_segments = || {
+            while loaded_count.load(Relaxed) < SEGMENTS_PER_READER * reader_count
+                && let Some(segment) = { queue.lock().next() }
+            {
+                loaded_count.fetch_add(segment.cache_data().is_ok().into(), Relaxed);
+            }
+        };
+        std::thread::scope(|scope| {
+            let uncached = segments.clone().filter(|segment| !segment.is_in_memory());
+            for _ in uncached.take(reader_count).skip(1) {
+                let builder = std::thread::Builder::new().name("vector-loading".into());
+                _ = builder.spawn_scoped(scope, || {
+                    lower_thread_priority(ThreadPriority::Reduced);
+                    load_segments();
+                    release_reserved_core();
+                });
+            }
+            load_segments();
+        });
+        let mut compacted = segments.filter(|segment| segment.has_sources());
+        loaded_count.into_inner() > 0
+            || compacted.any(|segment| segment.is_in_memory() && segment.cache_data().is_ok())
     }
 
     /// Makes segments read their files until `excess_bytes` of memory are released. Compacted

@@ -46,12 +46,12 @@ impl Shard {
         (view.generations.iter()).any(|generation| generation.index.has_unchecked_graph())
     }
 
-    /// Loads one segment of a generation whose remaining vectors fit into `available_bytes`, and
-    /// subtracts their size. Returns whether there was any work.
+    /// Loads a few segments of a generation whose remaining vectors fit into `available_bytes`, on
+    /// `reader_count` threads, and subtracts their size. Returns whether there was any work.
     ///
     /// A part of a generation is not loaded, because the page cache makes better use of that
     /// memory: it keeps the rows that queries read.
-    pub fn cache_vectors(&self, available_bytes: &mut usize) -> bool {
+    pub fn cache_vectors(&self, available_bytes: &mut usize, reader_count: usize) -> bool {
         self.list_generations_by_priority(|generation| !generation.vectors.is_fully_cached())
             .iter()
             .any(|generation| {
@@ -61,7 +61,7 @@ impl Shard {
                 *available_bytes = remaining_bytes.unwrap_or(*available_bytes);
                 generation
                     .vectors
-                    .cache_next_segment(remaining_bytes.is_some())
+                    .cache_next_segments(remaining_bytes.map_or(0, |_| reader_count))
             })
     }
 

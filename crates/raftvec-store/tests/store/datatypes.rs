@@ -68,7 +68,7 @@ fn on_disk_generation_leaves_memory_once_it_is_saved() {
             .try_restore(&repository, snapshot.manifest())
             .unwrap();
         replica.shard.evict_vectors(&repository, &mut 0);
-        assert!(!replica.shard.cache_vectors(&mut usize::MAX.clone()));
+        assert!(!replica.shard.cache_vectors(&mut usize::MAX.clone(), 3));
         assert_eq!(replica.shard.get_statistics().uncached_bytes > 0, on_disk);
         assert_eq!(replica.list_items(), items);
     }

@@ -165,9 +165,9 @@ fn answers_and_files_do_not_depend_on_which_vectors_are_in_memory() {
     let limit_bytes = uncached_bytes * 3 / 4;
     let get_available_bytes =
         || (limit_bytes + get_uncached_bytes(&replica) - uncached_bytes) as usize;
-    while replica.shard.cache_vectors(&mut get_available_bytes()) {}
+    while replica.shard.cache_vectors(&mut get_available_bytes(), 1) {}
     assert_eq!(get_uncached_bytes(&replica), uncached_bytes / 2);
-    while replica.shard.cache_vectors(&mut usize::MAX.clone()) {}
+    while replica.shard.cache_vectors(&mut usize::MAX.clone(), 3) {}
     assert_eq!(get_uncached_bytes(&replica), 0);
     assert_eq!(replica.list_items(), fixture.expected.list_items());
 }
@@ -240,11 +240,11 @@ fn damaged_vector_file_fails_only_its_reads_until_it_is_replaced() {
             // Damage to the metadata is found at once.
             if let Ok(replica) = fixture.try_restore(&repository) {
                 count_refused_reads(&replica, &fixture.expected);
-                while replica.shard.cache_vectors(&mut usize::MAX.clone()) {}
+                while replica.shard.cache_vectors(&mut usize::MAX.clone(), 3) {}
                 assert!(get_uncached_bytes(&replica) > 0 && !repository.has_file(&file));
                 repository.write_file(&[&content]).unwrap();
                 assert_eq!(replica.list_items(), fixture.expected.list_items());
-                while replica.shard.cache_vectors(&mut usize::MAX.clone()) {}
+                while replica.shard.cache_vectors(&mut usize::MAX.clone(), 3) {}
                 assert_eq!(get_uncached_bytes(&replica), 0);
                 damaged_count += 1;
             }
@@ -260,7 +260,7 @@ fn unreadable_payload_stops_all_reads_and_saves_also_after_an_index_build() {
     fixture.expected.write(create_payload_index("group"));
     let (file_system, repository) = fixture.copy_disk();
     let replica = fixture.try_restore(&repository).unwrap();
-    while replica.shard.cache_vectors(&mut usize::MAX.clone()) {}
+    while replica.shard.cache_vectors(&mut usize::MAX.clone(), 3) {}
     replica.replay_log(&fixture.expected.log);
     file_system.fail_reads_after(Some(100));
     replica.finish_maintenance();

@@ -24,7 +24,10 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
         let load_state = self.load_state.borrow().clone();
         let position = match load_state {
             LoadState::Pending(position) => position,
-            _ => self.access_state(|_, position| position.clone()).await?,
+            _ => {
+                self.access_state(None, |_, position| position.clone())
+                    .await?
+            }
         };
         Ok((position.last_log_id, position.last_membership))
     }
@@ -80,7 +83,7 @@ impl RaftStateMachine<TypeConfig> for Arc<Applier> {
         self.group.gate.close();
         let (log, meta) = (self.log.clone(), meta.clone());
         Ok(self
-            .access_state(move |_, _| log.adopt_snapshot(&meta))
+            .access_state(None, move |_, _| log.adopt_snapshot(&meta))
             .await??)
     }
 

@@ -11,7 +11,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_snapshot::{Manifest, Repository, Snapshot};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -114,6 +114,7 @@ impl Applier {
     /// worker task can outlive its shutdown, and must not change the next instance's state.
     async fn access_state<T: Send + 'static>(
         self: &Arc<Self>,
+        permits: Option<&Arc<Semaphore>>,
         operation: impl FnOnce(&dyn StateMachine, &mut SnapshotMeta) -> T + Send + 'static,
     ) -> Result<T> {
         let applier = self.clone();
@@ -129,12 +130,16 @@ impl Applier {
                 .set_applied_index(position.last_log_id.index().unwrap_or(0));
             Ok(output)
         };
-        self.group.run_blocking(work).await
+        match permits {
+            Some(permits) => self.group.run_bounded(permits, work).await,
+            None => self.group.run_blocking(work).await,
+        }
     }
 
     pub async fn apply_entries(self: &Arc<Self>, entries: Vec<Entry>) -> Result<Vec<Bytes>> {
         let applier = self.clone();
-        let apply = self.access_state(move |state_machine, position| {
+        let permits = Some(&self.group.services.state_change_permits);
+        let apply = self.access_state(permits, move |state_machine, position| {
             let started_at = Instant::now();
             if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
                 assert!(
@@ -203,7 +208,8 @@ impl Applier {
             .unwrap_or_default();
         self.group.gate.drain_reads().await;
         let (repository, new_position) = (self.repository.clone(), meta.clone());
-        let replace = self.access_state(move |state_machine, position| {
+        let permits = Some(&self.group.services.state_change_permits);
+        let replace = self.access_state(permits, move |state_machine, position| {
             // Resetting first avoids holding two copies of the state in memory.
             state_machine.reset();
             *position = SnapshotMeta::default();
@@ -221,7 +227,8 @@ impl Applier {
     pub async fn capture_snapshot(
         self: &Arc<Self>,
     ) -> Result<(SnapshotMeta, Box<dyn SnapshotWriter>)> {
-        self.access_state(|state_machine, position| {
+        // The changes that hold the permits may be waiting for this save.
+        self.access_state(None, |state_machine, position| {
             (position.clone(), state_machine.capture_snapshot())
         })
         .await
@@ -255,7 +262,8 @@ impl Applier {
             }
             Ok(())
         };
-        self.group.run_blocking(work).await
+        let permits = &self.group.services.save_permits;
+        self.group.run_bounded(permits, work).await
     }
 
     /// Runs `operation` on the repository, on the blocking executor.

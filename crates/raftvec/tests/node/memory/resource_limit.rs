@@ -27,11 +27,11 @@ fn set_initial_data_limit(node: &mut LocalNode) -> Result<()> {
     )?)
 }
 
-fn count_bulk_threads(node: &LocalNode) -> Result<usize> {
+fn count_threads(node: &LocalNode, name_prefix: &str) -> Result<usize> {
     let pid = node.get_pid().context("the node is not running")?;
     let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
     let names = threads.filter_map(|thread| fs::read_to_string(thread.path().join("comm")).ok());
-    Ok(names.filter(|name| name.trim() == "bulk").count())
+    Ok(names.filter(|name| name.starts_with(name_prefix)).count())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,11 +49,33 @@ async fn node_with_a_resource_limit_returns_empty_and_has_memory_for_writes() ->
     node.wait_until_ready().await?;
 
     // Idle threads remain for 10 s. The node has a worker for each of its two cores too.
-    let thread_count = count_bulk_threads(node)?;
+    let thread_count = count_threads(node, "bulk")?;
     assert!(thread_count <= 8 + 2, "thread_count={thread_count}");
     let memory = node.get_status().await?.memory.context("no memory usage")?;
     assert!(memory.used_bytes < memory.growth_limit_bytes, "{memory:?}");
     upsert_batch(&session, ITEM_COUNT).await?;
+    assert_eq!(node.try_wait()?, None);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_resource_limit_restarts_many_shards_on_few_threads() -> Result<()> {
+    const SHARD_COUNT: u32 = 200;
+    let (mut cluster, _) = start_nodes(1, &["--recovery-budget-ms=1".into()]).await?;
+    let session = create_collection(&cluster, "b", SHARD_COUNT).await?;
+    let create_payload = |_| json!({"text": "x".repeat(PAYLOAD_BYTES)});
+    upsert_payloads(&session, ITEM_COUNT, create_payload).await?;
+
+    let node = &mut cluster.nodes[0];
+    set_initial_data_limit(node)?;
+    node.restart()?;
+    node.wait_until_ready().await?;
+    upsert_payloads(&session, ITEM_COUNT, create_payload).await?;
+
+    // The pool, the threads that its saves start, and two workers.
+    let thread_count = count_threads(node, "tokio")?;
+    assert!(thread_count <= 16 + 4 + 2, "thread_count={thread_count}");
+    assert_eq!(session.count(None).await?, ITEM_COUNT);
     assert_eq!(node.try_wait()?, None);
     Ok(())
 }

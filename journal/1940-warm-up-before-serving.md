@@ -1,0 +1,79 @@
+# 1940: A cold replica leaves the reads to busy peers
+
+## Problem
+
+A rebooted node served before its vectors were in memory, and then failed queries for about five seconds ([1760](1760-the-limits-of-peak.md), limit 1).
+That entry did not know whether the disk or the CPU held the reads, and estimated 4 s for loading the vectors first.
+
+## Method
+
+`peak` with half of a node's rows and half of its cores: `--nodes 3 --racks 3 --cores-per-node 1 --rows 560000 --shards 6 --tenants 1125 --clients 2
+--write-rate 500 --backfill-rate 250 --outages node`, on ext4, on five cores of a 32-core virtual machine whose other cores were busy.
+Every 250 ms a script read `/proc/PID/io` and each thread's `schedstat`. Two builds took turns as the rebooted node of one loaded cluster.
+
+## Where the time went
+
+One reboot at 2,000 queries/s. Times are milliseconds of the node's one core in each second, and waits are summed over threads.
+
+| Seconds | Phase | Computing | Runnable without a core | Read from the disk, MiB/s |
+|---|---|---|---|---|
+| 0–1.25 | Log, rows and index | 500 | | 340 |
+| 1.25–1.75 | Replay and catch-up | 690 | | 80 |
+| 1.75–4.5 | Serving cold | 770: 20 request threads 320, the runtime 250, the loader 110 | Request threads 3,800; the loader 610 | 120 |
+| From 4.75 | Serving warm | 530: request threads 60, the runtime 370 | Request threads 200 | 0 |
+
+**The CPU held the reads, and the disk was at 4% of its rate.** A cold read costs about twice as much, because it changes threads twice and makes two system calls for each original.
+That saturates the core. The loader, which alone can end that, then gets a ninth of it.
+
+## Roofline
+
+1 GiB in files of 4 MiB, evicted from the guest's page cache, on two cores; two runs.
+
+| Method | Seconds | CPU-seconds |
+|---|---|---|
+| `O_DIRECT` into one reused buffer, four threads: the disk alone | 0.35, 0.26 | 0.02 |
+| `sendfile`, then map and lock, on one thread (as before) | 0.63, 0.56 | 0.26, 0.24 |
+| The same on four threads (chosen) | 0.41, 0.34 | 0.28, 0.23 |
+| Page faults in a mapping with huge pages | 0.72, 0.98 | 0.96, 1.76 |
+| `O_DIRECT` into new huge pages | 0.38, 0.58 | 0.14, 0.45 |
+| `O_DIRECT` into new 4 KiB pages | 0.53, 0.52 | 0.57, 0.59 |
+| Only touching new huge pages | 1.89, 0.05 | 2.16, 0.06 |
+| For comparison, 16,384 random reads of 512 bytes in batches of 16 | 0.23, 0.20 | 0.13 |
+
+The node's 330 MiB need 0.1 s, not 4. A random read costs 8 µs, which would load 32 KiB. So **a few hundred cold queries cost as much as loading everything.**
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Cheaper cold reads, by io_uring or on the socket threads | Not built. A miss still costs 4 to 8 µs ([197](197-reading-methods.md)), and a node that a rack's loss leaves 85% busy has no room for tens of them in a query. |
+| Direct reads into huge pages | Not built. They are the cheapest, unless the host has to supply the pages, which then costs eight times as much as the mapping. |
+| Hot tenants first | Impossible: a segment holds rows of all tenants ([196](196-vectors-on-disk.md)). |
+| Always load before serving | 3.1 M vectors of 768 dimensions need 3 s, which is the whole gate. It would also delay idle shards, and all answers after a power loss. |
+| Load within the restore | It delays the replay and the vote, and must decide before any peer has answered. |
+| **Keep the read gate closed while a serving peer is busy** | Chosen. A serving peer both measures the load to come and proves that someone else can answer. |
+
+The threshold of a third is an estimate, not a measured optimum. The peer's figure has only the store's time and 450 µs for each read, and the loader needs up to 40% besides.
+
+Segments that the replay had compacted were read row by row from their sources. They now load the sources' files, and merge them in memory.
+The id map prefetches string ids, whose cache misses were a fifth of the restore's samples on the parallel threads. Neither was timed by itself.
+
+| Event during the wait | Result |
+|---|---|
+| The other follower dies | The replica acknowledges writes, and the leader answers reads. |
+| No peer serves any more | It serves within 500 ms. |
+| A slow disk, or a vector file that is damaged | It serves after 10 s, or once nothing more can be loaded. |
+| A peer runs 0.3.0 | Nothing is asked below cluster version 4. |
+
+## Results
+
+Four reboots in turn at 1,500 queries/s. The machine was much busier during the first two, when even the steady p99 was 44 and 88 ms.
+
+| Build | Time to serve, s | Worst shard's p99, ms | Failed | Serving while cold, s |
+|---|---|---|---|---|
+| New | 1.49 | 50 | 0 | 0 |
+| Old | 1.63 | 180 | 5 | 2.0 |
+| New | 0.93 | 7 | 0 | 0 |
+| Old | 0.88 | 41 | 0 | Not read |
+
+The replicas waited 48 to 182 ms in the third reboot.
