@@ -32,6 +32,9 @@ pub(crate) struct Followers {
     loads: Mutex<LoadReports>,
     /// Of the last heartbeat that each follower answered.
     round_trip_times: Mutex<BTreeMap<NodeId, Duration>>,
+    /// When each follower last acknowledged the commit position, unless a later request has failed.
+    current_times: Mutex<BTreeMap<NodeId, Instant>>,
+    election_timeout: Duration,
     first_retained_index: AtomicU64,
     /// Notified when any peer announces that its Raft has started.
     pub start_announcements: Notify,
@@ -48,6 +51,8 @@ impl Followers {
             full_disks: Mutex::default(),
             loads: Mutex::default(),
             round_trip_times: Mutex::default(),
+            current_times: Mutex::default(),
+            election_timeout,
             first_retained_index: AtomicU64::new(0),
             start_announcements: Notify::new(),
             failed_requests: Notify::new(),
@@ -75,6 +80,27 @@ impl Followers {
             let reports = self.loads.lock();
             (voters.iter()).all(|voter| *voter == leader_id || reports.has_current_report(*voter))
         }
+    }
+
+    /// Records whether the last request found the follower at the commit position.
+    pub fn set_current(&self, node_id: NodeId, is_current: bool) {
+        let mut times = self.current_times.lock();
+        match is_current {
+            true => times.insert(node_id, Instant::now()),
+            false => times.remove(&node_id),
+        };
+    }
+
+    /// Returns whether `node_id` is a voter, and `leader_id` has no quorum of other current followers.
+    pub fn is_needed_for_commit(&self, node_id: NodeId, leader_id: NodeId) -> bool {
+        let mut current_ids = vec![leader_id];
+        for (&follower, time) in &*self.current_times.lock() {
+            if follower != node_id && time.elapsed() < self.election_timeout {
+                current_ids.push(follower);
+            }
+        }
+        let members = self.log.get_effective_members();
+        members.has_voter(node_id) && !members.has_quorum(&current_ids)
     }
 
     /// `None` excludes the follower from [`Self::find_nearest_partner`] until its next heartbeat.

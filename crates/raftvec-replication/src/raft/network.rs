@@ -86,6 +86,11 @@ impl PeerClient {
         self.is_catching_up.load(Ordering::Relaxed)
     }
 
+    pub fn is_needed_for_commit(&self) -> bool {
+        let leader_id = self.network.group.host.node_id;
+        (self.network.followers).is_needed_for_commit(self.target, leader_id)
+    }
+
     /// Starts a catch-up if `request` precedes an acknowledged entry. The conflict that revealed the
     /// reverted log may have answered a heartbeat, which has another client.
     pub fn detect_reverted_log(&self, request: &AppendEntriesRequest<TypeConfig>) {
@@ -137,7 +142,7 @@ impl PeerClient {
             request,
             is_pipelined: preceding_count > 0,
         };
-        let response = self
+        let response: RpcResult<AppendResponse> = self
             .send_request(request, Duration::from_secs_f64(transfer_seconds))
             .await;
         let failure_count = match response {
@@ -148,6 +153,17 @@ impl PeerClient {
             .store(failure_count, Ordering::Relaxed);
         self.is_catching_up
             .fetch_or(response.is_err(), Ordering::Relaxed);
+        match &response {
+            // A heartbeat names the last acknowledged entry, which a pending append may follow.
+            Ok(AppendResponse {
+                result: Ok(matching),
+                ..
+            }) if *matching < leader_commit => {}
+            response => followers.set_current(
+                self.target,
+                matches!(response, Ok(AppendResponse { result: Ok(_), .. })),
+            ),
+        }
         let AppendResponse {
             result,
             is_disk_full,

@@ -4,7 +4,10 @@
 //! a commit during its own fsync, so reads with that token need no further message from the leader.
 //!
 //! The entries that a returning follower has missed are bulk data, and a rack's worth would fill a
-//! shared link's queue. Those requests are split into parts that the transfer pacer admits.
+//! shared link's queue. Those requests are split into parts that the transfer pacer admits. A follower
+//! without which nothing commits is never paced: its parts would wait behind this node's downloads.
+
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, Fuse, FuturesOrdered};
@@ -23,6 +26,8 @@ const MAX_SMALL_IN_FLIGHT_COUNT: usize = 8;
 const MIN_LARGE_REQUEST_BYTES: u64 = MAX_BATCH_BYTES / 2;
 /// A smaller backlog is sent at once.
 const MIN_PACED_BYTES: u64 = 32 << 10;
+/// How soon a paced request notices that the commit has come to depend on it.
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 type Request = AppendEntriesRequest<TypeConfig>;
 type Requests = BoxStream<'static, Request>;
@@ -77,6 +82,10 @@ impl Pipeline<'_> {
                     self.has_response = true;
                     if outcome.is_some() { return outcome; }
                 }
+                () = wait_until_needed(self.client), if paced.is_some() => {
+                    let remainder = self.paced_request.take().expect("paced is set");
+                    self.send_request(remainder);
+                }
                 Some(reservation) = reserve_part(paced) => {
                     self.send_part(reservation);
                 }
@@ -101,9 +110,13 @@ impl Pipeline<'_> {
         if self.pacer.is_some() {
             self.paced_request = Some(request);
         } else {
-            let append = self.client.send_append(request, self.in_flight.len());
-            self.in_flight.push_back(Box::pin(append.map(Some)));
+            self.send_request(request);
         }
+    }
+
+    fn send_request(&mut self, request: Request) {
+        let append = self.client.send_append(request, self.in_flight.len());
+        self.in_flight.push_back(Box::pin(append.map(Some)));
     }
 
     fn send_part(&mut self, reservation: Reservation) {
@@ -129,6 +142,12 @@ impl Pipeline<'_> {
             1
         };
         self.in_flight.is_empty() || (self.has_response && self.in_flight.len() < max_count)
+    }
+}
+
+async fn wait_until_needed(client: &PeerClient) {
+    while !client.is_needed_for_commit() {
+        tokio::time::sleep(QUORUM_CHECK_INTERVAL).await;
     }
 }
 

@@ -195,6 +195,30 @@ async fn entries_for_an_empty_disk_are_paced_although_no_append_has_failed() {
     assert!(started_at.elapsed() > Duration::from_secs(2));
 }
 
+#[tokio::test(start_paused = true)]
+async fn follower_that_the_commit_needs_is_not_paced() {
+    for victim_index in 0..2 {
+        let mut cluster = start_paced_cluster().await;
+        let roles @ [_, _, lagging] = cluster.get_roles().await;
+        cluster.kill_node(lagging).await;
+        for value in 0..128 {
+            cluster.write_command(vec![value; 64 << 10].into()).await;
+        }
+        cluster.start_node(lagging);
+        sleep(Duration::from_millis(500)).await;
+        assert!(!cluster.get_replica(lagging).is_serving());
+
+        cluster.kill_node(roles[victim_index]).await;
+        let started_at = Instant::now();
+        cluster.write_commands(1).await;
+        let elapsed = started_at.elapsed();
+        assert!(
+            elapsed < Duration::from_millis(700),
+            "victim_index={victim_index} elapsed={elapsed:?}"
+        );
+    }
+}
+
 /// Stores the entries of the first large request, and never answers it.
 struct ResponseDroppingHandler {
     inner: Arc<dyn Handler>,
