@@ -43,20 +43,41 @@ impl Instance {
     }
 
     async fn replace_stopped_leader(&self, vote: Vote) {
+        let has_stopped = tokio::select! {
+            biased;
+            () = self.wait_for_leader_stop(vote) => true,
+            () = self.failure_detector.wait_for_silence() => false,
+        };
+        let leader = vote.leader_id.voted_for;
+        tracing::debug!(leader, has_stopped, "the leader has stopped or is silent");
+        if has_stopped {
+            self.failure_detector.suspect_leader();
+        }
+        self.release_lease(vote).await;
         tokio::select! {
             biased;
-            () = self.wait_for_leader_stop(vote) => self.failure_detector.suspect_leader(),
-            () = self.failure_detector.wait_for_silence() => {}
+            never = self.release_renewed_leases(vote), if has_stopped => match never {},
+            () = self.campaign_staggered(Some(vote), Some(leader)) => {}
         }
-        let leader = vote.leader_id.voted_for;
-        tracing::debug!(leader, "the leader has stopped or is silent");
-        // A transfer to another node has one local effect: it releases the lease.
-        _ = self
-            .raft
-            .handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None))
-            .await;
-        self.campaign_staggered(Some(vote), Some(leader)).await;
         sleep(self.group.host.config.get_request_timeout()).await;
+    }
+
+    async fn release_lease(&self, vote: Vote) {
+        // A transfer to another node has one local effect: it releases the lease.
+        let request = TransferLeaderRequest::new(vote, vote.leader_id.voted_for, None);
+        _ = self.raft.handle_transfer_leader(request).await;
+    }
+
+    /// The last requests of a stopped leader use another connection than the one whose reset revealed
+    /// the stop. They can arrive later, and each renews the lease that blocks the election.
+    async fn release_renewed_leases(&self, vote: Vote) -> Infallible {
+        loop {
+            sleep(FIRST_CAMPAIGN_DELAY).await;
+            if self.failure_detector.is_leader_trusted() && self.has_leader_stopped(vote).await {
+                self.failure_detector.suspect_leader();
+                self.release_lease(vote).await;
+            }
+        }
     }
 
     async fn wait_for_leader_stop(&self, vote: Vote) {

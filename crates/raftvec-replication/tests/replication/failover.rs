@@ -41,6 +41,51 @@ async fn silence_timeout_grows_after_repeated_failovers_and_then_resets() {
     assert!(measure_silent_failover(&mut cluster).await < Duration::from_millis(550));
 }
 
+/// Passes each request to `inner` after a delay, as a busy node does, even if its sender has stopped.
+struct QueueingHandler {
+    inner: Arc<dyn Handler>,
+    /// Only requests of this size wait.
+    min_request_bytes: usize,
+}
+
+#[async_trait::async_trait]
+impl Handler for QueueingHandler {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, TransportError> {
+        if request.len() < self.min_request_bytes {
+            return self.inner.handle(request).await;
+        }
+        let inner = self.inner.clone();
+        let task = tokio::spawn(async move {
+            sleep(Duration::from_millis(10)).await;
+            inner.handle(request).await
+        });
+        task.await.unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn append_that_is_handled_after_the_leaders_exit_does_not_delay_the_election() {
+    const COMMAND_BYTES: usize = 1_000;
+    let mut cluster = Cluster::start().await;
+    let [leader, first, second] = cluster.get_roles().await;
+    for follower in [first, second] {
+        let handler = QueueingHandler {
+            inner: cluster.get_host(follower).get_raft_handler(),
+            min_request_bytes: COMMAND_BYTES,
+        };
+        (cluster.network).register_handler(&follower.to_string(), Service::Raft, Arc::new(handler));
+    }
+    let replica = cluster.get_replica(leader);
+    let proposal = replica.propose(vec![0; COMMAND_BYTES].into(), Duration::from_millis(3));
+    assert!(proposal.await.is_err());
+    cluster.kill_node(leader).await;
+
+    let started_at = Instant::now();
+    cluster.write_commands(1).await;
+    let elapsed = started_at.elapsed();
+    assert!(elapsed < Duration::from_millis(150), "{elapsed:?}");
+}
+
 struct HoldingHandler;
 
 #[async_trait::async_trait]
